@@ -6,6 +6,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::ControlFlow;
 use std::sync::Arc;
+use std::time::Duration;
 
 use bytes::Bytes;
 use rustc_hash::FxHashMap;
@@ -26,6 +27,9 @@ const SEQUENCE_PREFIX: u8 = b's';
 const NODE_PREFIX: u8 = b'n';
 const NODE_RECORD_PREFIX: u8 = b'r';
 const GROUP_PREFIX: u8 = b'g';
+const DOWNTIME_PREFIX: u8 = b'd';
+
+type Downtimes = BTreeMap<NodeId, Duration>;
 
 /// What the controller knows of a node besides its map entry.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -49,6 +53,9 @@ pub struct ClusterState {
     /// The cohort of each placement group. The groups of a cohort were created together, and so
     /// hold similar amounts of data.
     pub cohorts: Vec<u32>,
+    /// What counts towards each node's `node_out_timeout`, so that the next leader continues from
+    /// it. Empty before protocol version 4.
+    pub downtimes: Downtimes,
 }
 
 /// The map fields that are neither nodes nor placement groups.
@@ -72,9 +79,26 @@ pub struct Change {
     node_records: Vec<(NodeId, NodeRecord)>,
     /// Each with its cohort.
     groups: Vec<(Arc<PlacementGroup>, u32)>,
+    /// Follows the other fields in the command, and is absent from those of earlier versions.
+    #[serde(skip)]
+    downtimes: Option<Downtimes>,
 }
 
 impl Change {
+    pub fn encode_command(&self) -> Bytes {
+        match &self.downtimes {
+            Some(downtimes) => encode(&(self, downtimes)).into(),
+            None => encode(self).into(),
+        }
+    }
+
+    fn decode_command(command: &[u8]) -> Result<Self> {
+        decode(command).or_else(|_| {
+            let (change, downtimes) = decode(command)?;
+            Ok(Self { downtimes: Some(downtimes), ..change })
+        })
+    }
+
     fn has_map_changes(&self) -> bool {
         self.header.is_some() || !self.nodes.is_empty() || !self.groups.is_empty()
     }
@@ -155,7 +179,8 @@ impl ClusterState {
             .filter(|(id, record)| self.node_records.get(id) != Some(record))
             .map(|(id, record)| (*id, *record))
             .collect();
-        if last.has_map_changes() || !last.node_records.is_empty() {
+        last.downtimes = (draft.downtimes != self.downtimes).then(|| draft.downtimes.clone());
+        if last.has_map_changes() || !last.node_records.is_empty() || last.downtimes.is_some() {
             changes.push(last);
         }
         for (change, sequence) in changes.iter_mut().zip(self.sequence..) {
@@ -251,6 +276,10 @@ impl ClusterState {
             store.put(build_key(NODE_RECORD_PREFIX, id.0), encode(&(id, record)));
             self.node_records.insert(id, record);
         }
+        if let Some(downtimes) = change.downtimes {
+            store.put(build_key(DOWNTIME_PREFIX, 0), encode(&downtimes));
+            self.downtimes = downtimes;
+        }
         for (mut group, cohort) in change.groups {
             Arc::make_mut(&mut group).version = version;
             store.put(build_key(GROUP_PREFIX, group.id.0.into()), encode(&(&group, cohort)));
@@ -303,6 +332,7 @@ impl StateMachine for ControllerMachine {
         let nodes = load_values::<Arc<Node>>(store, NODE_PREFIX)?;
         state.map.nodes = nodes.into_iter().map(|node| (node.id, node)).collect();
         state.node_records = load_values(store, NODE_RECORD_PREFIX)?.into_iter().collect();
+        state.downtimes = load_values(store, DOWNTIME_PREFIX)?.pop().unwrap_or_default();
         for (group, cohort) in load_values(store, GROUP_PREFIX)? {
             state.set_group(group, cohort);
         }
@@ -311,7 +341,7 @@ impl StateMachine for ControllerMachine {
     }
 
     fn apply(&mut self, _: u64, command: &Bytes, store: &mut GroupStore) -> Result<bool> {
-        let change: Change = decode(command)?;
+        let change = Change::decode_command(command)?;
         let is_current = change.base_sequence == self.state.sequence;
         if is_current {
             Arc::make_mut(&mut self.state).apply_change(change, store);
@@ -321,7 +351,7 @@ impl StateMachine for ControllerMachine {
 }
 
 #[cfg(test)]
-stripefold_golden::define_golden_tests!("log-2", change: Change);
+stripefold_golden::define_golden_tests!("log-2", change: Change, change_with_downtimes: (Change, Downtimes));
 
 #[cfg(test)]
-stripefold_golden::define_golden_tests!("disk-2", header: Header, node: Node, node_record: (NodeId, NodeRecord), placement_group: (PlacementGroup, u32));
+stripefold_golden::define_golden_tests!("disk-2", header: Header, node: Node, node_record: (NodeId, NodeRecord), placement_group: (PlacementGroup, u32), downtimes: Downtimes);

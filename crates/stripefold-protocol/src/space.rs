@@ -6,7 +6,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::metadata::SessionHandle;
 use crate::timing::Tunable;
-use crate::{ClusterMap, MIN_PARITY_COUNT, Node, Role, ShardId, define_request};
+use crate::{ClusterMap, ErasureCode, MIN_PARITY_COUNT, Node, Role, ShardId, define_request};
 
 /// A shard refuses a change after this time even if deletions can still return space, as they can
 /// until a dead mount's session has expired. A client therefore repeats a change that took this long.
@@ -20,35 +20,49 @@ pub fn compute_share(total_bytes: u64, rank: u64) -> u64 {
     total_bytes / HARMONIC_SUM / rank.max(1)
 }
 
-/// The part of the nodes' bytes that stripes can fill. A stripe needs m + 1 failure domains, so a
-/// domain that is much larger than the others cannot be filled.
-pub fn sum_usable_bytes<'a>(nodes: impl IntoIterator<Item = (&'a Node, u64)>) -> u64 {
+/// The file data that fits into the nodes' bytes, as the size of its full stripes of `code`. A stripe
+/// has one fragment per failure domain, so k shrinks as domains fill up, and the bytes that remain
+/// in the last m domains are unusable.
+pub fn sum_usable_bytes<'a>(
+    code: Option<ErasureCode>,
+    nodes: impl IntoIterator<Item = (&'a Node, u64)>,
+) -> u64 {
     let mut domains = BTreeMap::<&str, u64>::new();
     for (node, bytes) in nodes {
         let sum = domains.entry(&node.failure_domain).or_default();
         *sum = sum.saturating_add(bytes);
     }
-    let mut sizes: Vec<_> = domains.into_values().collect();
+    let mut sizes: Vec<_> = domains.into_values().map(u128::from).collect();
     sizes.sort();
-    let copy_count = u64::from(MIN_PARITY_COUNT) + 1;
-    // Each of the largest domains holds at most one of a stripe's copies.
-    let limits = (1..=copy_count).rev().map(|remaining_count| {
-        let sum = sizes.iter().copied().fold(0, u64::saturating_add);
-        sizes.pop();
-        (u128::from(sum) * u128::from(copy_count) / u128::from(remaining_count))
-            .try_into()
-            .unwrap_or(u64::MAX)
-    });
-    limits.min().unwrap_or(0)
+    let code = code.unwrap_or(ErasureCode { data_count: 1, parity_count: MIN_PARITY_COUNT });
+    let (full_data_count, parity_count) =
+        (u128::from(code.data_count), u128::from(code.parity_count));
+    let mut usable_bytes = 0;
+    for data_count in (1..=full_data_count).rev() {
+        let width = data_count + parity_count;
+        // Each of the largest domains holds at most one of a stripe's fragments.
+        let limits = (0..width).map(|large_count| {
+            let small_bytes: u128 = sizes.iter().rev().skip(large_count as usize).sum();
+            small_bytes * width / (width - large_count)
+        });
+        let stored_bytes = limits.min().unwrap_or(0);
+        sizes.iter_mut().for_each(|size| *size = size.saturating_sub(stored_bytes.div_ceil(width)));
+        usable_bytes += stored_bytes * data_count * (full_data_count + parity_count)
+            / (width * full_data_count);
+    }
+    usable_bytes.try_into().unwrap_or(u64::MAX)
 }
 
 impl ClusterMap {
+    /// The code of new stripes.
+    pub fn get_writable_code(&self) -> Option<ErasureCode> {
+        self.placement_groups.iter().rfind(|group| group.is_writable).map(|group| group.code)
+    }
+
     /// The file data that fits into `stored_bytes` as full stripes of the current code.
     pub fn convert_to_user_bytes(&self, stored_bytes: u64) -> u64 {
-        let group = self.placement_groups.iter().rfind(|group| group.is_writable);
-        group.map_or(0, |group| {
-            stored_bytes / group.code.get_width() as u64 * u64::from(group.code.data_count)
-        })
+        self.get_writable_code()
+            .map_or(0, |code| stored_bytes / code.get_width() as u64 * u64::from(code.data_count))
     }
 }
 
@@ -107,23 +121,37 @@ mod tests {
         assert!((total_bytes / 10 * 9..=total_bytes).contains(&sum), "{sum}");
     }
 
+    fn sum_domain_sizes(code: Option<ErasureCode>, sizes: &[(&str, u64)]) -> u64 {
+        let create_node = |domain: &str| Node {
+            id: NodeId(0),
+            kind: NodeKind::Storage,
+            name: String::new(),
+            address: "".into(),
+            failure_domain: domain.to_owned(),
+            membership: Membership::In,
+            is_up: true,
+            used_percent: 0,
+            version: 0,
+        };
+        let nodes: Vec<_> = sizes.iter().map(|(domain, _)| create_node(domain)).collect();
+        sum_usable_bytes(code, nodes.iter().zip(sizes.iter().map(|(_, bytes)| *bytes)))
+    }
+
+    #[test]
+    fn usable_bytes_count_narrow_stripes_at_their_own_overhead() {
+        let compute_user_bytes = |sizes: &[u64]| {
+            let domains = ["a", "b", "c", "d", "e", "f", "g"].into_iter();
+            let sizes: Vec<_> = domains.zip(sizes.iter().copied()).collect();
+            sum_domain_sizes(Some(ErasureCode { data_count: 4, parity_count: 2 }), &sizes) / 6 * 4
+        };
+        assert_eq!(compute_user_bytes(&[600; 7]), 7 * 400);
+        assert_eq!(compute_user_bytes(&[64, 64, 64, 256, 256, 256]), 4 * 64 + 192);
+        assert_eq!(compute_user_bytes(&[100; 5]), 3 * 100);
+    }
+
     #[test]
     fn usable_bytes_exclude_the_surplus_of_large_domains() {
-        let sum_sizes = |sizes: &[(&str, u64)]| {
-            let create_node = |domain: &str| Node {
-                id: NodeId(0),
-                kind: NodeKind::Storage,
-                name: String::new(),
-                address: "".into(),
-                failure_domain: domain.to_owned(),
-                membership: Membership::In,
-                is_up: true,
-                used_percent: 0,
-                version: 0,
-            };
-            let nodes: Vec<_> = sizes.iter().map(|(domain, _)| create_node(domain)).collect();
-            sum_usable_bytes(nodes.iter().zip(sizes.iter().map(|(_, bytes)| *bytes)))
-        };
+        let sum_sizes = |sizes: &[(&str, u64)]| sum_domain_sizes(None, sizes);
         assert_eq!(sum_sizes(&[("a", 10), ("b", 10), ("c", 10), ("d", 10)]), 40);
         assert_eq!(sum_sizes(&[("a", 900), ("b", 10), ("c", 10), ("d", 10)]), 45);
         assert_eq!(sum_sizes(&[("a", 900), ("b", 900), ("c", 10), ("d", 10)]), 60);

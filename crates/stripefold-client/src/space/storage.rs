@@ -71,7 +71,10 @@ pub(super) async fn check_allocation(cluster: &ClusterClient, length: u64) -> Re
         while let Some((node, space)) = replies.next().await {
             sizes.push((node, space.available_bytes));
             is_reclaiming |= space.is_reclaiming;
-            let stored_bytes = sum_usable_bytes(sizes.iter().map(|(node, size)| (&**node, *size)));
+            let stored_bytes = sum_usable_bytes(
+                map.get_writable_code(),
+                sizes.iter().map(|(node, size)| (&**node, *size)),
+            );
             if map.convert_to_user_bytes(stored_bytes) >= length {
                 return Ok(());
             }

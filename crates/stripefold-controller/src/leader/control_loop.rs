@@ -43,6 +43,7 @@ pub(super) async fn run(leader: &Leader) {
         last_record_time: now,
         last_contact_time: now,
         last_plan: (now, 0),
+        last_exhausted_ids: BTreeSet::new(),
         last_replica_inputs: Default::default(),
     };
     let mut worker = Worker::new(runtime, "run the control loop");
@@ -60,6 +61,7 @@ struct ControlLoop<'a> {
     last_contact_time: Instant,
     /// The time and the map version of the last planning of slots.
     last_plan: (Instant, u64),
+    last_exhausted_ids: BTreeSet<NodeId>,
     /// The map version at the last change of the metadata tier, the reports and the slow nodes, as
     /// last planned.
     last_replica_inputs: (u64, BTreeMap<RaftGroupId, LeaderReport>, BTreeSet<NodeId>),
@@ -75,12 +77,11 @@ impl ControlLoop<'_> {
         let is_record_due = now - self.last_record_time >= RECORD_INTERVAL;
         let observe = |draft: &mut ClusterState| {
             let mut observations = leader.observations.lock();
-            observations.advance_time(draft, elapsed);
-            observations.detect_failures(
-                draft,
-                settings,
-                leader.cluster.get_runtime().read_wall_clock(),
-            );
+            let wall_time = leader.cluster.get_runtime().read_wall_clock();
+            observations.detect_failures(draft, settings, wall_time, elapsed);
+            if is_record_due {
+                observations.record_downtimes(draft);
+            }
             observations.apply_heartbeats(draft, is_record_due);
             activate_common_version(draft, &observations);
             Ok(observations.is_majority_silent(draft, NodeKind::Storage))
@@ -128,7 +129,12 @@ impl ControlLoop<'_> {
         let _guard = leader.lock_state().await?;
         let state = leader.get_state();
         let stable_duration = now - *leader.last_join_time.lock();
+        let exhausted_ids = {
+            let observations = leader.observations.lock();
+            leader.rebuild_failures.lock().list_exhausted_nodes(&observations, now)
+        };
         if self.last_plan.1 == state.map.version
+            && self.last_exhausted_ids == exhausted_ids
             && now - self.last_plan.0 < REPLAN_INTERVAL
             && stable_duration > JOIN_PLANNING_DURATION
         {
@@ -140,13 +146,14 @@ impl ControlLoop<'_> {
         let mut random = Random::seed_from_u64(runtime.generate_u64());
         let settings = leader.cluster.get_settings().clone();
         let mut draft = ClusterState::clone(&state);
+        self.last_exhausted_ids.clone_from(&exhausted_ids);
         let plan = move || {
             nodes::retire_replaced_nodes(&mut draft);
             if nodes::list_unconfirmed_successors(&draft).is_empty() {
-                moves::plan_moves(&mut draft, move_limit, &mut random);
+                moves::plan_moves(&mut draft, move_limit, &exhausted_ids, &mut random);
                 cohorts::create_groups(&mut draft, &settings, stable_duration, &mut random);
             } else if stable_duration >= REPLACEMENT_DELAY {
-                moves::plan_moves(&mut draft, 0, &mut random);
+                moves::plan_moves(&mut draft, 0, &exhausted_ids, &mut random);
             }
             draft
         };

@@ -6,6 +6,7 @@ mod control_loop;
 mod layout_warnings;
 mod observations;
 mod probes;
+mod rebuild_failures;
 mod requests;
 mod settings;
 mod slow_nodes;
@@ -21,13 +22,14 @@ use parking_lot::Mutex;
 use stripefold_platform::Instant;
 use stripefold_protocol::controller::ClusterStatus;
 use stripefold_protocol::history::TIMELINE_LENGTH;
-use stripefold_protocol::{Error, NodeId, Result, encode};
+use stripefold_protocol::{Error, NodeId, Result};
 use stripefold_raft::Group;
 use stripefold_rpc::{ClusterClient, Router};
 use tokio::sync::{MutexGuard, Notify};
 
 use self::admission::Refusals;
 use self::observations::Observations;
+use self::rebuild_failures::RebuildFailures;
 use self::slow_nodes::SlowNodes;
 use crate::planning::slots::move_epochs_to_timeline;
 use crate::state::{ClusterState, ControllerMachine};
@@ -50,6 +52,8 @@ struct Leader {
     group: Group<ControllerMachine>,
     observations: Mutex<Observations>,
     refusals: Mutex<Refusals>,
+    /// Locked after `observations`.
+    rebuild_failures: Mutex<RebuildFailures>,
     slow_nodes: Mutex<SlowNodes>,
     /// When a node last joined or returned, or this term began.
     last_join_time: Mutex<Instant>,
@@ -133,12 +137,14 @@ impl Leader {
         let now = cluster.get_runtime().now();
         let slow_nodes =
             group.read(|machine, _, _| SlowNodes::new(&machine.state.map.policy.slow_nodes, now));
+        let observations = group.read(|machine, _, _| Observations::new(&machine.state));
         Self {
             last_join_time: Mutex::new(now),
             cluster,
             group,
-            observations: Mutex::default(),
+            observations: Mutex::new(observations),
             refusals: Mutex::default(),
+            rebuild_failures: Mutex::default(),
             slow_nodes: Mutex::new(slow_nodes),
             edit_lock: tokio::sync::Mutex::default(),
             last_probe: tokio::sync::Mutex::default(),
@@ -210,7 +216,7 @@ impl Leader {
 
     async fn commit_draft(&self, state: &ClusterState, draft: &ClusterState) -> Result<()> {
         for change in state.compute_changes(draft) {
-            if !self.group.propose(encode(&change).into()).await? {
+            if !self.group.propose(change.encode_command()).await? {
                 return Err(Error::Busy);
             }
         }

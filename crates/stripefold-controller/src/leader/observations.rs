@@ -7,7 +7,8 @@ use stripefold_platform::Instant;
 use stripefold_protocol::controller::{ProcessDescription, StorageHeartbeat};
 use stripefold_protocol::latency::{LatencyClass, NodeLatency};
 use stripefold_protocol::{
-    Membership, Node, NodeId, NodeKind, RaftGroupId, Settings, SharedSettings, Timestamp,
+    Error, Membership, Node, NodeId, NodeKind, RaftGroupId, Result, Settings, SharedSettings,
+    Timestamp,
 };
 use stripefold_raft::HostSpace;
 
@@ -21,6 +22,8 @@ pub const DOWN_TIMEOUT: Duration = Duration::from_secs(3);
 const LATE_TIMEOUT: Duration = Duration::from_millis(1500);
 /// Divides `node_out_timeout` for a node in a group that has lost two slots.
 const URGENT_TIMEOUT_DIVISOR: u32 = 6;
+/// This many restarts that are too short to count as down add up to `node_out_timeout`.
+const MAX_RESTART_COUNT: u32 = 20;
 const RATE_SAMPLE_DURATION: Duration = Duration::from_secs(2);
 /// After this many consecutive failures, a heartbeat counts only if a new probe succeeds.
 const MAX_PROBE_FAILURE_COUNT: u32 = 3;
@@ -29,6 +32,11 @@ const MAX_PROBE_FAILURE_COUNT: u32 = 3;
 pub struct Observation {
     /// The time without a heartbeat during which this leader was running.
     silence: Duration,
+    /// The sum of the node's outages since it was last up for `node_out_timeout`.
+    downtime: Duration,
+    /// The time since the node's last outage or restart.
+    uptime: Duration,
+    has_restarted: bool,
     has_reported: bool,
     pub process: Option<ProcessDescription>,
     /// From the file of a metadata node.
@@ -43,10 +51,16 @@ pub struct Observation {
     pub rebuild_bytes_per_second: u64,
 }
 
-#[derive(Default)]
 pub struct Observations(BTreeMap<NodeId, Observation>);
 
 impl Observations {
+    pub fn new(state: &ClusterState) -> Self {
+        let restore_downtime = |(id, downtime): (&NodeId, &Duration)| {
+            (*id, Observation { downtime: *downtime, ..Observation::default() })
+        };
+        Self(state.downtimes.iter().map(restore_downtime).collect())
+    }
+
     pub fn get(&self, id: NodeId) -> Option<&Observation> {
         self.0.get(&id)
     }
@@ -78,7 +92,9 @@ impl Observations {
     }
 
     pub fn record_process(&mut self, id: NodeId, process: ProcessDescription) {
-        self.0.entry(id).or_default().process = Some(process);
+        let observation = self.0.entry(id).or_default();
+        let previous = observation.process.replace(process);
+        observation.has_restarted |= previous.is_some_and(|previous| previous.id != process.id);
     }
 
     pub fn record_settings(&mut self, id: NodeId, settings: SharedSettings) {
@@ -138,15 +154,9 @@ impl Observations {
         self.record_contact(id).led_groups = led_groups;
     }
 
-    pub fn advance_time(&mut self, state: &ClusterState, elapsed: Duration) {
-        for id in state.map.nodes.keys() {
-            self.0.entry(*id).or_default().silence += elapsed;
-        }
-    }
-
     /// The node has sent a heartbeat to this leader recently.
     pub fn is_live(&self, node: &Node) -> bool {
-        matches!(node.membership, Membership::In | Membership::Draining)
+        is_member(node)
             && self
                 .get(node.id)
                 .is_some_and(|seen| seen.has_reported && seen.silence < DOWN_TIMEOUT)
@@ -159,6 +169,27 @@ impl Observations {
 
     pub fn is_live_or_awaited(&self, node: &Node) -> bool {
         self.is_live(node) || self.is_awaited(node)
+    }
+
+    /// Fails with `Busy` while a new leader lacks the first heartbeat of a node that is not among
+    /// `unanswered_ids`.
+    pub fn check_awaited_nodes(
+        &self,
+        state: &ClusterState,
+        unanswered_ids: &BTreeSet<NodeId>,
+    ) -> Result<()> {
+        let mut nodes = state.map.nodes.values();
+        if nodes.any(|node| self.is_awaited(node) && !unanswered_ids.contains(&node.id)) {
+            return Err(Error::Busy);
+        }
+        Ok(())
+    }
+
+    /// The node's last heartbeat reports fragments that are corrupt or missing.
+    pub fn has_damage(&self, id: NodeId) -> bool {
+        self.get_heartbeat(id).is_some_and(|heartbeat| {
+            heartbeat.usage.damaged_fragment_count > 0 || !heartbeat.damaged_slots.is_empty()
+        })
     }
 
     /// Returns for each Raft group the report with the highest term, and its sender.
@@ -174,58 +205,91 @@ impl Observations {
         reports.into_iter().map(|(id, report)| (report.group, (id, report.clone()))).collect()
     }
 
-    /// When most nodes of a kind are silent, the leader is probably the one that is cut off. If it
-    /// is not, no rebuild could succeed anyway.
+    /// When most nodes of a kind are silent, in most failure domains, the leader is probably the one
+    /// that is cut off. If it is not, no rebuild could succeed anyway.
     pub fn is_majority_silent(&self, state: &ClusterState, kind: NodeKind) -> bool {
-        let members = || {
-            (state.iterate_nodes(kind))
-                .filter(|node| matches!(node.membership, Membership::In | Membership::Draining))
-        };
-        2 * members().filter(|node| self.get_silence(node.id) >= LATE_TIMEOUT).count()
-            > members().count()
+        self.has_majority_silence(state, kind, LATE_TIMEOUT)
     }
 
-    /// Marks nodes as up, down and out.
+    fn has_majority_silence(&self, state: &ClusterState, kind: NodeKind, limit: Duration) -> bool {
+        // The silent nodes minus the others.
+        let mut balances = BTreeMap::<&str, i32>::new();
+        for node in state.iterate_nodes(kind).filter(|node| is_member(node)) {
+            *balances.entry(&node.failure_domain).or_default() +=
+                if self.get_silence(node.id) >= limit { 1 } else { -1 };
+        }
+        balances.values().sum::<i32>() > 0
+            && 2 * balances.values().filter(|balance| **balance >= 0).count() > balances.len()
+    }
+
+    /// Advances the time by `elapsed`, and marks nodes as up, down and out.
     pub fn detect_failures(
         &mut self,
         state: &mut ClusterState,
         settings: &Settings,
         now: Timestamp,
+        elapsed: Duration,
     ) {
+        let timeout = settings.node_out_timeout;
+        for node in state.map.nodes.values() {
+            let observation = self.0.entry(node.id).or_default();
+            observation.silence += elapsed;
+            if !is_member(node) {
+                observation.downtime = Duration::ZERO;
+            }
+        }
         for kind in [NodeKind::Metadata, NodeKind::Storage] {
             let is_majority_silent = self.is_majority_silent(state, kind);
+            let is_majority_down = self.has_majority_silence(state, kind, DOWN_TIMEOUT);
             let members: Vec<_> = (state.map.nodes.values())
-                .filter(|node| node.kind == kind)
-                .filter(|node| matches!(node.membership, Membership::In | Membership::Draining))
+                .filter(|node| node.kind == kind && is_member(node))
                 .cloned()
                 .collect();
             let mut urgent_ids = None;
             for node in members {
                 let is_live = self.is_live(&node);
                 let Some(observation) = self.0.get_mut(&node.id) else { continue };
-                if is_majority_silent {
-                    // Each node gets the whole `node_out_timeout` after the outage.
-                    observation.silence = observation.silence.min(DOWN_TIMEOUT);
-                }
-                let down_duration =
-                    observation.silence.checked_sub(DOWN_TIMEOUT).filter(|_| !is_majority_silent);
-                let is_up = is_live || (node.is_up && down_duration.is_none());
+                let is_down = observation.silence >= DOWN_TIMEOUT && !is_majority_silent;
+                let is_up = is_live || (node.is_up && !is_down);
                 if is_up != node.is_up
                     && let Some(node) = state.edit_node(node.id)
                 {
                     node.is_up = is_up;
                 }
+                let has_restarted = std::mem::take(&mut observation.has_restarted) && node.is_up;
                 let is_in_maintenance = now < state.get_node_record(node.id).maintenance_end;
-                if let Some(down_duration) = down_duration
-                    && down_duration >= settings.node_out_timeout / URGENT_TIMEOUT_DIVISOR
-                    && ((down_duration >= settings.node_out_timeout && !is_in_maintenance)
-                        || urgent_ids
+                if is_down || has_restarted {
+                    observation.uptime = Duration::ZERO;
+                    observation.downtime +=
+                        if is_down { elapsed } else { timeout / MAX_RESTART_COUNT };
+                } else if is_live {
+                    observation.uptime += elapsed;
+                }
+                // Each node gets the whole `node_out_timeout` after a planned or general outage.
+                if observation.uptime >= timeout
+                    || is_majority_down
+                    || (is_live && is_in_maintenance)
+                {
+                    observation.downtime = Duration::ZERO;
+                }
+                let is_overdue = observation.downtime >= timeout && !is_in_maintenance;
+                if ((is_down || has_restarted) && is_overdue)
+                    || (is_down
+                        && observation.downtime >= timeout / URGENT_TIMEOUT_DIVISOR
+                        && urgent_ids
                             .get_or_insert_with(|| list_urgent_nodes(state))
                             .contains(&node.id))
                 {
                     nodes::mark_out(state, node.id);
                 }
             }
+        }
+    }
+
+    pub fn record_downtimes(&self, state: &mut ClusterState) {
+        if state.map.is_version_active(4) {
+            let downtimes = self.0.iter().map(|(id, observation)| (*id, observation.downtime));
+            state.downtimes = downtimes.filter(|(_, downtime)| !downtime.is_zero()).collect();
         }
     }
 
@@ -246,6 +310,10 @@ impl Observations {
             }
         }
     }
+}
+
+fn is_member(node: &Node) -> bool {
+    matches!(node.membership, Membership::In | Membership::Draining)
 }
 
 /// The holders in groups that have lost at least two slots.

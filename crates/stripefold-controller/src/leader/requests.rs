@@ -4,16 +4,18 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
-use stripefold_protocol::controller::{Administer, ClusterStatus, GetClusterStatus};
+use stripefold_protocol::controller::{
+    Administer, ClusterStatus, GetClusterStatus, Health, ReportRebuildFailure,
+};
 use stripefold_protocol::latency::ReportLatencies;
-use stripefold_protocol::{Error, Node, NodeId, Peer, Request, Result, Role};
+use stripefold_protocol::{Node, NodeId, Peer, Request, Result, Role};
 use stripefold_rpc::Router;
 
 use super::status::build_status;
 use super::{Controller, Leader};
 use crate::member::wait_for_newer_map;
 use crate::messages::FollowClusterMap;
-use crate::planning::administration;
+use crate::planning::{administration, obstacles};
 use crate::state::ClusterState;
 
 const MAX_STATUS_AGE: Duration = Duration::from_millis(250);
@@ -23,6 +25,13 @@ pub(super) fn add_routes(controller: &Controller, router: &mut Router) {
     add_route(controller, router, |leader, _, request| leader.handle_metadata_heartbeat(request));
     add_route(controller, router, |leader, _, request| leader.administer(request));
     add_route(controller, router, |leader, peer, _: GetClusterStatus| leader.get_status(peer));
+    add_route(controller, router, |leader, _, report: ReportRebuildFailure| async move {
+        if let Some(heartbeat) = leader.observations.lock().get_heartbeat(report.node) {
+            let now = leader.cluster.get_runtime().now();
+            leader.rebuild_failures.lock().record_report(report, &heartbeat.usage, now);
+        }
+        Ok(())
+    });
     add_route(controller, router, |leader, _, ReportLatencies(samples)| async move {
         leader.observations.lock().record_client_traffic(&samples);
         Ok(leader.slow_nodes.lock().record_report(samples, leader.cluster.get_runtime().now()))
@@ -62,9 +71,27 @@ impl Leader {
         self.group.confirm_leadership().await?;
         let (settings, now) =
             (self.cluster.get_settings(), self.cluster.get_runtime().read_wall_clock());
+        let removed_id = match request {
+            Administer::RemoveNode(id) | Administer::AbandonNode(id) => Some(id),
+            _ => None,
+        };
+        // A removal is irreversible, so it counts only the other nodes that answer now (I10).
+        let mut unanswered_ids = BTreeSet::new();
+        if let Some(removed_id) = removed_id {
+            unanswered_ids = self.probe_nodes().await;
+            unanswered_ids.remove(&removed_id);
+        }
         let administer = |draft: &mut ClusterState| {
             let observations = self.observations.lock();
-            let is_live = |node: &Arc<Node>| observations.is_live_or_awaited(node);
+            if removed_id.is_some() {
+                observations.check_awaited_nodes(draft, &unanswered_ids)?;
+            }
+            if let Administer::RemoveNode(id) = request {
+                administration::check_peer_damage(draft, id, |peer| observations.has_damage(peer))?;
+            }
+            let is_live = |node: &Arc<Node>| {
+                observations.is_live_or_awaited(node) && !unanswered_ids.contains(&node.id)
+            };
             administration::administer(draft, settings, &request, now, |state, id| {
                 state.map.nodes.get(&id).is_some_and(is_live)
             })
@@ -92,17 +119,23 @@ impl Leader {
         }
     }
 
-    /// Fails with `Busy` while a new leader lacks the first heartbeat of some node.
     fn compute_status(&self, unanswered_ids: &BTreeSet<NodeId>) -> Result<ClusterStatus> {
         let state = self.get_state();
         let observations = self.observations.lock();
-        let mut nodes = state.map.nodes.values();
-        if nodes.any(|node| observations.is_awaited(node) && !unanswered_ids.contains(&node.id)) {
-            return Err(Error::Busy);
-        }
+        observations.check_awaited_nodes(&state, unanswered_ids)?;
         let now = self.cluster.get_runtime().now();
         let settings = self.cluster.get_settings();
         let mut status = build_status(&state, settings, &observations, unanswered_ids);
+        let failures = self.rebuild_failures.lock();
+        let exhausted_ids = failures.list_exhausted_nodes(&observations, now);
+        status.warnings.extend(obstacles::describe_stalled_drains(&state, &exhausted_ids));
+        // A failing move leaves the data redundant.
+        let causes = match status.health {
+            Health::Ok => &mut status.warnings,
+            _ => &mut status.problems,
+        };
+        causes.extend(obstacles::describe_unassignable_slots(&state));
+        causes.extend(failures.describe_failures(&state, now));
         let wall_time = self.cluster.get_runtime().read_wall_clock();
         status.warnings.extend(administration::describe_maintenance(&state, wall_time));
         status.warnings.extend(self.refusals.lock().list_warnings(now));

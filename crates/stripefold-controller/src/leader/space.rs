@@ -2,7 +2,7 @@
 
 use stripefold_protocol::controller::{ClusterStatus, StorageUsage};
 use stripefold_protocol::space::sum_usable_bytes;
-use stripefold_protocol::{Membership, NodeKind};
+use stripefold_protocol::{ClusterMap, Membership, NodeKind};
 
 use super::observations::Observations;
 
@@ -10,12 +10,15 @@ use super::observations::Observations;
 const MIN_AVAILABLE_PERCENT: u128 = 20;
 
 /// Requires `status.nodes`.
-pub fn add_space(status: &mut ClusterStatus, observations: &Observations) {
+pub fn add_space(status: &mut ClusterStatus, map: &ClusterMap, observations: &Observations) {
     let sum_bytes = |get_bytes: fn(&StorageUsage) -> u64| {
         let nodes = status.nodes.iter().map(|entry| (&entry.node, get_bytes(&entry.usage)));
-        sum_usable_bytes(nodes.filter(|(node, _)| {
-            node.kind == NodeKind::Storage && node.is_up && node.membership == Membership::In
-        }))
+        sum_usable_bytes(
+            map.get_writable_code(),
+            nodes.filter(|(node, _)| {
+                node.kind == NodeKind::Storage && node.is_up && node.membership == Membership::In
+            }),
+        )
     };
     let capacity_bytes = sum_bytes(|usage| usage.capacity_bytes);
     let available_bytes = sum_bytes(|usage| usage.available_bytes);

@@ -57,7 +57,7 @@ pub fn build_status(
     builder.status.warnings.extend(list_certificate_warnings(state, observations));
     let get_hardware = |id| observations.get(id)?.process?.hardware;
     builder.status.warnings.extend(list_layout_warnings(&state.map, get_hardware));
-    super::space::add_space(&mut builder.status, observations);
+    super::space::add_space(&mut builder.status, &state.map, observations);
     for node in state.map.policy.slow_nodes.iter().filter_map(|id| state.map.nodes.get(id)) {
         let text = format!("node {:?} is avoided because it was slow", node.name);
         builder.add_finding(Health::Ok, text);

@@ -160,3 +160,24 @@ fn check_removal(
     }
     Ok(())
 }
+
+/// Refuses the removal of `id` while another source of one of its groups reports damage. Damage
+/// persists only if the live nodes cannot repair it, so `id` can have the missing fragments.
+pub fn check_peer_damage(
+    state: &ClusterState,
+    id: NodeId,
+    has_damage: impl Fn(NodeId) -> bool,
+) -> Result<()> {
+    let Ok(node) = find_member(state, id) else { return Ok(()) };
+    let damaged_peer = (state.map.placement_groups.iter())
+        .filter(|group| group.slots.iter().any(|slot| slot.has_source(id)))
+        .flat_map(|group| &group.slots)
+        .flat_map(|slot| slot.previous_holders.iter().chain([&slot.holder]))
+        .find(|peer| **peer != id && has_damage(**peer));
+    damaged_peer.map_or(Ok(()), |peer| {
+        Err(Error::Invalid(format!(
+            "{:?} can be needed to repair damaged fragments on {:?}: start it, or pass --accept-data-loss",
+            node.name, state.map.nodes[peer].name
+        )))
+    })
+}

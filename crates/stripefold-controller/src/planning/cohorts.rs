@@ -18,6 +18,7 @@ use crate::state::ClusterState;
 const NARROW_CODE: ErasureCode = ErasureCode { data_count: 4, parity_count: 2 };
 const WIDE_CODE: ErasureCode = ErasureCode { data_count: 8, parity_count: 3 };
 const WIDE_CODE_NODE_COUNT: usize = 48;
+const MIN_WIDE_DATA_COUNT: u8 = 3;
 /// With fewer, one slot is too large a share of a node for even load.
 const MIN_GROUPS_PER_NODE: usize = 24;
 const MAX_GROUPS_PER_NODE: usize = 400;
@@ -48,12 +49,15 @@ pub fn get_current_code(state: &ClusterState) -> Option<ErasureCode> {
     state.map.placement_groups.last().map(|group| group.code)
 }
 
-/// The code to use if there are enough failure domains. The default never returns to 4+2.
+/// The code to use if there are enough failure domains. A write needs m + 1 of a group's slots, so
+/// it survives k - 1 failures. The default is therefore wide only where k is at least 3, and then
+/// never returns to 4+2.
 pub fn choose_preferred_code(state: &ClusterState, settings: &Settings) -> ErasureCode {
-    let is_wide = get_current_code(state)
-        .is_some_and(|code| code.parity_count == WIDE_CODE.parity_count)
-        || (count_members(state) >= WIDE_CODE_NODE_COUNT
-            && count_domains(state) > WIDE_CODE.parity_count.into());
+    let min_domain_count = MIN_WIDE_DATA_COUNT + WIDE_CODE.parity_count;
+    let is_wide = get_current_code(state).is_some_and(|code| {
+        code.parity_count == WIDE_CODE.parity_count && code.data_count >= MIN_WIDE_DATA_COUNT
+    }) || (count_members(state) >= WIDE_CODE_NODE_COUNT
+        && count_domains(state) >= min_domain_count.into());
     settings.erasure_code.unwrap_or(if is_wide { WIDE_CODE } else { NARROW_CODE })
 }
 
@@ -134,7 +138,7 @@ fn add_cohort(
     group_count: usize,
     random: &mut Random,
 ) {
-    let layout = Layout::build(state);
+    let layout = Layout::build(state, &BTreeSet::new());
     let mut domain_weights = vec![0.0; layout.domain_count];
     let mut node_queues: Vec<_> = domain_weights.iter().map(|_| WeightedQueue::default()).collect();
     for (index, node) in layout.nodes.iter().enumerate().filter(|(_, node)| node.can_receive()) {

@@ -1,7 +1,9 @@
 //! Storage nodes with their weights and loads, in dense indexes.
 
+use std::collections::BTreeSet;
+
 use rustc_hash::FxHashMap;
-use stripefold_protocol::{Membership, NodeId, NodeKind};
+use stripefold_protocol::{Membership, NodeId, NodeKind, PlacementGroup};
 
 use crate::state::ClusterState;
 
@@ -16,6 +18,8 @@ pub struct LayoutNode {
     pub membership: Membership,
     pub is_up: bool,
     pub is_full: bool,
+    /// The node has used up even its rebuild reserve. Implies `is_full`.
+    pub is_exhausted: bool,
     /// Incomplete slots that the node holds.
     pub incoming_count: u32,
     /// Incomplete slots of which the node is a previous holder.
@@ -47,7 +51,7 @@ pub struct Layout {
 }
 
 impl Layout {
-    pub fn build(state: &ClusterState) -> Self {
+    pub fn build(state: &ClusterState, exhausted_ids: &BTreeSet<NodeId>) -> Self {
         let cohort_count = state.cohorts.last().map_or(0, |cohort| *cohort as usize + 1);
         let mut domains = FxHashMap::default();
         let mut nodes = Vec::new();
@@ -59,7 +63,8 @@ impl Layout {
                 weight: state.get_node_record(node.id).capacity_bytes.max(1) as f64,
                 membership: node.membership,
                 is_up: node.is_up,
-                is_full: node.used_percent >= FULL_PERCENT,
+                is_full: node.used_percent >= FULL_PERCENT || exhausted_ids.contains(&node.id),
+                is_exhausted: exhausted_ids.contains(&node.id),
                 incoming_count: 0,
                 outgoing_count: 0,
                 slot_counts: vec![0; cohort_count],
@@ -77,6 +82,35 @@ impl Layout {
             }
         }
         Self { nodes, domain_count: domains.len(), cohort_count, indexes }
+    }
+
+    /// The indexes of the nodes that can take the slot, from `first_index` on and wrapping around.
+    /// Each has the number of the group's other slots in its failure domain.
+    pub fn iterate_receivers(
+        &self,
+        group: &PlacementGroup,
+        slot_index: usize,
+        first_index: usize,
+    ) -> impl Iterator<Item = (usize, u8)> {
+        let mut is_excluded = vec![false; self.nodes.len()];
+        let mut domain_counts = vec![0; self.domain_count];
+        for (index, slot) in group.slots.iter().enumerate() {
+            is_excluded[self.get_index(slot.holder)] = true;
+            if index != slot_index {
+                domain_counts[self.get_node(slot.holder).domain] += 1;
+                // A node never stores two fragments of one stripe.
+                for previous_holder in &slot.previous_holders {
+                    is_excluded[self.get_index(*previous_holder)] = true;
+                }
+            }
+        }
+        // With more than m slots, the loss of the failure domain would lose data.
+        let parity_count = group.code.parity_count;
+        (first_index..self.nodes.len())
+            .chain(0..first_index)
+            .filter(move |index| self.nodes[*index].can_receive() && !is_excluded[*index])
+            .map(move |index| (index, domain_counts[self.nodes[index].domain]))
+            .filter(move |(_, domain_count)| *domain_count < parity_count)
     }
 
     /// `id` must be a storage node of the map. Nodes never leave the map.

@@ -5,6 +5,7 @@ pub mod cohorts;
 mod layout;
 pub mod moves;
 pub mod nodes;
+pub mod obstacles;
 pub mod replicas;
 pub mod slots;
 

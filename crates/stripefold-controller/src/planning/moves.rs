@@ -1,10 +1,11 @@
 //! Reassignment of slots: rebuild, drain and rebalancing.
 
 use std::cmp::Reverse;
+use std::collections::BTreeSet;
 
 use rand::Rng;
 use rand::seq::SliceRandom;
-use stripefold_protocol::{Membership, PlacementGroup};
+use stripefold_protocol::{Membership, NodeId, PlacementGroup};
 
 use super::Random;
 use super::layout::{Layout, LayoutNode};
@@ -20,12 +21,18 @@ const SAMPLED_SLOTS_PER_DONOR: usize = 32;
 /// A group index and a slot index.
 type SlotPosition = (usize, usize);
 
-/// Reassigns the slots of nodes that are out. If `move_limit` is not 0 and no rebuild is running,
-/// also starts optional moves, up to that many into and out of each node.
-pub fn plan_moves(state: &mut ClusterState, move_limit: u32, random: &mut Random) {
-    let layout = Layout::build(state);
+/// Reassigns the slots of nodes that are out, and the incomplete ones of `exhausted_ids`. If
+/// `move_limit` is not 0 and no rebuild is running, also starts optional moves, up to that many into
+/// and out of each node.
+pub fn plan_moves(
+    state: &mut ClusterState,
+    move_limit: u32,
+    exhausted_ids: &BTreeSet<NodeId>,
+    random: &mut Random,
+) {
+    let layout = Layout::build(state, exhausted_ids);
     let mut planner = Planner { state, layout, move_limit, random };
-    planner.reassign_lost_slots();
+    planner.reassign_slots();
     if move_limit > 0 && !planner.is_rebuilding() {
         planner.evacuate_slots();
         let has_down_member = planner
@@ -72,9 +79,11 @@ impl Planner<'_> {
     }
 
     /// A group that has lost more than m slots cannot be rebuilt, and must not block the others.
+    /// Nor must a receiver without space, which optional moves can give it.
     fn is_rebuilding(&self) -> bool {
         self.state.map.placement_groups.iter().enumerate().any(|(index, group)| {
-            group.slots.iter().any(|slot| !slot.is_complete)
+            (group.slots.iter())
+                .any(|slot| !slot.is_complete && !self.layout.get_node(slot.holder).is_exhausted)
                 && (1..=group.code.parity_count.into()).contains(&self.count_lost_slots(index))
         })
     }
@@ -112,26 +121,11 @@ impl Planner<'_> {
         (group_index, slot_index): SlotPosition,
         rank: impl Fn(&LayoutNode, u8) -> Option<R>,
     ) -> Option<usize> {
-        let node_count = self.layout.nodes.len();
-        let mut is_excluded = vec![false; node_count];
-        let mut domain_counts = vec![0; self.layout.domain_count];
-        for (index, slot) in self.get_group(group_index).slots.iter().enumerate() {
-            is_excluded[self.layout.get_index(slot.holder)] = true;
-            if index != slot_index {
-                domain_counts[self.layout.get_node(slot.holder).domain] += 1;
-                // A node never stores two fragments of one stripe.
-                for previous_holder in &slot.previous_holders {
-                    is_excluded[self.layout.get_index(*previous_holder)] = true;
-                }
-            }
-        }
-        let first_index = self.random.random_range(0..node_count);
+        let first_index = self.random.random_range(0..self.layout.nodes.len());
+        let group = self.get_group(group_index);
         let mut best = None;
-        for index in (first_index..node_count).chain(0..first_index) {
-            let node = &self.layout.nodes[index];
-            if node.can_receive()
-                && !is_excluded[index]
-                && let Some(rank) = rank(node, domain_counts[node.domain])
+        for (index, domain_count) in self.layout.iterate_receivers(group, slot_index, first_index) {
+            if let Some(rank) = rank(&self.layout.nodes[index], domain_count)
                 && best.as_ref().is_none_or(|(best_rank, _)| rank < *best_rank)
             {
                 best = Some((rank, index));
@@ -140,17 +134,38 @@ impl Planner<'_> {
         best.map(|(_, index)| index)
     }
 
+    /// The slot has fragments that no live node holds.
+    fn is_lost(&self, (group_index, slot_index): SlotPosition) -> bool {
+        let slot = &self.get_group(group_index).slots[slot_index];
+        let mut sources = slot.previous_holders.iter().chain([&slot.holder]);
+        slot.has_lost_fragments || sources.any(|id| !self.layout.get_node(*id).is_up)
+    }
+
+    /// A receiver loses its slot when it runs out of space. It also does so when it goes down while
+    /// it replaces a node that is out, because that slot has already waited for `node_out_timeout`.
+    fn needs_receiver(&self, position: SlotPosition) -> bool {
+        let (group, holder) = (self.get_group(position.0), self.get_holder(position));
+        let slot = &group.slots[position.1];
+        let is_replacement =
+            || slot.previous_holders.iter().any(|id| self.layout.get_node(*id).is_gone());
+        holder.is_gone()
+            || (!slot.is_complete
+                && (holder.is_exhausted || (!holder.is_up && is_replacement()))
+                && self.count_lost_slots(position.0) <= group.code.parity_count.into())
+    }
+
     /// Spreads the rebuild over all nodes rather than filling the emptiest one, because its
-    /// duration is that of the busiest receiver. Without a free failure domain a slot shares one:
-    /// that still restores the tolerance of m node failures. A group that cannot be rebuilt gives
-    /// no slot to an unconfirmed successor, whose new fragments would vanish when the disk returns.
-    fn reassign_lost_slots(&mut self) {
-        if !self.layout.nodes.iter().any(LayoutNode::is_gone) {
+    /// duration is that of the busiest receiver. Without space in a free failure domain a lost slot
+    /// shares one: that still restores the tolerance of m node failures. A group that cannot be
+    /// rebuilt gives no slot to an unconfirmed successor, whose new fragments would vanish when the
+    /// disk returns.
+    fn reassign_slots(&mut self) {
+        if !self.layout.nodes.iter().any(|node| node.is_gone() || node.is_exhausted) {
             return;
         }
         let successor_ids = list_unconfirmed_successors(self.state);
         let slow_ids = self.state.map.policy.slow_nodes.clone();
-        let mut positions = self.list_slots(|position| self.get_holder(position).is_gone());
+        let mut positions = self.list_slots(|position| self.needs_receiver(position));
         positions.sort_by_cached_key(|position| Reverse(self.count_lost_slots(position.0)));
         for position in positions {
             let cohort = self.get_cohort(position.0);
@@ -158,14 +173,19 @@ impl Planner<'_> {
             let parity_count = group.code.parity_count;
             let previous_holders = group.slots[position.1].previous_holders.clone();
             let is_recoverable = self.count_lost_slots(position.0) <= parity_count.into();
+            let (is_lost, is_holder_gone) =
+                (self.is_lost(position), self.get_holder(position).is_gone());
             let receiver = self.choose_receiver(position, |node, domain_count| {
-                let is_eligible = is_recoverable || !successor_ids.contains(&node.id);
-                (is_eligible && domain_count < parity_count).then(|| {
-                    let is_new = !previous_holders.contains(&node.id);
+                let is_new = !previous_holders.contains(&node.id);
+                let is_eligible = (is_recoverable || !successor_ids.contains(&node.id))
+                    && (is_holder_gone || !node.is_exhausted)
+                    // An optional move uses neither a shared failure domain nor a reserve.
+                    && (is_lost || !is_new || (domain_count == 0 && !node.is_full));
+                is_eligible.then(|| {
                     let backlog = f64::from(node.incoming_count + 1) / node.weight;
                     let (is_slow, load) =
                         (slow_ids.contains(&node.id), node.compute_load(cohort, 1));
-                    (domain_count, node.is_full, is_new, is_slow, backlog, load)
+                    (node.is_exhausted, domain_count, node.is_full, is_new, is_slow, backlog, load)
                 })
             });
             if let Some(receiver_index) = receiver {

@@ -28,12 +28,18 @@ struct Farm {
     state: ClusterState,
     domain_count: u64,
     random: Random,
+    exhausted_ids: BTreeSet<NodeId>,
 }
 
 impl Farm {
     fn new(node_count: u64, domain_count: u64) -> Self {
         let random = Random::seed_from_u64(node_count);
-        let mut farm = Self { state: ClusterState::default(), domain_count, random };
+        let mut farm = Self {
+            state: ClusterState::default(),
+            domain_count,
+            random,
+            exhausted_ids: BTreeSet::new(),
+        };
         farm.add_nodes(node_count, 12 << 40);
         farm.plan(0);
         farm
@@ -54,7 +60,7 @@ impl Farm {
     }
 
     fn plan(&mut self, move_limit: u32) {
-        moves::plan_moves(&mut self.state, move_limit, &mut self.random);
+        moves::plan_moves(&mut self.state, move_limit, &self.exhausted_ids, &mut self.random);
         cohorts::create_groups(
             &mut self.state,
             &Settings::default(),
@@ -376,4 +382,67 @@ fn the_shards_of_one_founding_leader_have_the_same_followers() {
         }
         assert!(peers.values().all(|sets| sets.len() == 2 && sets[0] == sets[1]), "{peers:?}");
     }
+}
+
+#[test]
+fn the_default_code_keeps_the_failures_that_writes_tolerate() {
+    for (domain_count, expected) in [(4, "2+2"), (5, "3+2"), (6, "3+3")] {
+        let mut farm = Farm::new(47, domain_count);
+        farm.add_nodes(1, 12 << 40);
+        farm.converge(4);
+        assert_eq!(farm.state.map.get_writable_code().unwrap().to_string(), expected);
+    }
+}
+
+#[test]
+fn a_narrowed_wide_code_of_an_earlier_release_is_replaced() {
+    for (domain_count, old_code, expected) in [(4, "1+3", "2+2"), (5, "2+3", "3+2")] {
+        let mut farm = Farm::new(0, domain_count);
+        farm.add_nodes(48, 12 << 40);
+        let settings = Settings { erasure_code: old_code.parse().ok(), ..Settings::default() };
+        cohorts::create_groups(&mut farm.state, &settings, Duration::MAX, &mut farm.random);
+        assert_eq!(farm.state.map.get_writable_code().unwrap().to_string(), old_code);
+        (0..2).for_each(|_| farm.plan(0));
+        for group in &farm.state.map.placement_groups {
+            assert_eq!(group.is_writable, group.code.to_string() == expected);
+        }
+    }
+}
+
+#[test]
+fn lost_slots_leave_an_exhausted_receiver_for_shared_domains() {
+    let mut farm = Farm::new(12, 6);
+    let (failed_node, sibling) = (farm.get_id(0), farm.get_id(6));
+    nodes::mark_out(&mut farm.state, failed_node);
+    farm.plan(4);
+    assert!(farm.list_incomplete_slots().iter().all(|(holder, _)| *holder == sibling));
+    farm.exhausted_ids.insert(sibling);
+    farm.plan(4);
+    assert!(farm.list_incomplete_slots().iter().all(|(holder, _)| *holder != sibling));
+    farm.converge(4);
+    assert!(!farm.state.count_assignments().contains_key(&failed_node));
+    farm.add_nodes(1, 12 << 40);
+    farm.converge(4);
+    farm.check_domains();
+}
+
+#[test]
+fn a_drain_without_space_is_reported_and_continues_on_an_added_node() {
+    let mut farm = Farm::new(12, 6);
+    let (drained_node, sibling) = (farm.get_id(0), farm.get_id(6));
+    let count_warnings =
+        |farm: &Farm| obstacles::describe_stalled_drains(&farm.state, &farm.exhausted_ids).len();
+    farm.state.edit_node(drained_node).unwrap().membership = Membership::Draining;
+    farm.plan(4);
+    assert_eq!(count_warnings(&farm), 0);
+    farm.exhausted_ids.insert(sibling);
+    farm.plan(4);
+    farm.check_domains();
+    assert_eq!(count_warnings(&farm), 1);
+    farm.add_nodes(1, 12 << 40);
+    farm.plan(4);
+    assert_eq!(count_warnings(&farm), 0);
+    assert!(farm.list_incomplete_slots().iter().all(|(holder, _)| *holder != sibling));
+    farm.converge(4);
+    assert!(!farm.state.count_assignments().contains_key(&drained_node));
 }

@@ -45,6 +45,7 @@ pub struct StorageState {
     pub id: NodeId,
     pub log_counter: u64,
     pub fragment_count: u64,
+    pub damaged_fragment_count: u64,
     pub is_rebuild_stalled: bool,
     /// Requests to the node fail, while its heartbeats continue.
     pub is_unreachable: bool,
@@ -327,6 +328,7 @@ async fn run_storage(
                 available_bytes: 1 << 39,
                 stored_bytes: fragment_count * 1000,
                 fragment_count,
+                damaged_fragment_count: state.lock().damaged_fragment_count,
                 ..StorageUsage::default()
             },
             completed_slots,

@@ -1,7 +1,7 @@
 //! Failure detection and membership of storage nodes.
 
 use stripefold_protocol::controller::{Administer, ClusterStatus, Health, HeartbeatVerdict};
-use stripefold_protocol::{Error, Membership, NodeKind};
+use stripefold_protocol::{Error, Membership, NodeConfig, NodeKind};
 
 use crate::harness::*;
 
@@ -188,5 +188,134 @@ fn maintenance_delays_a_rebuild_until_its_end_or_a_second_failure() {
         begin_maintenance(&cluster.storage[1], 100 * NODE_OUT_TIMEOUT).await;
         cluster.storage[2].machine.kill();
         cluster.wait_until_settled(NODE_OUT_TIMEOUT).await;
+    });
+}
+
+#[test]
+fn removal_counts_no_silent_node_as_a_source() {
+    run_scenario(3, 6, async |cluster| {
+        let id = cluster.storage[0].get_id();
+        cluster.storage[0].machine.kill();
+        cluster.world.sleep(5 * SECOND).await;
+        cluster.storage[1..4].iter().for_each(|node| node.machine.kill());
+        // The leader changes twice in this time, because most storage nodes are silent.
+        for _ in 0..50 {
+            let removal = cluster.administer(Administer::RemoveNode(id)).await;
+            assert!(matches!(removal, Err(Error::Invalid(_))), "{removal:?}");
+            cluster.world.sleep(SECOND).await;
+        }
+    });
+}
+
+#[test]
+fn removal_needs_accepted_loss_while_a_group_peer_has_damage() {
+    run_scenario(3, 6, async |cluster| {
+        let id = cluster.storage[0].get_id();
+        cluster.storage[0].machine.kill();
+        cluster.storage[1].state.lock().damaged_fragment_count = 1;
+        cluster.world.sleep(5 * SECOND).await;
+        let removal = cluster.administer(Administer::RemoveNode(id)).await;
+        assert!(matches!(removal, Err(Error::Invalid(_))), "{removal:?}");
+        cluster.administer(Administer::AbandonNode(id)).await.unwrap();
+    });
+}
+
+#[test]
+fn a_slot_is_assigned_again_when_its_receiver_goes_down() {
+    run_scenario(3, 9, async |cluster| {
+        let failed_id = cluster.storage[0].get_id();
+        cluster.storage[1].state.lock().is_rebuild_stalled = true;
+        cluster.storage[0].machine.kill();
+        cluster.world.sleep(NODE_OUT_TIMEOUT + 6 * SECOND).await;
+        assert!(count_assignments(&cluster.get_status().await.unwrap(), failed_id) > 0);
+        // The receiver is not out before a sixth of `node_out_timeout`, even if it is urgent.
+        let receiver_id = cluster.storage[1].get_id();
+        cluster.storage[1].machine.kill();
+        let map = cluster.admin.wait_for_map(|map| !map.nodes[&receiver_id].is_up).await;
+        cluster.world.sleep(SECOND).await;
+        let groups = cluster.fetch_map().await.placement_groups.clone();
+        let mut slots = groups.iter().flat_map(|group| &group.slots);
+        assert_eq!(map.nodes[&receiver_id].membership, Membership::In);
+        assert!(slots.all(|slot| slot.is_complete || slot.holder != receiver_id));
+    });
+}
+
+#[test]
+fn a_silent_failure_domain_with_most_nodes_is_rebuilt() {
+    run_scenario(3, 15, async |cluster| {
+        for node in &cluster.storage[..8] {
+            let config = cluster.configure_node(&node.machine);
+            cluster.start_configured_storage(
+                node,
+                NodeConfig { failure_domain: "rack".into(), ..config },
+            );
+        }
+        cluster.world.sleep(5 * SECOND).await;
+        let is_spread = |status: &ClusterStatus| {
+            status.incomplete_slot_count == 0
+                && status.warnings.iter().all(|text| !text.contains("two slots"))
+        };
+        cluster.wait_for_status(60 * SECOND, is_spread).await;
+        cluster.storage[..8].iter().for_each(|node| node.machine.cut_power());
+        cluster.wait_until_settled(2 * NODE_OUT_TIMEOUT).await;
+    });
+}
+
+#[test]
+fn a_node_is_rebuilt_although_the_metadata_nodes_keep_restarting() {
+    run_scenario(3, 8, async |cluster| {
+        cluster.storage[0].machine.kill();
+        for _ in 0..5 {
+            cluster.world.sleep(NODE_OUT_TIMEOUT).await;
+            cluster.metadata.iter().for_each(|machine| cluster.start_metadata(machine));
+        }
+        let status = cluster.get_status().await.unwrap();
+        assert_eq!(count_assignments(&status, cluster.storage[0].get_id()), 0);
+    });
+}
+
+#[test]
+fn a_node_that_keeps_restarting_is_rebuilt() {
+    for outage in [SECOND / 2, NODE_OUT_TIMEOUT / 2] {
+        run_scenario(3, 8, async |cluster| {
+            let groups = cluster.fetch_map().await.placement_groups.clone();
+            for restart_count in 0.. {
+                cluster.storage[0].machine.kill();
+                cluster.world.sleep(outage).await;
+                cluster.start_storage(&cluster.storage[0]);
+                cluster.world.sleep(SECOND).await;
+                if cluster.fetch_map().await.placement_groups != groups {
+                    return assert!(restart_count >= 2);
+                }
+                assert!(restart_count < 25, "no slot was reassigned");
+            }
+        });
+    }
+}
+
+#[test]
+fn outages_that_are_node_out_timeout_apart_start_no_rebuild() {
+    run_scenario(3, 8, async |cluster| {
+        let groups = cluster.fetch_map().await.placement_groups.clone();
+        for _ in 0..3 {
+            cluster.storage[0].machine.kill();
+            cluster.world.sleep(NODE_OUT_TIMEOUT).await;
+            cluster.start_storage(&cluster.storage[0]);
+            cluster.world.sleep(NODE_OUT_TIMEOUT + SECOND).await;
+        }
+        assert_eq!(cluster.fetch_map().await.placement_groups, groups);
+    });
+}
+
+#[test]
+fn the_status_explains_a_rebuild_without_a_receiver() {
+    run_scenario(3, 6, async |mut cluster| {
+        cluster.storage[0].machine.kill();
+        let has_explanation = |status: &ClusterStatus| {
+            status.problems.iter().any(|text| text.contains("can receive 24 lost slots"))
+        };
+        cluster.wait_for_status(2 * NODE_OUT_TIMEOUT, has_explanation).await;
+        cluster.add_storage();
+        cluster.wait_until_settled(5 * SECOND).await;
     });
 }

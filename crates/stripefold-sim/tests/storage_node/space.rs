@@ -1,9 +1,9 @@
 use bytesize::ByteSize;
-use stripefold_protocol::{Errno, InodeId};
+use stripefold_protocol::{Errno, InodeId, NodeKind, Settings};
 use stripefold_sim::checks::remove_tree;
 use stripefold_sim::create_location;
 
-use crate::{Fixture, TIMEOUT, run_scenario};
+use crate::{Fixture, TIMEOUT, run_scenario, run_scenario_on_cluster};
 
 fn measure_disk_usage(fixture: &Fixture) -> u64 {
     fixture.nodes.iter().map(|node| node.machine.get_disk().get_used_bytes()).sum()
@@ -101,6 +101,39 @@ fn fragments_of_a_dead_client_are_swept() {
             fixture.nodes.iter().for_each(|node| node.start());
             fixture.wait_for_redundancy().await;
             fixture.wait_for_stored_bytes(committed_bytes).await;
+        },
+    );
+}
+
+#[test]
+fn rebuild_onto_a_full_node_is_reported_and_continues_on_an_added_node() {
+    run_scenario_on_cluster(
+        |options| options.storage_node_count = 6,
+        async |fixture| {
+            for _ in 0..60 {
+                fixture.write_file(400_000).await.unwrap();
+            }
+            let settings = fixture.cluster.get_settings().clone();
+            let small_node = fixture.cluster.add_node(NodeKind::Storage);
+            small_node.start_with_settings(Settings {
+                storage_capacity: Some(ByteSize::mib(3)),
+                ..settings
+            });
+            fixture.nodes[0].machine.kill();
+            let check_status = async || {
+                let problems = fixture.cluster.get_status().await?.problems;
+                anyhow::ensure!(
+                    problems.iter().any(|text| text.contains("disk is full")),
+                    "{problems:?}"
+                );
+                Ok(())
+            };
+            fixture.cluster.wait_until_ok("report of the full disk", TIMEOUT, check_status).await;
+            fixture.cluster.add_node(NodeKind::Storage);
+            fixture.cluster.wait_until_healthy(TIMEOUT).await;
+            fixture.wait_for_redundancy().await;
+            fixture.nodes[1..3].iter().for_each(|node| node.machine.kill());
+            fixture.verify_files().await;
         },
     );
 }

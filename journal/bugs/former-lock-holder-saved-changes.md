@@ -17,6 +17,9 @@ grants a conflicting lock. If a row is gone, the mount is fenced. `restart-mount
 | Fence only when the expiry is noticed | A commit in another shard opens a new session there and comes first |
 | Evict the client in all shards before the lock passes | It needs no timing. But a shard cannot tell an unused grant from a held lock, and the grant would wait for every shard |
 
+The first version killed the former holder with `SIGBUS`, because a fenced mount refused to load the page that it stored to. Open
+files now still load their pages, and `msync` reports the loss.
+
 What remains is a request that the network delays by 25 s, to a shard whose session outlasts that of the lock.
 
 **Cost.** A lock that passes on during a pause now fences the whole mount. Before protocol version 4 is active, each expiry with a

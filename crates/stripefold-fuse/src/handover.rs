@@ -249,6 +249,8 @@ impl Resumption {
             return Err(io::Error::last_os_error());
         }
         adapter.connect_notifier(&session)?;
+        // Before the client, whose pins ask which inodes the kernel has.
+        *adapter.kernel_permissions.0.lock() = saved.permissions;
         adapter.client.restore_state(saved.client);
         // One channel is that of the restart. A job with another can have seen the lost changes.
         let is_still_fenced = saved.is_fenced && saved.channels.len() > 1;
@@ -262,7 +264,6 @@ impl Resumption {
         adapter.acls.filter.restore_state(saved.acl_filter);
         adapter.overlay_directories.restore_state(saved.overlay_filter);
         adapter.snapshots.restore_state(saved.snapshot_connections)?;
-        *adapter.kernel_permissions.0.lock() = saved.permissions;
         let binding = saved.binding.map(|(path, device)| {
             adapter.binding.get_or_init(|| RootBinding { mountpoint: path.into(), device }).clone()
         });

@@ -113,6 +113,13 @@ impl KernelFiles for MountFiles {
         })
     }
 
+    fn has_inode(&self, inode: InodeId) -> bool {
+        self.0.upgrade().is_some_and(|adapter| {
+            let id = adapter.coherence.get_kernel_id(inode);
+            adapter.kernel_permissions.0.lock().contains_key(&id)
+        })
+    }
+
     fn can_have_dirty_pages(&self) -> bool {
         self.0.upgrade().is_some_and(|adapter| !adapter.client.list_mapped_files().is_empty())
     }

@@ -102,7 +102,7 @@ impl ShardCache {
         name: &Name,
         is_directory: bool,
         time: Timestamp,
-    ) -> Option<()> {
+    ) -> Option<Arc<Inode>> {
         let directory = partition.directory;
         let Entry { inode: id, kind } = self.find_name(partition, name)??;
         if is_directory != (kind == FileKind::Directory) {
@@ -118,7 +118,8 @@ impl ShardCache {
         let (grant_index, end) = self.begin_operation(&[directory, covering_directory], false)?;
         let preconditions = [Some((id, inode.ctime)), None];
         (inode.link_count, inode.ctime) = (0, inode.ctime.max(time));
-        self.log.overlay.set_inode(Arc::new(inode), end);
+        let inode = Arc::new(inode);
+        self.log.overlay.set_inode(inode.clone(), end);
         self.log.overlay.set_name((directory, name), None, time, end);
         if let Some(mut parent) = parent {
             parent.link_count -= 1;
@@ -131,7 +132,7 @@ impl ShardCache {
             LoggedOperation { grant_index, time, inode: id, change },
             preconditions,
         );
-        Some(())
+        Some(inode)
     }
 
     /// Renames a file with one name within this shard.

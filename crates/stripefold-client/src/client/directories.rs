@@ -105,7 +105,9 @@ impl DirectoryStream {
 
 impl Client {
     pub fn open_directory(&self, directory: InodeId) -> DirectoryHandle {
-        DirectoryHandle(self.0.directory_handles.insert(OpenDirectory::new(directory)))
+        let handle = self.0.directory_handles.insert(OpenDirectory::new(directory));
+        self.0.metadata.pin_open_directory(handle, directory);
+        DirectoryHandle(handle)
     }
 
     /// Fails with `NotFound` unless an entry of `directory` refers to `inode`.
@@ -203,6 +205,7 @@ impl Client {
     }
 
     pub fn release_directory(&self, handle: DirectoryHandle) {
+        self.0.metadata.kernel_pins.remove_directory(handle.0);
         drop(self.0.directory_handles.remove(handle.0));
     }
 

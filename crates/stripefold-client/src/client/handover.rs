@@ -27,6 +27,8 @@ pub struct SavedClient {
     /// The handles of those with a pin.
     #[serde(default)]
     pinned_directories: Vec<u64>,
+    #[serde(default)]
+    kernel_pins: Vec<InodeId>,
     last_file_handle: u64,
     last_directory_handle: u64,
     last_failure: Option<Error>,
@@ -98,6 +100,7 @@ impl Client {
             pinned_directories: (directories.list_entries().iter())
                 .filter_map(|(id, open)| open.pin.get().and(Some(*id)))
                 .collect(),
+            kernel_pins: self.0.metadata.kernel_pins.list_inodes(),
             last_file_handle: files.last_id.load(SeqCst),
             last_directory_handle: directories.last_id.load(SeqCst),
             last_failure: self.0.files.get_failure(),
@@ -121,7 +124,9 @@ impl Client {
         self.0.files.set_failure(saved.last_failure);
         self.0.file_handles.last_id.store(saved.last_file_handle, SeqCst);
         self.0.directory_handles.last_id.store(saved.last_directory_handle, SeqCst);
+        saved.kernel_pins.into_iter().for_each(|id| self.0.metadata.add_kernel_pin(id));
         for (id, directory) in saved.directories {
+            self.0.metadata.pin_open_directory(id, directory);
             let open = OpenDirectory::new(directory);
             if saved.pinned_directories.contains(&id) {
                 let inode = &open.pin.get_or_init(|| self.create_directory_pin(directory)).1;

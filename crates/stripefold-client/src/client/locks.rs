@@ -13,6 +13,7 @@ const WOULD_BLOCK: Result<()> = Err(Error::Posix(Errno::WouldBlock));
 impl Client {
     /// Only the first call has an effect.
     pub fn set_kernel_files(&self, kernel: Arc<dyn KernelFiles>) {
+        self.0.metadata.kernel_pins.kernel.get_or_init(|| kernel.clone());
         self.0.locks.kernel.get_or_init(|| kernel);
     }
 

@@ -111,6 +111,7 @@ impl Client {
         name: &Name,
         inode: Arc<Inode>,
     ) -> EntryReply {
+        self.0.metadata.pin_named_inode(&inode);
         let entry = Entry { inode: inode.id, kind: inode.kind };
         let validity = self.allow_kernel_name(partition, name, Some(entry));
         EntryReply { attributes: self.create_attribute_reply(inode), validity }
@@ -295,21 +296,27 @@ impl Client {
 
     /// Under a write lease, this and [`Self::remove_directory`] return before their commit.
     pub async fn unlink(&self, directory: InodeId, name: &Name) -> Result<()> {
-        self.0.metadata.record_usage_release();
-        if self.0.metadata.log_removal(directory, name, false).await.is_some() {
-            return Ok(());
-        }
-        let create_operation = || Operation::Unlink { directory, name: name.clone() };
-        self.mutate_name(directory, name, create_operation).await.map(drop)
+        self.remove_name(directory, name, false).await
     }
 
     pub async fn remove_directory(&self, directory: InodeId, name: &Name) -> Result<()> {
-        self.0.metadata.record_usage_release();
-        if self.0.metadata.log_removal(directory, name, true).await.is_some() {
+        self.remove_name(directory, name, true).await
+    }
+
+    async fn remove_name(&self, directory: InodeId, name: &Name, is_directory: bool) -> Result<()> {
+        let metadata = &self.0.metadata;
+        metadata.record_usage_release();
+        if let Some(inode) = metadata.log_removal(directory, name, is_directory).await {
+            metadata.pin_removed_inode(&inode);
             return Ok(());
         }
-        let create_operation = || Operation::RemoveDirectory { directory, name: name.clone() };
-        self.mutate_name(directory, name, create_operation).await.map(drop)
+        let create_operation = || match is_directory {
+            true => Operation::RemoveDirectory { directory, name: name.clone() },
+            false => Operation::Unlink { directory, name: name.clone() },
+        };
+        let effects = self.mutate_name(directory, name, create_operation).await?;
+        effects.inodes.iter().for_each(|inode| metadata.pin_removed_inode(inode));
+        Ok(())
     }
 }
 

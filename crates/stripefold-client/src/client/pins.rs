@@ -22,6 +22,9 @@ const MIN_CHECK_INTERVAL: Tunable = Tunable::from_millis(5);
 /// Repeats the wakeup of a round, which skips a shard that is still busy.
 const PIN_RETRY_INTERVAL: Tunable = Tunable::from_millis(20);
 
+/// How long the kernel usually takes at most to forget a removed inode after its last use.
+const FORGET_DELAY: Tunable = Tunable::from_millis(50);
+
 /// The pin of an open inode.
 pub(super) struct Pin {
     metadata: Arc<Metadata>,
@@ -165,11 +168,16 @@ struct ShardPins {
 pub(super) async fn maintain_pins(metadata: Arc<Metadata>, open_inodes: Arc<OpenInodes>) {
     let runtime = metadata.get_runtime();
     let mut shards = BTreeMap::<ShardId, Arc<Mutex<ShardPins>>>::new();
+    let mut should_repeat = false;
     loop {
         let retention = metadata.get_garbage_retention();
         runtime.sleep(MIN_CHECK_INTERVAL.get_value()).await;
-        let interval = compute_pin_check_interval(retention);
-        drop(runtime.run_with_timeout(interval, metadata.pins_outdated.notified()).await);
+        let mut interval = compute_pin_check_interval(retention);
+        if std::mem::take(&mut should_repeat) {
+            interval = interval.min(FORGET_DELAY.get_value());
+        }
+        let is_woken =
+            runtime.run_with_timeout(interval, metadata.pins_outdated.notified()).await.is_ok();
         let _restoration = metadata.restoration.lock();
         let has_pins = |session: &Arc<Session>| !session.pinned_inodes.lock().is_empty();
         shards.retain(|_, pins| {
@@ -196,6 +204,26 @@ pub(super) async fn maintain_pins(metadata: Arc<Metadata>, open_inodes: Arc<Open
             if pin.is_required.fetch_or(is_due, Ordering::Relaxed) || is_due {
                 required.entry(shard).or_default().insert(inode.id, pin.logged.clone());
             } else if request.is_some() {
+                requests.remove(&shard);
+            }
+        }
+        for (id, time) in metadata.kernel_pins.update_pins() {
+            let shard = id.get_shard();
+            let request = requests.get(&shard).map(|(_, request)| request);
+            let is_urgent =
+                request.is_some_and(|request| is_pin_request_urgent(&map, request.latest_request));
+            let session = metadata.find_shard_session(shard);
+            let is_pinned =
+                session.is_some_and(|session| session.pinned_inodes.lock().contains_key(&id));
+            // The kernel forgets most of these within milliseconds, and frees a file after its release.
+            let is_recent = runtime.now() - time < FORGET_DELAY.get_value();
+            should_repeat |= is_woken && (is_pinned || is_recent);
+            if is_pinned
+                || is_urgent && !is_recent
+                || runtime.now() - time >= compute_pin_age(retention)
+            {
+                required.entry(shard).or_default().entry(id).or_default();
+            } else if request.is_some_and(|request| time <= request.arrival_time) {
                 requests.remove(&shard);
             }
         }

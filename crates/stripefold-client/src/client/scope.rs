@@ -53,8 +53,9 @@ pub(super) async fn retain_capabilities(metadata: Arc<Metadata>, open_inodes: Ar
     let Some(table) = metadata.get_cluster().get_rpc().get_capabilities() else { return };
     loop {
         table.generation_ended.notified().await;
-        for inode in open_inodes.list_all() {
-            table.find_capability(&Access::Inode(inode.id, Permission::Inspect));
+        let ids = open_inodes.list_all().into_iter().map(|inode| inode.id);
+        for id in ids.chain(metadata.kernel_pins.list_inodes()) {
+            table.find_capability(&Access::Inode(id, Permission::Inspect));
         }
         metadata.evict_all_scopes();
     }

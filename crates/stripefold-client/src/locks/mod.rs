@@ -29,10 +29,13 @@ use crate::data::Files;
 use crate::metadata::Metadata;
 use crate::striped::Striped;
 
-/// What locks need from the layer above the client, which is the kernel in a mount.
+/// What locks and pins need from the layer above the client, which is the kernel in a mount.
 pub trait KernelFiles: Send + Sync + 'static {
     /// Completes once the client has received the earlier stores to all shared mappings.
     fn write_back_pages(&self) -> BoxFuture<'static, ()>;
+
+    /// True until the kernel has forgotten `inode`.
+    fn has_inode(&self, inode: InodeId) -> bool;
 
     /// True if a shared mapping can have stores that the client has not received.
     fn can_have_dirty_pages(&self) -> bool;

@@ -29,11 +29,22 @@ impl Metadata {
         seen_index: u64,
         index: u64,
     ) -> Result<()> {
+        self.check_no_rollback(shard, seen_index, index)?;
+        self.check_not_fenced()
+    }
+
+    /// Like [`Self::check_index`], but passes in a client with another kind of fence.
+    pub(super) fn check_no_rollback(
+        self: &Arc<Self>,
+        shard: ShardId,
+        seen_index: u64,
+        index: u64,
+    ) -> Result<()> {
         if index < seen_index || (seen_index > 0 && get_timeline(index) > get_timeline(seen_index))
         {
             self.fence_client(FenceReason::Rollback { shard, seen_index });
         }
-        self.check_not_fenced()?;
+        self.check_restartable()?;
         self.observe_index(shard, index);
         Ok(())
     }

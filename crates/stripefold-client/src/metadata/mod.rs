@@ -8,6 +8,7 @@ mod exposure;
 mod fence;
 mod held_locks;
 mod history;
+mod kernel_pins;
 mod leases;
 mod log;
 mod maintenance;
@@ -76,6 +77,7 @@ pub(crate) struct Metadata {
     /// shard has unconfirmed ones.
     claim_lock: Mutex<()>,
     pub pins_outdated: Notify,
+    pub kernel_pins: kernel_pins::KernelPins,
     session_expired: Notify,
     /// The start times of the running mutations that remove a name, in ascending order.
     pub removal_times: Mutex<Vec<Instant>>,
@@ -146,6 +148,7 @@ impl Metadata {
             lock_sessions: Default::default(),
             claim_lock: Mutex::new(()),
             pins_outdated: Notify::new(),
+            kernel_pins: Default::default(),
             session_expired: Notify::new(),
             removal_times: Mutex::default(),
             restoration: Mutex::new(()),

@@ -31,7 +31,12 @@ impl Metadata {
     where
         R: Request<Response = Versioned<T>>,
     {
-        self.check_not_fenced()?;
+        // A fenced client still loads the pages of open files, since a failure would be a `SIGBUS`.
+        let check_fence = || match R::METHOD == GetExtents::METHOD {
+            true => self.check_restartable(),
+            false => self.check_not_fenced(),
+        };
+        check_fence()?;
         let (mut deadline, seen_index) = (self.create_deadline(), self.get_seen_index(shard));
         let query = |deadline| self.cluster.call_leader(shard, request, deadline);
         let result = retry_after_pauses(self.get_runtime(), &mut deadline, query).await;
@@ -43,8 +48,8 @@ impl Metadata {
             self.record_split(*directory, partitions);
         }
         let reply = result?;
-        self.check_index(shard, seen_index, reply.index)?;
-        Ok(reply)
+        self.check_no_rollback(shard, seen_index, reply.index)?;
+        check_fence().map(|()| reply)
     }
 
     pub(super) fn record_split(self: &Arc<Self>, directory: InodeId, partitions: &[ShardId]) {

@@ -81,13 +81,13 @@ impl Metadata {
         directory: InodeId,
         name: &Name,
         is_directory: bool,
-    ) -> Option<()> {
+    ) -> Option<Arc<Inode>> {
         let partition = self.locate_name(directory, name);
         let log =
             |cache: &mut ShardCache, time| cache.log_removal(partition, name, is_directory, time);
-        self.log_change(partition.shard, directory, log).await?;
+        let inode = self.log_change(partition.shard, directory, log).await?;
         self.refresh_directory_times(directory);
-        Some(())
+        Some(inode)
     }
 
     pub async fn log_attributes(

@@ -284,3 +284,20 @@ fn lock_whose_reply_outlasts_its_session_is_taken_again() {
         assert_eq!(a.client.read(paused.handle, 0, 1).await.unwrap(), [7].as_slice());
     });
 }
+
+#[test]
+#[should_panic(expected = "deadlock")]
+fn known_issue_one_request_of_a_deadlock_fails() {
+    run_default_scenario(async |scenario @ Scenario { a, b, .. }| {
+        let (first, second) = open_on_both(scenario).await;
+        let locks = [0, 1].map(|byte| FileLock::for_range(LockMode::Exclusive, byte, byte));
+        a.client.set_lock(first.handle, locks[0]).await.unwrap();
+        b.client.set_lock(second.handle, locks[1]).await.unwrap();
+        tokio::select! {
+            biased;
+            result = a.client.wait_for_lock(first.handle, locks[1]) => assert!(result.is_err()),
+            result = b.client.wait_for_lock(second.handle, locks[0]) => assert!(result.is_err()),
+            () = scenario.sleep(AFTER_SESSION_TIMEOUT) => panic!("the deadlock is not detected"),
+        }
+    });
+}

@@ -98,6 +98,29 @@ fn takeover_fences_a_silent_owner() {
 }
 
 #[test]
+fn takeover_ends_the_write_leases_of_the_former_owner() {
+    run_default_scenario(async |scenario @ Scenario { cluster, a, b }| {
+        let (tree, location) = own_tree(scenario).await;
+        cluster.get_world().get_network().isolate_machine(&a.machine);
+        b.client.change_ownership(tree, OwnershipChange::TakeOver).await.unwrap();
+        assert_eq!(b.lookup(&location).await, Ok(None));
+        let claim = a.create_exclusively(&location).now_or_never();
+        assert!(claim.is_none(), "[close-to-open] the former owner has created a hidden name");
+    });
+}
+
+#[test]
+#[should_panic(expected = "Busy")]
+fn known_issue_tree_of_a_dead_owner_is_available_after_a_lease_term() {
+    run_default_scenario(async |scenario @ Scenario { a, b, .. }| {
+        let (_, location) = own_tree(scenario).await;
+        a.machine.kill();
+        scenario.sleep(2 * LEASE_TERM).await;
+        assert_eq!(b.lookup(&location).await, Ok(None));
+    });
+}
+
+#[test]
 fn ownership_ends_with_the_session_of_a_dead_owner() {
     run_default_scenario(async |scenario @ Scenario { cluster, a, b }| {
         let (tree, log) = own_tree(scenario).await;

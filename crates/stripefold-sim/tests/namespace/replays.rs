@@ -217,3 +217,31 @@ fn chmod_of_a_failed_commit_replaces_no_later_one() {
         assert_eq!(a.client.find_fence(), Some(FenceReason::LostChanges));
     });
 }
+
+#[test]
+#[should_panic(expected = "misses an unlink")]
+fn known_issue_other_mounts_see_an_unlink_of_a_silent_mount() {
+    run_default_scenario(async |Scenario { cluster, a, b }| {
+        let (_, files) = create_leased_directory(a, "tree").await;
+        cluster.get_world().get_network().isolate_machine(&a.machine);
+        if a.remove_without_sync(&files[0], FileKind::Regular).await.is_ok() {
+            assert_eq!(b.lookup(&files[0]).await, Ok(None), "another mount misses an unlink");
+        }
+    });
+}
+
+#[test]
+#[should_panic(expected = "fenced")]
+fn known_issue_log_is_replayed_after_a_split_of_its_directory() {
+    let configure = |settings: &mut Settings| settings.directory_split_entries = 64;
+    run_scenario(1, configure, async |scenario @ Scenario { cluster, a, b }| {
+        let (directory, _) = create_leased_directory(a, "tree").await;
+        let files = create_files(a, directory, "more", 16).await;
+        cluster.get_world().get_network().isolate_machine(&a.machine);
+        files.iter().for_each(|file| unlink_locally(a, file));
+        create_files(b, directory, "other", 128).await;
+        scenario.sleep(LEASE_TERM).await;
+        cluster.get_world().get_network().heal_partitions();
+        a.client.sync_all().await.unwrap();
+    });
+}

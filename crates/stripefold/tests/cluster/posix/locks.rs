@@ -266,7 +266,7 @@ fn store_to_a_mapping_does_not_bypass_a_lost_lock() {
         .with_setting("lease_term=1s")
         .start();
     let [a, b] = cluster.get_mounts().map(|mount| mount.join("file"));
-    save_file(&a, "......").unwrap();
+    save_file(&a, [b'.'; 4096]).unwrap();
     let stale = open_read_write(&a);
     let mapping = SharedMapping::new(&stale, 6, true).unwrap();
     stale.lock().unwrap();
@@ -277,9 +277,13 @@ fn store_to_a_mapping_does_not_bypass_a_lost_lock() {
     successor.write_all_at(b"second", 0).unwrap();
     successor.sync_all().unwrap();
     cluster.resume_process("mount-0");
+    assert_errno(fs::create_dir(a.with_file_name("done")), libc::EIO);
+    // The page has to be loaded again.
+    rustix::fs::fadvise(&stale, 0, None, rustix::fs::Advice::DontNeed).unwrap();
+    mapping.store_bytes(0, b"latest");
     stale.unlock().unwrap();
     assert_errno(stale.sync_all(), libc::EIO);
-    assert_eq!(fs::read_to_string(b).unwrap(), "second");
+    assert_eq!(&fs::read(b).unwrap()[..7], b"second.");
 }
 
 #[test]

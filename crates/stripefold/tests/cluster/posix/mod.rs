@@ -20,6 +20,7 @@ mod moved_directories;
 mod outages;
 mod owned_trees;
 mod permissions;
+mod removed_inodes;
 mod restarts;
 mod shared_directories;
 mod shared_mapping;

@@ -1,0 +1,73 @@
+//! Descriptors for which the kernel sends no OPEN, after the removal of their inode.
+
+use std::fs::{self, File};
+use std::os::fd::AsRawFd;
+use std::os::unix::fs::{MetadataExt, OpenOptionsExt};
+use std::path::Path;
+
+use stripefold_protocol::InodeId;
+
+use super::support::*;
+use crate::harness::{TestCluster, wait_until};
+
+fn open_with_flags(path: &Path, flags: i32) -> File {
+    File::options().read(true).custom_flags(flags).open(path).unwrap()
+}
+
+fn start_cluster() -> TestCluster {
+    TestCluster::configure().with_setting("garbage_retention=2s").start()
+}
+
+fn count_inodes(mount: &Path) -> u64 {
+    let statistics = rustix::fs::statvfs(mount).unwrap();
+    statistics.f_files - statistics.f_ffree
+}
+
+/// Returns once the root directory's shard has purged an inode that was removed after the call.
+fn wait_for_purge(mount: &Path, other_mount: &Path) {
+    save_file(mount.join("probe"), "").unwrap();
+    let probe = open_with_flags(&mount.join("probe"), libc::O_PATH);
+    assert_eq!(InodeId(probe.metadata().unwrap().ino()).get_shard(), InodeId::ROOT.get_shard());
+    fs::remove_file(other_mount.join("probe")).unwrap();
+    wait_until("the probe is purged", || probe.metadata().is_err());
+}
+
+#[test]
+fn fifos_directories_and_path_descriptors_outlast_their_removal() {
+    let cluster = start_cluster();
+    let [a, b] = cluster.get_mounts();
+    run_script(&a, "mkfifo fifo remote_fifo; mkdir directory remote_directory; echo data > file");
+    let files = [
+        ("fifo", libc::O_NONBLOCK),
+        ("remote_fifo", libc::O_NONBLOCK),
+        ("directory", 0),
+        ("remote_directory", 0),
+        ("file", libc::O_PATH),
+    ]
+    .map(|(name, flags)| open_with_flags(&a.join(name), flags));
+    run_script(&a, "rm -d fifo directory file");
+    run_script(&b, "rm -d remote_fifo remote_directory");
+    (0..2).for_each(|_| wait_for_purge(&a, &b));
+    for file in &files {
+        assert_eq!(file.metadata().unwrap().nlink(), 0, "{file:?}");
+    }
+    let path = format!("/proc/self/fd/{}", files[4].as_raw_fd());
+    assert_eq!(fs::read_to_string(path).unwrap(), "data\n");
+    drop(files);
+    // The kernel keeps the FIFO that the other mount has removed until it looks its name up.
+    wait_until("only the root is left", || {
+        !a.join("remote_fifo").exists() && count_inodes(&b) == 1
+    });
+}
+
+#[test]
+#[should_panic(expected = "Stale")]
+fn known_issue_path_descriptor_outlasts_a_removal_by_another_mount() {
+    let cluster = start_cluster();
+    let [a, b] = cluster.get_mounts();
+    save_file(a.join("file"), "data").unwrap();
+    let file = open_with_flags(&a.join("file"), libc::O_PATH);
+    fs::remove_file(b.join("file")).unwrap();
+    wait_for_purge(&a, &b);
+    assert_eq!(file.metadata().unwrap().nlink(), 0);
+}

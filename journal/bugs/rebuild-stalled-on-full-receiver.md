@@ -11,3 +11,5 @@ receiver fills up, and that its partial copies stay until their slots are comple
 
 Tests: `rebuild_onto_a_full_node_is_reported_and_continues_on_an_added_node`, `lost_slots_leave_an_exhausted_receiver_for_shared_domains`,
 `a_drain_without_space_is_reported_and_continues_on_an_added_node`, `the_status_explains_a_rebuild_without_a_receiver`.
+
+The first test also passes if only the reassignment is undone, because rebalancing then frees the receiver. The mutant `keep-slots-on-full-receiver` undoes both parts.

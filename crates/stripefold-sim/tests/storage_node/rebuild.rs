@@ -223,3 +223,21 @@ fn partial_stripe_of_an_open_session_does_not_block_a_rebuild() {
         },
     );
 }
+
+#[test]
+fn rebuild_waits_for_peers_that_all_answer_late() {
+    run_scenario(
+        |_| {},
+        async |fixture| {
+            fixture.write_files(40).await;
+            let (world, delay) =
+                (fixture.cluster.get_world(), std::time::Duration::from_millis(700));
+            fixture.nodes[0].machine.kill();
+            for node in &fixture.nodes {
+                world.get_network().set_send_delay(&node.machine, 1.0, delay);
+            }
+            fixture.wait_for_incomplete_slots().await;
+            fixture.cluster.wait_until_healthy(TIMEOUT / 2).await;
+        },
+    );
+}

@@ -40,8 +40,8 @@ struct Job {
     damage: usize,
     /// Of the last attempt, unless that failed.
     outcome: Option<Outcome>,
-    /// Of the last attempt.
-    error: Option<Error>,
+    /// The time and error of the last attempt.
+    failure: Option<(Instant, Error)>,
     backoff: Backoff,
     state: JobState,
 }
@@ -68,7 +68,7 @@ pub async fn rebuild_slots(node: Arc<Node>) {
     let (mut jobs, mut second_passes) = (BTreeMap::new(), BTreeMap::new());
     let (mut report_time, mut _report) = (node.runtime.now(), None);
     loop {
-        let has_failed_job = jobs.values().any(|job: &Job| job.error.is_some());
+        let has_failed_job = jobs.values().any(|job: &Job| job.get_recent_error(&node).is_some());
         let retry_time = schedule_jobs(&node, &mut jobs);
         let retry = async {
             match retry_time {
@@ -95,7 +95,7 @@ pub async fn rebuild_slots(node: Arc<Node>) {
 }
 
 fn report_failures(node: &Node, jobs: &BTreeMap<SlotId, Job>, deadline: Instant) -> Option<Task> {
-    let errors: Vec<_> = jobs.values().filter_map(|job| job.error.as_ref()).collect();
+    let errors: Vec<_> = jobs.values().filter_map(|job| job.get_recent_error(node)).collect();
     let report = ReportRebuildFailure {
         node: node.id,
         slot_count: errors.len() as u32,
@@ -124,7 +124,7 @@ fn update_jobs(node: &Node, map: &ClusterMap, jobs: &mut BTreeMap<SlotId, Job>) 
                     group,
                     damage,
                     outcome: None,
-                    error: None,
+                    failure: None,
                     backoff: Backoff::new(MIN_RETRY_DELAY, MAX_RETRY_DELAY),
                     state,
                 }
@@ -188,6 +188,12 @@ async fn wait_for_attempt(jobs: &mut BTreeMap<SlotId, Job>) -> (SlotId, Result<O
 }
 
 impl Job {
+    /// An attempt that runs for longer than the retry delay has overcome the previous error.
+    fn get_recent_error(&self, node: &Node) -> Option<&Error> {
+        let (time, error) = self.failure.as_ref()?;
+        (node.runtime.now() - *time < 2 * MAX_RETRY_DELAY).then_some(error)
+    }
+
     /// Returns the second pass over a complete slot whose listing has missed a holder.
     fn finish_attempt(
         &mut self,
@@ -199,7 +205,7 @@ impl Job {
             Ok(outcome) if outcome.remainder.is_empty() => {
                 tracing::debug!(?slot, epoch = self.group.epoch, "rebuilt slot");
                 node.reports.report_slot(slot, self.group.epoch, true);
-                (self.state, self.error) = (JobState::Done, None);
+                (self.state, self.failure) = (JobState::Done, None);
                 let pass = run_second_pass(node.clone(), slot);
                 return outcome.has_missed_holder.then(|| node.runtime.spawn_scoped(pass));
             }
@@ -216,7 +222,7 @@ impl Job {
         self.state =
             JobState::WaitingUntil(node.runtime.now() + self.backoff.take_delay(&node.runtime));
         self.backoff.log_failure(format_args!("complete slot {slot:?}"), &error);
-        self.error = Some(error);
+        self.failure = Some((node.runtime.now(), error));
         None
     }
 }

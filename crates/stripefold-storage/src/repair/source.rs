@@ -22,6 +22,8 @@ const MAX_PULL_BYTES: u64 = 4 << 20;
 /// Covers the source's rate limit. Pings detect a silent source sooner.
 const PEER_TIMEOUT: Duration = Duration::from_secs(30);
 const PEER_CHECK_INTERVAL: Duration = Duration::from_millis(500);
+/// A saturated peer answers pings late, and a failed pull is repeated from all sources (I12).
+const MIN_SUSPICION_DELAY: Duration = Duration::from_secs(4);
 
 /// Durably fences the group's older epochs, then lists one page of a slot in order of stripe id.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -120,12 +122,13 @@ async fn call_node<R: Request>(
     let address = find_address(node, peer)?;
     let rpc = node.cluster.get_rpc();
     let call = rpc.call_with_payload(&address, request, Vec::new(), PEER_TIMEOUT);
-    let mut call = std::pin::pin!(call);
+    let (mut call, start) = (std::pin::pin!(call), node.runtime.now());
     loop {
         if let Ok(result) = node.runtime.run_with_timeout(PEER_CHECK_INTERVAL, &mut call).await {
             return result;
         }
-        if rpc.is_suspected(&find_address(node, peer)?) {
+        let address = find_address(node, peer)?;
+        if node.runtime.now() - start >= MIN_SUSPICION_DELAY && rpc.is_suspected(&address) {
             return Err(Error::Timeout);
         }
     }

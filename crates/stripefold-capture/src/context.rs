@@ -69,6 +69,12 @@ pub trait OpenImage: Send + Sync + Sized {
 
     fn get_held_stripes(&self) -> &HeldStripes;
 
+    /// Waits until the builder of this image may hold `byte_count` bytes of memory in total. A process
+    /// that builds one image at a time needs no budget.
+    fn charge_memory(&self, _byte_count: usize) -> impl Future<Output = Result<()>> + Send {
+        async { Ok(()) }
+    }
+
     /// Stores `data` in new stripes that the image holds, and returns its consecutive parts.
     fn store_data(&self, data: Bytes) -> impl Future<Output = Result<Vec<ExtentData>>> + Send;
 

@@ -9,7 +9,7 @@ use stripefold_protocol::{
 
 use crate::context::concatenate_parts;
 use crate::rounds::read_tree;
-use crate::tree::{CapturedTree, check_record_bytes};
+use crate::tree::CapturedTree;
 use crate::{CaptureContext, OpenImage};
 
 /// Seals `image` with a state that the tree had during the call. Fails with `EACCES` unless `user`
@@ -49,7 +49,7 @@ impl<C: CaptureContext> CapturedTree<'_, C> {
         let ((keys, mut encoder), mut parts) =
             (runtime.run_blocking(create_encoder).await?, Vec::new());
         // Each hard link repeats its inode.
-        check_record_bytes(keys.iter().map(|key| self.get_encoded_length(*key)).sum())?;
+        self.charge_memory(keys.iter().map(|key| self.get_encoded_length(*key)).sum()).await?;
         let mut remaining_keys = &keys[..];
         while let Some(batch @ [_, ..]) =
             remaining_keys.split_off(..self.count_batch_keys(remaining_keys))

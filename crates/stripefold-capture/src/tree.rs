@@ -25,6 +25,10 @@ use crate::{CaptureContext, OpenImage};
 const MAX_MEMORY_BYTES: u64 = 256 << 20;
 /// The memory of an entry besides its name.
 const ENTRY_BYTES: usize = 64;
+/// The memory of an inode in the index and in the encoder.
+const INODE_BYTES: usize = 250;
+/// The log, a batch of decoded inodes, their staged bytes and their encoding.
+const BUFFER_COUNT: usize = 4;
 const MAX_RECORD_BYTES: u64 = 2 << 30;
 const MAX_UNHELD_STRIPE_COUNT: usize = 65_536;
 /// Above all inode ids.
@@ -102,11 +106,19 @@ impl<'a, C: CaptureContext> CapturedTree<'a, C> {
     async fn enforce_limits(&mut self) -> Result<()> {
         check_limit(self.inodes.len() as u64, MAX_CAPTURE_INODE_COUNT as u64, "inodes")?;
         check_limit(self.memory_bytes as u64, MAX_MEMORY_BYTES, "bytes of directory entries")?;
-        check_record_bytes(self.log_bytes)?;
+        self.charge_memory(self.log_bytes).await?;
         if self.unheld_stripes.len() >= MAX_UNHELD_STRIPE_COUNT {
             self.hold_new_stripes().await?;
         }
         self.log.spill_full_buffer().await
+    }
+
+    /// Charges the peak of the capture, which copies the names and a buffer of `record_bytes`.
+    pub async fn charge_memory(&self, record_bytes: u64) -> Result<()> {
+        check_limit(record_bytes, MAX_RECORD_BYTES, "bytes of attributes and extents")?;
+        let buffer_length = C::BUFFER_LENGTH.min(record_bytes as usize);
+        let index_bytes = self.inodes.len() * INODE_BYTES + 2 * self.memory_bytes;
+        self.image.charge_memory(index_bytes + BUFFER_COUNT * buffer_length).await
     }
 
     fn add_root(&mut self, shard: ShardId, root: CaptureRoot) {
@@ -341,10 +353,6 @@ impl<'a, C: CaptureContext> CapturedTree<'a, C> {
 
 fn estimate_name_size(name: &Name) -> usize {
     ENTRY_BYTES + name.as_bytes().len()
-}
-
-pub(crate) fn check_record_bytes(byte_count: u64) -> Result<()> {
-    check_limit(byte_count, MAX_RECORD_BYTES, "bytes of attributes and extents")
 }
 
 fn check_limit(amount: u64, limit: u64, unit: &str) -> Result<()> {

@@ -63,6 +63,13 @@ impl Acl {
         HEADER.into_iter().chain(entries).collect()
     }
 
+    /// The kernel refuses to load such an ACL. It shows this id for one outside a user namespace.
+    pub fn has_undefined_id(&self) -> bool {
+        self.0
+            .iter()
+            .any(|entry| matches!(entry.tag, NAMED_USER | NAMED_GROUP) && entry.id == UNDEFINED_ID)
+    }
+
     /// True if the permission bits of a mode express all of it.
     pub fn is_minimal(&self) -> bool {
         self.0.len() == 3

@@ -7,12 +7,12 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
+use stripefold_capture::OpenImage;
 use stripefold_platform::Task;
 use stripefold_protocol::image::{AttachOptions, ImageBuilder, ImageInode, ImageTree};
 use stripefold_protocol::metadata::NewInode;
 use stripefold_protocol::usage::Usage;
 use stripefold_protocol::*;
-use tokio::sync::OwnedSemaphorePermit;
 
 use super::Client;
 use crate::{ImageWriter, LookupReply};
@@ -25,8 +25,6 @@ const MAX_XATTR_VALUE_LENGTH: usize = 64 << 10;
 const ENTRY_BYTES: usize = 600;
 const EXTENT_BYTES: usize = 200;
 const XATTR_BYTES: usize = 100;
-/// For all imports of a client together.
-pub(super) const MAX_IMPORT_MEMORY_BYTES: usize = 4 << 30;
 const QUOTA_CHECK_INTERVAL_BYTES: u64 = 64 << 20;
 
 /// Paths are relative to the target, and a later record replaces an earlier one, as in an archive.
@@ -62,7 +60,10 @@ pub struct TreeImport {
     default_directory: ImageInode,
     builder: ImageBuilder,
     last_key: u64,
-    memory: OwnedSemaphorePermit,
+    /// An estimate for the entries.
+    memory_bytes: usize,
+    /// By key, the names besides the first. The image repeats the inode for each.
+    link_counts: BTreeMap<u64, usize>,
     writer: Arc<ImageWriter>,
     data_bytes: u64,
     pack: Vec<u8>,
@@ -98,8 +99,8 @@ impl Client {
             default_directory: ImageInode::new(&inode, Vec::new(), Vec::new()),
             builder: ImageBuilder::default(),
             last_key: ROOT_KEY,
-            memory: self
-                .reserve_import_memory((MAX_PENDING_PACK_COUNT + 1) * writer.get_stripe_length())?,
+            memory_bytes: 0,
+            link_counts: BTreeMap::new(),
             writer,
             data_bytes: 0,
             pack: Vec::new(),
@@ -108,16 +109,6 @@ impl Client {
         };
         import.builder.insert_inode(ROOT_KEY, import.default_directory.clone());
         Ok(import)
-    }
-
-    /// Fails instead of waiting, since an import returns its memory only at its end.
-    fn reserve_import_memory(&self, byte_count: usize) -> Result<OwnedSemaphorePermit> {
-        let byte_count = byte_count.try_into().unwrap_or(u32::MAX);
-        self.0.import_memory.clone().try_acquire_many_owned(byte_count).map_err(|_| {
-            Error::Invalid(format!(
-                "the running imports of this mount exceed {MAX_IMPORT_MEMORY_BYTES} bytes of memory"
-            ))
-        })
     }
 }
 
@@ -147,12 +138,24 @@ impl TreeImport {
             ImportRecord::Inode { path, inode } => self.add_inode(&path, *inode),
             ImportRecord::HardLink { path, target } => self.add_hard_link(&path, &target),
             ImportRecord::Data { offset, bytes } => self.add_data(offset, &bytes).await,
-        }
+        }?;
+        self.charge_memory().await
+    }
+
+    async fn charge_memory(&self) -> Result<()> {
+        let max_pack_bytes = (MAX_PENDING_PACK_COUNT + 1) * self.writer.get_stripe_length();
+        let pack_bytes = max_pack_bytes.min(self.data_bytes as usize);
+        self.writer.charge_memory(self.memory_bytes + pack_bytes).await
     }
 
     /// Returns once all data and the image are durable.
     pub async fn seal_image(&mut self) -> Result<ImageTree> {
         self.write_pack(0).await?;
+        for (key, link_count) in take(&mut self.link_counts) {
+            let length = self.builder.find_inode(key).map_or(0, |inode| encode(inode).len());
+            self.memory_bytes += 2 * length * link_count;
+        }
+        self.charge_memory().await?;
         self.writer.seal(take(&mut self.builder), ROOT_KEY).await
     }
 
@@ -164,16 +167,16 @@ impl TreeImport {
         self.builder.find_inode(key).is_some_and(|inode| inode.kind == FileKind::Directory)
     }
 
-    fn insert_inode(&mut self, key: Option<u64>, inode: ImageInode) -> Result<u64> {
+    fn insert_inode(&mut self, key: Option<u64>, inode: ImageInode) -> u64 {
         let xattrs =
             inode.xattrs.iter().map(|(name, value)| XATTR_BYTES + name.len() + value.len());
         let length =
             inode.symlink_target.len() + inode.security.count_bytes() + xattrs.sum::<usize>();
-        self.memory.merge(self.client.reserve_import_memory(2 * length)?);
+        self.memory_bytes += 2 * length;
         self.last_key += 1;
         let key = key.unwrap_or(self.last_key);
         self.builder.insert_inode(key, inode);
-        Ok(key)
+        key
     }
 
     fn insert_entry(&mut self, parent_key: u64, name: Name, key: u64) -> Result<u64> {
@@ -184,8 +187,7 @@ impl TreeImport {
         {
             return Err(Errno::IsDirectory.into());
         }
-        self.memory
-            .merge(self.client.reserve_import_memory(ENTRY_BYTES + 2 * name.as_bytes().len())?);
+        self.memory_bytes += ENTRY_BYTES + 2 * name.as_bytes().len();
         self.builder.insert_entry(parent_key, name, key).map(|()| key)
     }
 
@@ -196,7 +198,7 @@ impl TreeImport {
                 Some(key) if self.is_directory(key) => Ok(key),
                 Some(_) => Err(Error::Invalid(format!("its ancestor {name:?} is not a directory"))),
                 None => {
-                    let key = self.insert_inode(None, self.default_directory.clone())?;
+                    let key = self.insert_inode(None, self.default_directory.clone());
                     self.insert_entry(parent_key, name, key)
                 }
             }
@@ -208,12 +210,13 @@ impl TreeImport {
         let is_directory = inode.kind == FileKind::Directory;
         let Some(name) = names.pop() else {
             is_directory.then_some(()).ok_or(Errno::IsDirectory)?;
-            return self.insert_inode(Some(ROOT_KEY), inode).map(drop);
+            self.insert_inode(Some(ROOT_KEY), inode);
+            return Ok(());
         };
         let parent_key = self.make_directories(names)?;
         let directory_key = (self.builder.find_entry(parent_key, &name))
             .filter(|key| is_directory && self.is_directory(*key));
-        let key = self.insert_inode(directory_key, inode)?;
+        let key = self.insert_inode(directory_key, inode);
         if directory_key.is_none() {
             self.insert_entry(parent_key, name, key)?;
         }
@@ -229,6 +232,7 @@ impl TreeImport {
         let mut names = parse_path(path)?;
         let name = names.pop().ok_or(Errno::IsDirectory)?;
         let parent_key = self.make_directories(names)?;
+        *self.link_counts.entry(key).or_default() += 1;
         self.insert_entry(parent_key, name, key).map(drop)
     }
 
@@ -262,13 +266,13 @@ impl TreeImport {
                 return Err(Error::Invalid(format!("extended attribute {name:?} is invalid")));
             }
             if let Some(xattr) = SecurityXattr::from_name(&name) {
+                if xattr != SecurityXattr::Capability && Acl::parse(&value)?.has_undefined_id() {
+                    return Err(Error::Invalid("its ACL names an unmapped user or group".into()));
+                }
                 inode.security.set_value(xattr, Some(&value), inode.kind, &mut inode.mode)?;
             } else if is_xattr_supported(&name, inode.kind) {
                 inode.xattrs.push((name, value));
             }
-        }
-        if !inode.security.has_acl() {
-            inode.security = inode.to_new_inode().inherit_from(&self.parent).security;
         }
         inode.restrict_to(user, None);
         if !user.has_capability(Capability::Chown) {
@@ -312,7 +316,7 @@ impl TreeImport {
                     last.end = range.end;
                 }
                 _ => {
-                    self.memory.merge(self.client.reserve_import_memory(EXTENT_BYTES)?);
+                    self.memory_bytes += EXTENT_BYTES;
                     self.pieces.push((self.last_key, offset, range));
                 }
             }

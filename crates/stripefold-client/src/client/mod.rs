@@ -75,7 +75,6 @@ struct ClientState {
     directory_handles: HandleTable<OpenDirectory>,
     open_inodes: Arc<OpenInodes>,
     page_bases: PageBases,
-    import_memory: Arc<tokio::sync::Semaphore>,
     statistics: tokio::sync::Mutex<Option<RecentStatistics>>,
 }
 
@@ -111,7 +110,6 @@ impl Client {
             directory_handles: HandleTable::default(),
             open_inodes,
             page_bases: PageBases::default(),
-            import_memory: tokio::sync::Semaphore::new(import::MAX_IMPORT_MEMORY_BYTES).into(),
             statistics: tokio::sync::Mutex::default(),
         }));
         client.0.metadata.clock.cluster_clock.synchronize_time().await?;

@@ -10,6 +10,7 @@ use stripefold_protocol::image::{EncodedImage, ImageBuilder, ImageChange, ImageI
 use stripefold_protocol::metadata::Operation;
 use stripefold_protocol::{Error, ExtentData, Result, ShardId};
 
+use super::image_memory::MemoryCharge;
 use super::stored_data::is_committable;
 use super::{Context, Files};
 use crate::metadata::{Session, StripeReservation};
@@ -20,6 +21,7 @@ pub struct ImageWriter {
     session: Arc<Session>,
     image: ImageId,
     held_stripes: HeldStripes,
+    memory: tokio::sync::Mutex<MemoryCharge>,
 }
 
 impl Files {
@@ -28,7 +30,9 @@ impl Files {
         let session = context.metadata.get_session(shard).await?;
         let number = context.runtime.generate_u64();
         let image = ImageId { shard, session: session.get_handle().id, number };
-        let writer = ImageWriter { context, session, image, held_stripes: HeldStripes::default() };
+        let (held_stripes, memory) =
+            (HeldStripes::default(), context.image_memory.create_charge().into());
+        let writer = ImageWriter { context, session, image, held_stripes, memory };
         writer.send_change(ImageChange::Begin, Vec::new()).await.map(|()| writer)
     }
 }
@@ -100,6 +104,10 @@ impl OpenImage for ImageWriter {
 
     fn get_held_stripes(&self) -> &HeldStripes {
         &self.held_stripes
+    }
+
+    async fn charge_memory(&self, byte_count: usize) -> Result<()> {
+        self.memory.lock().await.raise_charge(byte_count).await
     }
 
     async fn store_data(&self, data: Bytes) -> Result<Vec<ExtentData>> {

@@ -13,6 +13,7 @@ mod full_storage;
 mod handle;
 mod handover;
 mod image_file;
+mod image_memory;
 mod image_writer;
 mod overlay;
 mod page_merge;
@@ -42,6 +43,7 @@ use self::file::File;
 pub(crate) use self::handle::OpenFile;
 pub(crate) use self::handover::SavedFile;
 pub use self::image_file::ImageFile;
+use self::image_memory::ImageMemory;
 pub use self::image_writer::ImageWriter;
 pub(crate) use self::page_merge::{BaseContent, PAGE_LENGTH, WriteBase};
 use self::readahead::Prefetches;
@@ -73,6 +75,7 @@ struct Context {
     disk_cache: OnceLock<Arc<DiskCache>>,
     compactor: Compactor,
     image_reader: Arc<ImageReader>,
+    image_memory: ImageMemory,
     /// Why acknowledged changes of any file were last lost.
     last_failure: Mutex<Option<Error>>,
     write_watches: WriteWatches,
@@ -107,6 +110,7 @@ impl Files {
             disk_cache: OnceLock::new(),
             compactor: Compactor::default(),
             image_reader,
+            image_memory: ImageMemory::default(),
             last_failure: Mutex::default(),
             write_watches: WriteWatches::default(),
         }))

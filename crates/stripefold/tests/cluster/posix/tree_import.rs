@@ -190,3 +190,29 @@ fn space_returns_after_a_killed_command_and_after_a_removal() {
     run_script(local.path(), &format!("cmp source/a/1 {0:?}; rm {0:?}", a.join("link")));
     wait_until("the tree is deleted", || cluster.get_status().stored_bytes == 0);
 }
+
+#[test]
+fn imports_are_charged_for_the_memory_that_they_hold() {
+    let (cluster, local) = (TestCluster::start(), create_directory());
+    let script = r#"python3 -c '
+import tarfile
+with tarfile.open("links.tar", "w", format=tarfile.PAX_FORMAT) as archive:
+    member = tarfile.TarInfo("file")
+    member.pax_headers = {f"SCHILY.xattr.user.{name}": "x" * (60 << 10) for name in "ab"}
+    archive.addfile(member)
+    for index in range(15000):
+        link = tarfile.TarInfo(str(index))
+        link.type, link.linkname = tarfile.LNKTYPE, "file"
+        archive.addfile(link)'
+        (! stripefold tree import links.tar $mount/links 2>&1) | grep -o "mount's memory"
+        # More than a pipe's buffer precedes each marker, so all imports run at once.
+        head -c 1M /dev/zero > file; tar cf small.tar file
+        for index in {1..64}; do
+            { head -c 512K small.tar || true; touch $index.started; flock -s lock tail -c +524289 small.tar; } 8<&- |
+                stripefold tree import - $mount/$index 8<&- &
+        done
+        until [ $(ls | grep -c started) = 64 ]; do sleep 0.1; done
+        flock -u 8; wait; ls $mount | wc -l"#;
+    let script = format!("mount={:?}; exec 8> lock; flock 8; {script}", cluster.get_mountpoint(0));
+    assert_eq!(run_cli_script(local.path(), &script), "mount's memory\n64");
+}

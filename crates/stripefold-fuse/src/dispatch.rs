@@ -89,6 +89,8 @@ pub struct Call {
     /// The name that the reply resolves, if any.
     pub name: Option<Name>,
     pub change: Option<Change>,
+    /// See [`crate::job_guards::JobGuards::should_refuse`].
+    pub is_refused: bool,
     /// For a call of root with a certificate that squashes it, its group and what it needs.
     pub root_accesses: Option<(u32, Vec<(InodeId, RootAccess)>)>,
     /// `None` if the next process can repeat the request, so that a restart need not wait for it.
@@ -109,8 +111,10 @@ impl Call {
         let (tracking, name, change) = Default::default();
         let (gate, permit) = (Some(Gate::Calls), None);
         let is_squashed = request.uid() == Some(0) && adapter.client.get_scope().is_root_squashed;
+        let job_guards = adapter.invalidator.get_job_guards();
         Self {
             adapter: adapter.clone(),
+            is_refused: job_guards.should_refuse(opcode, request, &adapter.processes),
             root_accesses: request.gid().filter(|_| is_squashed).map(|gid| (gid, Vec::new())),
             caller,
             opcode,
@@ -162,6 +166,9 @@ impl Call {
             None => None,
         };
         let result = async {
+            if self.is_refused {
+                return Err(Errno::NotPermitted.into());
+            }
             if matches!(
                 self.opcode,
                 Opcode::Open | Opcode::Setattr | Opcode::Setxattr | Opcode::Removexattr
@@ -220,6 +227,10 @@ impl Call {
                     if is_applied { ChangeOutcome::Applied } else { ChangeOutcome::Failed };
                 self.adapter.coherence.end_change(request, change, outcome);
             }
+            self.observe_lost_names(match &result {
+                Some(result) => result.as_ref().err().map(Error::to_errno),
+                None => Some(Errno::Interrupted),
+            });
             match result {
                 Some(Ok(response)) => response.send(reply, &self),
                 Some(Err(error)) => self.send_error(reply, &error),
@@ -242,6 +253,23 @@ impl Call {
             }
         };
         adapter.readers.finish_handler(task);
+    }
+
+    /// Tells the job guards which dentries the reply makes the kernel drop or move.
+    fn observe_lost_names(&self, errno: Option<Errno>) {
+        let is_lost = match (self.opcode, errno) {
+            (Opcode::Lookup, Some(errno)) => errno != Errno::Interrupted,
+            (Opcode::Rmdir | Opcode::Rename, None | Some(Errno::NotFound | Errno::Interrupted)) => {
+                true
+            }
+            _ => false,
+        };
+        let Some(name) = self.name.as_ref().filter(|_| is_lost) else { return };
+        let job_guards = self.adapter.invalidator.get_job_guards();
+        job_guards.observe_name(self.inode, name, None);
+        if let Some(Change { rename_target: Some(((directory, name), _)), .. }) = &self.change {
+            job_guards.observe_name(self.adapter.coherence.get_inode_id(*directory), name, None);
+        }
     }
 
     pub fn send_error(&self, reply: impl ErrorReply, error: &Error) {

@@ -12,6 +12,26 @@ use stripefold_coherence::ThreadId;
 use stripefold_protocol::{InodeId, Name};
 
 use crate::commands::DirectoryToken;
+use crate::procfs::ProcessTable;
+use crate::slow_operations::Opcode::{self, *};
+
+/// A refused LOOKUP would detach the workspaces of other jobs.
+const GUARDED_OPCODES: &[Opcode] = &[
+    Setattr,
+    Mknod,
+    Mkdir,
+    Symlink,
+    Link,
+    Unlink,
+    Rmdir,
+    Rename,
+    Create,
+    Tmpfile,
+    Open,
+    Setxattr,
+    Removexattr,
+    Ioctl,
+];
 
 #[derive(Clone, Serialize, Deserialize)]
 pub struct JobGuard {
@@ -89,5 +109,20 @@ impl JobGuards {
             let State { attached, detached, .. } = &mut *self.0.write();
             detached.extend(attached.extract_if(|_, guard| is_contradicted(guard)));
         }
+    }
+
+    /// True if the request could come from a job whose workspace is detached, and would open or change
+    /// a file. Without `/proc`, only the uid excludes that (I11).
+    pub fn should_refuse(
+        &self,
+        opcode: Opcode,
+        request: &fuser::Request,
+        processes: &ProcessTable,
+    ) -> bool {
+        let can_be_in_job = |guard: &JobGuard| {
+            let has_uid = guard.uid.zip(request.uid()).is_none_or(|(job_uid, uid)| job_uid == uid);
+            processes.is_descendant(request.pid(), guard.supervisor_id).unwrap_or(has_uid)
+        };
+        GUARDED_OPCODES.contains(&opcode) && self.0.read().detached.values().any(can_be_in_job)
     }
 }

@@ -15,6 +15,7 @@ const SYSTEM_CALL_POLL_INTERVAL: Tunable = Tunable::from_millis(1);
 /// The kernel sends one INTERRUPT per request, so a later fatal signal is found by polling.
 const SIGNAL_POLL_INTERVAL: Tunable = Tunable::from_millis(100);
 const MAX_YIELD_COUNT: usize = 2;
+const MAX_PROCESS_DEPTH: usize = 1024;
 
 /// Signals whose default action does not end the process.
 const NONFATAL_SIGNALS: [i32; 8] = [
@@ -180,6 +181,17 @@ impl ProcessTable {
                 return;
             }
         }
+    }
+
+    /// `None` if `/proc` does not show the thread or one of its ancestors.
+    pub fn is_descendant(&self, mut thread_id: ThreadId, ancestor_id: ThreadId) -> Option<bool> {
+        for _ in 0..MAX_PROCESS_DEPTH {
+            thread_id = find_field(&self.read_file(thread_id, "status")?, "PPid:")?.parse().ok()?;
+            if thread_id == 0 || thread_id == ancestor_id {
+                return Some(thread_id != 0);
+            }
+        }
+        None
     }
 
     fn read_file(&self, thread_id: ThreadId, name: &str) -> Option<String> {

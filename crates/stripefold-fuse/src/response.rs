@@ -68,10 +68,16 @@ impl Call {
         let mut timeouts = self.adapter.coherence.grant_entry(request, kind, location, entry)?;
         let attributes = self.adapter.export_attributes(timeouts.id, &entry.attributes.inode, 1);
         let inode = entry.attributes.inode.id;
+        self.adapter.invalidator.get_job_guards().observe_name(self.inode, name, Some(inode));
         if self.adapter.acls.is_kernel_outdated(inode) {
             timeouts.attribute_timeout = Duration::ZERO;
         }
         Some((FileAttr { ino: INodeNo(timeouts.id.0), ..attributes }, timeouts))
+    }
+
+    fn observe_own_name(&self, inode: Option<InodeId>) {
+        let job_guards = self.adapter.invalidator.get_job_guards();
+        self.name.iter().for_each(|name| job_guards.observe_name(self.inode, name, inode));
     }
 
     /// See [`Adapter::opening_files`].
@@ -174,6 +180,7 @@ impl Response<ReplyEntry> for Resolution {
         match self {
             Self::Name(name) => name.send(reply, call),
             Self::Node(id, inode) => {
+                call.observe_own_name(Some(inode.id));
                 UnnamedEntry { node: INodeNo(id.0), inode: inode.clone() }.send(reply, call)
             }
         }
@@ -191,6 +198,7 @@ impl Response<ReplyEntry> for LookupReply {
         match self {
             Self::Found(entry) => entry.send(reply, call),
             Self::Absent(validity) => {
+                call.observe_own_name(None);
                 let is_in_overlay = call.adapter.overlay_directories.may_contain(call.inode);
                 let validity = if is_in_overlay { &Validity::default() } else { validity };
                 let timeout =

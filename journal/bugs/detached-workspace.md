@@ -1,0 +1,28 @@
+# A job overwrote the shared base after its workspace was detached
+
+An independent test, run by a model, replaced the base with a rename while a job wrote to an absolute path in it. The kernel moves or
+detaches a mount with its mount point. The supervisor killed the job up to 1 s later, and until then that path led to the new base.
+
+If the path is on a mount, only a reply or a notification of that mount can move the dentry. The mount therefore marks the job first,
+and refuses its opens and changes. If it cannot see the callers in `/proc`, it refuses the job's uid until the job has ended.
+
+| Rejected option | Why |
+|---|---|
+| A tmpfs over the parent, with the siblings bound into it | The job could create nothing beside the base, or in `/tmp` if that is an ancestor |
+| A read-only mount with writable binds of the siblings | The same, and a sibling's bind follows its rename onto the path |
+| Keep answering the lookup with the old directory | Other processes would miss the rename |
+| Delay the reply until the job is dead | One of its processes can wait uninterruptibly for the same directory lock |
+
+## A path on a local disk
+
+Here nothing of Stripefold takes part in the rename or in the job's calls. The supervisor now watches the path and its ancestors with
+inotify, which shortens the interval from 1 s to the time that the kill takes, and also fails a job whose path was moved back.
+The interval remains. Besides the options above, these do not close it:
+
+- Landlock only grants access to whole hierarchies, so the right to create a file in the parent includes the replacement.
+- A seccomp notification can check the path before each call, but the kernel resolves it again afterwards.
+- Only a mount point of the renaming process's own namespace makes `rename` fail, and an ordinary user cannot create one there.
+- A directory delegation delays the rename, but needs Linux 6.19 and the ownership of each ancestor.
+
+Tests: `command_keeps_its_contract_for_root_and_another_user_needs_root`, and for the open part
+`known_issue_job_changes_the_replacement_of_a_local_path`.

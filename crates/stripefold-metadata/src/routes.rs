@@ -115,6 +115,10 @@ fn add_image_routes(routes: &mut Routes<'_>) {
         |leader, _, request| async move { leader.renew_temporary_tree(request.root).await },
     );
     routes.add(
+        |request: &ForgetTemporaryTree| request.0.shard,
+        |leader, _, request| async move { leader.forget_temporary_tree(request.0.root).await },
+    );
+    routes.add(
         |request: &FindImageTree| request.directory.get_shard(),
         |leader, _, request| async move {
             leader.query(move |reader| reader.find_image_tree(request.directory)).await

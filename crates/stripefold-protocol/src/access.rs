@@ -136,6 +136,7 @@ pub fn list_accesses(request: &impl Request) -> Option<Vec<Access>> {
         Lookup => vec![Inode(request.directory, Search)],
         LookupAndLease | GetInodesAndLease => list_accesses(&request.0)?,
         ReadDirectory | FindLazyDirectory | FindImageTree => vec![Inode(request.directory, Read)],
+        FindSnapshot => vec![Inode(InodeId::ROOT, Search)],
         FindSnapshotTree => vec![Inode(request.0.root, Search)],
         WaitForRevocations | GetPartitionReport => vec![Inode(request.directory, Inspect)],
         GetInodes => request.inodes.iter().map(|inode| Inode(*inode, FindQuota)).collect(),
@@ -152,6 +153,7 @@ pub fn list_accesses(request: &impl Request) -> Option<Vec<Access>> {
             reads.chain([Access::Change]).collect()
         },
         RenewTemporaryTree => vec![Inode(request.root, Own)],
+        ForgetTemporaryTree => vec![Inode(request.0.root, Own)],
         ClaimMappedRange => vec![Inode(request.inode, Write)],
         Mutate => list_operation_accesses(&request.operation)?,
         ApplyLog => {

@@ -30,9 +30,9 @@ fn is_unremovable(entry: &DirEntry) -> bool {
         || entry.file_type().is_dir() && is_unreadable(entry)
 }
 
-fn is_protected_by_sticky_bit(entry: &DirEntry) -> bool {
-    let (uid, parent) = (rustix::process::geteuid().as_raw(), entry.path().with_file_name("."));
-    entry.metadata().is_ok_and(|metadata| metadata.uid() != uid)
+pub fn is_protected_by_sticky_bit(path: &Path) -> bool {
+    let (uid, parent) = (rustix::process::geteuid().as_raw(), path.with_file_name("."));
+    path.symlink_metadata().is_ok_and(|metadata| metadata.uid() != uid)
         && parent
             .metadata()
             .is_ok_and(|parent| parent.uid() != uid && parent.mode() as u16 & STICKY_BIT != 0)
@@ -44,7 +44,9 @@ pub fn add_refused_path(error: Error, root: &Path) -> Error {
         Some(Refusal::UnreadableSource { .. }) => is_unreadable,
         Some(Refusal::DeviceFile) => is_device,
         Some(Refusal::InaccessibleDirectory) => is_unremovable,
-        Some(Refusal::StickyDirectory) => is_protected_by_sticky_bit,
+        Some(Refusal::StickyDirectory) => {
+            |entry: &DirEntry| is_protected_by_sticky_bit(entry.path())
+        }
         _ => return error,
     };
     match WalkDir::new(root).into_iter().flatten().find(is_cause) {

@@ -1,12 +1,18 @@
 //! Temporary trees, which the cluster removes once this client stops renewing them.
 
+use std::time::Duration;
+
 use serde::{Deserialize, Serialize};
-use stripefold_protocol::metadata::{Operation, RenewTemporaryTree, TemporaryTree, TreeContent};
+use stripefold_protocol::metadata::{
+    ForgetTemporaryTree, Operation, RenewTemporaryTree, TemporaryTree, TreeContent,
+};
 use stripefold_protocol::usage::{TreeUsage, Usage};
 use stripefold_protocol::{Errno, Error, InodeId, Result};
 
 use super::Client;
 use super::names::take_created_inode;
+
+const USAGE_CHECK_INTERVAL: Duration = Duration::from_millis(500);
 
 #[derive(Clone, Serialize, Deserialize)]
 pub struct TemporaryTreeHandle {
@@ -54,12 +60,43 @@ impl Client {
         self.0.metadata.query_shard(handle.renewal.shard, &handle.renewal).await.map(drop)
     }
 
-    /// Does nothing if the name no longer refers to this tree.
+    /// Returns once `is_in_use` is false.
+    pub async fn renew_tree_while(
+        &self,
+        handle: &TemporaryTreeHandle,
+        is_in_use: impl Fn() -> bool,
+    ) {
+        let runtime = self.get_runtime();
+        // A mount that restarts more often than `session_timeout` must still renew the tree.
+        let (mut start, mut divisor) = (runtime.now(), 8);
+        while is_in_use() {
+            // An operator can lower it at any time.
+            let interval = self.get_cluster().get_settings().session_timeout;
+            if runtime.now() >= start + interval / divisor {
+                (start, divisor) = (runtime.now(), 1);
+                if let Err(error) = self.renew_temporary_tree(handle).await {
+                    tracing::info!(root = %handle.get_root(), %error, "cannot renew a temporary tree");
+                }
+            }
+            runtime.sleep(USAGE_CHECK_INTERVAL).await;
+        }
+    }
+
+    /// If the name no longer refers to this tree, the tree stays for good.
     pub async fn remove_temporary_tree(&self, handle: &TemporaryTreeHandle) -> Result<()> {
         let (tree, root) = (&handle.tree, handle.get_root());
         self.0.metadata.record_usage_release();
         match self.mutate_name(tree.directory, &tree.name, || tree.build_removal(root)).await {
-            Ok(_) | Err(Error::Posix(Errno::NotFound | Errno::Stale)) => Ok(()),
+            Err(Error::Posix(Errno::NotFound | Errno::Stale)) => {}
+            result => return result.map(drop),
+        }
+        if !self.get_cluster().get_map().is_version_active(4) {
+            return Ok(());
+        }
+        let request = ForgetTemporaryTree(handle.renewal);
+        match self.0.metadata.query_shard(handle.renewal.shard, &request).await {
+            // A restricted client has no access to a tree that has been removed.
+            Ok(_) | Err(Error::Posix(_)) => Ok(()),
             Err(error) => Err(error),
         }
     }

@@ -14,11 +14,6 @@ impl Client {
         self.0.files.watch_writes(root, first_loss)
     }
 
-    /// For data whose writer gets no error, such as a refused write-back of a mapped page.
-    pub fn record_lost_write(&self, inode: InodeId, error: &Error) {
-        self.0.files.record_lost_write(inode, error);
-    }
-
     /// Commits this client's changes in the tree of `watch`, and fails if any has been lost since its
     /// start. `write_back_mappings` makes the kernel send a file's dirty pages.
     pub async fn commit_tree<F: Future<Output = Result<()>>>(

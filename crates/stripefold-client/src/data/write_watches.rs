@@ -52,10 +52,6 @@ impl Files {
         watch
     }
 
-    pub fn record_lost_write(&self, inode: InodeId, error: &Error) {
-        self.0.record_lost_write(inode, error);
-    }
-
     pub fn list_dirty_inodes(&self) -> Vec<InodeId> {
         let files = self.0.list_files();
         let dirty_files = files.iter().filter(|file| !file.state.lock().batches.is_empty());

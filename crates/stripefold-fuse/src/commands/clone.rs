@@ -48,8 +48,6 @@ async fn capture_source(
     let (client, report_progress) = (&context.client, |count| context.report_progress(count, None));
     let writer = client.begin_image(source.get_shard()).await?;
     let tree = client.capture_tree(source, &context.credentials, &writer, &report_progress).await?;
-    // `tree remove` empties a tree after it has lost its path.
-    client.find_directory_path(source).await?;
     Ok((tree, writer))
 }
 
@@ -83,7 +81,9 @@ impl MountCommand for CloneTreeWithOptions {
         }
         let (tree, mut options, _writer) = prepare_clone(context, self.source).await?;
         if let Some((uid, gid)) = self.owner {
-            let owner = UserCredentials { uid, gid, groups: Some(Vec::new()), capabilities: 0 };
+            // It keeps the `trusted` and `security` attributes, but no file capability.
+            let capabilities = context.credentials.capabilities & 1 << Capability::SysAdmin as u32;
+            let owner = UserCredentials { uid, gid, groups: Some(Vec::new()), capabilities };
             (options.new_owner, options.inherited_gid) = (Some(owner), None);
         }
         let name = self.name.clone().unwrap_or(Name::new(STAGING_NAME.as_bytes())?);
@@ -136,7 +136,7 @@ async fn find_snapshot_tree(
     let query = build_snapshot_query(context, source, name).await?;
     let tree = match context.client.find_snapshot_tree(query).await {
         Err(Error::Posix(Errno::NotFound)) => bail!(MISSING_SNAPSHOT_MESSAGE),
-        result => result?.filter(|tree| tree.is_readable_by(&context.credentials)),
+        result => result?,
     };
     describe_capture_error(context, tree.ok_or(Errno::AccessDenied.into()))
 }
@@ -147,7 +147,8 @@ pub(super) async fn prepare_clone(
     source: CloneSource,
 ) -> Result<(ImageTree, AttachOptions, Option<ImageWriter>)> {
     let CommandContext { client, credentials, directory, .. } = context;
-    let (source, snapshot_name) = (context.resolve_token(source.directory)?, source.snapshot_name);
+    let (source, snapshot_name) =
+        (context.resolve_token(source.directory).await?, source.snapshot_name);
     let parent = context.check_access(*directory, WRITE_ACCESS | EXECUTE_ACCESS).await?;
     let tree = match snapshot_name {
         Some(name) => Some(find_snapshot_tree(context, source, name).await?),

@@ -6,8 +6,8 @@ use std::sync::Arc;
 use anyhow::Context;
 use bytes::Bytes;
 use futures::future::{Either, select};
-use stripefold_client::{Client, DirectoryHandle, WriteWatch};
-use stripefold_protocol::{Errno, Inode, InodeId, Result, UserCredentials};
+use stripefold_client::{Client, DirectoryHandle, RootAccess, WriteWatch};
+use stripefold_protocol::{Errno, Inode, InodeId, READ_ACCESS, Result, UserCredentials};
 use tokio::sync::{Mutex, mpsc, watch};
 
 use super::{DirectoryToken, Progress};
@@ -40,8 +40,20 @@ impl CommandContext {
     }
 
     /// Another directory that the caller has opened, and so was allowed to reach and read.
-    pub fn resolve_token(&self, token: DirectoryToken) -> anyhow::Result<InodeId> {
-        self.adapter.commands.find_directory(token).context("the paths are on different mounts")
+    pub async fn resolve_token(&self, token: DirectoryToken) -> anyhow::Result<InodeId> {
+        let directory = self.adapter.commands.find_directory(token);
+        let directory = directory.context("the paths are on different mounts")?;
+        self.check_openable(directory).await?;
+        Ok(directory)
+    }
+
+    /// The kernel lets root open any directory, even if the certificate squashes it.
+    pub(super) async fn check_openable(&self, directory: InodeId) -> Result<()> {
+        if self.caller_ids.1 != 0 || !self.client.get_scope().is_root_squashed {
+            return Ok(());
+        }
+        let access = RootAccess::Mode(READ_ACCESS);
+        self.client.check_squashed_root(self.credentials.gid, directory, &access).await
     }
 
     /// Commits this mount's changes in the tree of `watch`, including the stores to mappings.

@@ -25,6 +25,7 @@ impl MountCommand for InspectLayer {
     const IS_MUTATING: bool = false;
 
     async fn execute(self, context: &CommandContext) -> Result<Timestamp> {
+        ensure!(context.is_operator, "only root can mount an exact overlay");
         let tree = (context.client.find_image_tree(context.directory).await?)
             .context("it is not in a snapshot, or a file in it has a hard link outside it")?;
         context.run_until_cancelled(inspect_tree(context, tree)).await?

@@ -21,7 +21,7 @@ use tokio::sync::{Notify, Semaphore, mpsc, watch};
 use super::messages::*;
 use super::restart::RestartRequests;
 use super::temporary_trees::TemporaryTrees;
-use super::{CommandContext, MountCommand, Refusal, RestartMount};
+use super::{CommandContext, ListArguments, MountCommand, Refusal, RestartMount};
 use crate::adapter::{Adapter, CallerIds};
 use crate::job_guards::{GuardRegistration, JobGuard};
 
@@ -321,6 +321,10 @@ impl Adapter {
                 .with_context(|| format!("the mount has no command {name:?}"))?;
             ensure!(is_writable || !is_mutating, "command {name:?} needs a writable mount");
             let _permit = context.run_until_cancelled(commands.command_permits.acquire()).await?;
+            // These two concern the process, and not the directory.
+            if !is_restart && name != ListArguments::NAME {
+                context.check_openable(context.directory).await?;
+            }
             let result = handler(arguments, &context).await;
             if is_mutating {
                 coherence.invalidate_directory(kernel_id);

@@ -60,7 +60,7 @@ impl MountCommand for CreateSnapshotFrom {
     const IS_MUTATING: bool = true;
 
     async fn execute(self, context: &CommandContext) -> Result<Snapshot> {
-        create_snapshot(context, self.0, Some(context.resolve_token(self.1)?)).await
+        create_snapshot(context, self.0, Some(context.resolve_token(self.1).await?)).await
     }
 }
 
@@ -83,10 +83,6 @@ async fn create_snapshot(
         }
         result => describe_capture_error(context, result)?,
     };
-    if let Some(content) = content {
-        // `tree remove` empties a tree after it has lost its path.
-        client.find_directory_path(content).await?;
-    }
     match client.publish_snapshot(prepared).await {
         Err(Error::Posix(Errno::Exists)) => bail!("a snapshot with that name exists"),
         result => Ok(result?),
@@ -111,7 +107,11 @@ impl MountCommand for FindSnapshot {
             return Ok(None);
         }
         let query = build_snapshot_query(context, context.directory, self.0).await?;
-        context.client.find_snapshot(query).await?.context(MISSING_SNAPSHOT_MESSAGE).map(Some)
+        match context.client.find_snapshot(query).await {
+            // Nodes before release 0.4.0 refuse it for any restricted certificate.
+            Err(Error::Unauthorized(_)) => Ok(None),
+            result => result?.context(MISSING_SNAPSHOT_MESSAGE).map(Some),
+        }
     }
 }
 

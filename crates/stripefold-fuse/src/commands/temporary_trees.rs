@@ -1,7 +1,6 @@
 //! Temporary trees. The mount renews each one while its creator's channel is open, and then removes it.
 
 use std::sync::Arc;
-use std::time::Duration;
 
 use anyhow::{Context, Result};
 use parking_lot::Mutex;
@@ -15,8 +14,6 @@ use stripefold_protocol::{EXECUTE_ACCESS, FileKind, Name, WRITE_ACCESS};
 use super::clone::{CloneSource, prepare_clone};
 use super::{CommandContext, DirectoryToken, MountCommand};
 use crate::adapter::Adapter;
-
-const CHANNEL_CHECK_INTERVAL: Duration = Duration::from_millis(500);
 
 /// Each tree and its parent, by the token of the channel that keeps it.
 pub type TemporaryTrees = Mutex<FxHashMap<DirectoryToken, (KernelId, TemporaryTreeHandle)>>;
@@ -79,20 +76,7 @@ impl Adapter {
         let adapter = self.clone();
         self.client.get_runtime().spawn(async move {
             let (Self { client, commands, .. }, root) = (&*adapter, handle.get_root());
-            let runtime = client.get_runtime();
-            // A mount that restarts more often than `session_timeout` must still renew the tree.
-            let (mut start, mut divisor) = (runtime.now(), 8);
-            while commands.find_directory(token).is_some() {
-                // An operator can lower it at any time.
-                let interval = client.get_cluster().get_settings().session_timeout;
-                if runtime.now() >= start + interval / divisor {
-                    (start, divisor) = (runtime.now(), 1);
-                    if let Err(error) = client.renew_temporary_tree(&handle).await {
-                        tracing::info!(%root, %error, "cannot renew a temporary tree");
-                    }
-                }
-                runtime.sleep(CHANNEL_CHECK_INTERVAL).await;
-            }
+            client.renew_tree_while(&handle, || commands.find_directory(token).is_some()).await;
             let is_abandoned = commands.temporary_trees.lock().remove(&token).is_some();
             if is_abandoned {
                 if let Err(error) = client.remove_temporary_tree(&handle).await {

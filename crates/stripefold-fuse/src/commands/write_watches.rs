@@ -34,7 +34,7 @@ impl MountCommand for CommitWatchedTree {
     async fn execute(self, context: &CommandContext) -> Result<()> {
         match context.adapter.commands.find_write_watch(self.0) {
             Some(watch) => Ok(context.commit_watched_tree(&watch).await?),
-            None => context.commit_tree(context.resolve_token(self.0)?).await,
+            None => context.commit_tree(context.resolve_token(self.0).await?).await,
         }
     }
 }

@@ -29,6 +29,11 @@ impl Leader {
         .await
     }
 
+    pub async fn forget_temporary_tree(self: &Arc<Self>, root: InodeId) -> Result<Versioned<()>> {
+        self.propose(Command::ForgetTemporaryTree(root)).await?;
+        self.query(|_| Ok(())).await
+    }
+
     pub(super) async fn remove_expired_trees(self: Arc<Self>, context: NodeContext) {
         loop {
             let timeout = self.cluster.get_settings().get_temporary_tree_timeout();

@@ -93,3 +93,30 @@ fn lost_write_fails_only_the_commit_of_its_own_tree() {
         client.commit_tree(&watch, skip_mappings).await.unwrap_err();
     });
 }
+
+#[test]
+fn tree_that_was_renamed_during_its_removal_can_get_its_name_back() {
+    run_default_scenario(async |scenario| {
+        let Scenario { a, b, cluster } = scenario;
+        let [location, renamed] = ["tree", "renamed"].map(|name| create_location(ROOT, name));
+        let handle = create_tree(a, &location).await;
+        b.rename(&location, &renamed, RenameMode::NoReplace).await.unwrap();
+        a.client.remove_temporary_tree(&handle).await.unwrap();
+        b.rename(&renamed, &location, RenameMode::NoReplace).await.unwrap();
+        scenario.sleep(cluster.get_settings().get_temporary_tree_timeout() * 5 / 4).await;
+        assert_eq!(b.lookup(&location).await, Ok(Some(handle.get_root())));
+    });
+}
+
+#[test]
+fn lowering_session_timeout_keeps_a_tree_that_is_in_use() {
+    run_default_scenario(async |scenario| {
+        let Scenario { a, b, cluster } = scenario;
+        let (location, runtime) = (create_location(ROOT, "tree"), a.client.get_runtime());
+        let handle = create_tree(a, &location).await;
+        let end = runtime.now() + cluster.get_settings().session_timeout * 4;
+        let renewals = a.client.renew_tree_while(&handle, || runtime.now() < end);
+        futures::join!(renewals, crate::settings::restart_with_short_timeouts(scenario));
+        assert_eq!(b.lookup(&location).await, Ok(Some(handle.get_root())));
+    });
+}

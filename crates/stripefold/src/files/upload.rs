@@ -6,10 +6,12 @@ use std::os::unix::fs::MetadataExt;
 use std::path::Path;
 
 use anyhow::{Result, ensure};
+use stripefold_client::Remover;
 use stripefold_fuse::commands::RecordDecoder;
 use stripefold_protocol::metadata::{NewInode, RenameMode};
 use stripefold_protocol::{
-    EXECUTE_ACCESS, Errno, Error, FileKind, InodeId, Name, PERMISSION_BITS, WRITE_ACCESS,
+    Capability, EXECUTE_ACCESS, Errno, Error, FileKind, InodeId, Name, PERMISSION_BITS,
+    WRITE_ACCESS,
 };
 
 use super::remote::{RemoteFiles, split_path};
@@ -65,9 +67,10 @@ async fn upload_file(files: &RemoteFiles, source: File, location: (InodeId, Name
             let staged_name = format!(".stripefold-put-{:016x}", rand::random::<u64>());
             let staged_name = Name::new(staged_name.as_bytes())?;
             client.link(inode.id, directory, &staged_name).await?;
-            let rename =
-                client.rename(directory, &staged_name, directory, &name, RenameMode::Replace);
-            if let Err(error) = rename.await {
+            let has_privilege = &|_: (_, &_), _| user.has_capability(Capability::Fowner);
+            let remover = Remover { uid: Some(user.uid), has_privilege };
+            let names = [(directory, &staged_name), (directory, &name)];
+            if let Err(error) = client.rename_as(names, RenameMode::Replace, &remover).await {
                 client.unlink(directory, &staged_name).await?;
                 return Err(error.into());
             }

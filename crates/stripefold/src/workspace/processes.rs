@@ -1,6 +1,7 @@
 //! The supervisor process, its children, and the signals that they get.
 
 use std::io::Write;
+use std::os::fd::{AsRawFd, OwnedFd};
 use std::os::unix::process::CommandExt;
 use std::process::Command;
 
@@ -166,7 +167,9 @@ impl Supervisor {
             check_child()?;
             rustix::io::retry_on_intr(|| rustix::event::poll(&mut events, Some(&CHECK_INTERVAL)))?;
         };
-        let result = wait_for_status();
+        let has_own_group = self.child_group == Some(Pid::from_raw(0));
+        let pipe = has_own_group.then(|| create_killing_pipe(child)).transpose();
+        let result = pipe.and_then(|_pipe| wait_for_status());
         kill_descendants().context("cannot end the job's remaining processes").and(result)
     }
 
@@ -183,6 +186,27 @@ impl Supervisor {
         }
         Ok(())
     }
+}
+
+/// The kernel kills the process group `group` when either end is closed, and so also if both processes
+/// of the command are killed at once.
+fn create_killing_pipe(group: Pid) -> Result<[OwnedFd; 2]> {
+    /// `libc` lacks it for glibc.
+    const F_SETSIG: i32 = 10;
+    let (reader, writer) = std::io::pipe()?;
+    let ends = [OwnedFd::from(reader), writer.into()];
+    let settings = [
+        (libc::F_SETOWN, -group.as_raw()),
+        (F_SETSIG, libc::SIGKILL),
+        (libc::F_SETFL, libc::O_ASYNC),
+    ];
+    for end in &ends {
+        for (command, argument) in settings {
+            // SAFETY: the descriptor is open, and these commands take an integer.
+            Errno::result(unsafe { libc::fcntl(end.as_raw_fd(), command, argument) })?;
+        }
+    }
+    Ok(ends)
 }
 
 fn has_children() -> bool {

@@ -9,17 +9,19 @@ use std::os::unix::fs::{MetadataExt, fchown};
 use std::path::{Component, Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
-use rustix::fs::{AtFlags, CWD, Mode, OFlags, RenameFlags, StatxFlags, XattrFlags};
+use rustix::fs::{Access, AtFlags, CWD, Mode, OFlags, RenameFlags, StatxFlags, XattrFlags};
 use rustix::io::Errno;
-use rustix::process::{Resource, Rlimit};
+use rustix::process::{Resource, Rlimit, geteuid};
 use stripefold_client::MIN_SHARED_LENGTH;
-use stripefold_fuse::commands::{CommandChannel, Refusal};
+use stripefold_fuse::commands::{CommandChannel, Refusal, RenameOwnDirectory};
+use stripefold_protocol::{Name, SecurityXattr};
 
 use super::job::JobView;
 use super::processes::print_message;
 use super::temporary_tree::TemporaryTree;
 use super::{get_descriptor_path, resolve_parent};
 use crate::import::import_tree;
+use crate::refusals::is_protected_by_sticky_bit;
 use crate::tree::clone_tree;
 
 const MAX_THREAD_COUNT: usize = 16;
@@ -57,8 +59,11 @@ pub fn publish_outputs(
         threads.into_iter().flat_map(|thread| thread.join().expect("no thread panics")).collect()
     });
     check_workspace()?;
-    let mut outputs = publications.iter().zip(outputs?);
-    outputs.try_for_each(|(item, output)| item.add_context(item.name_output(output)))
+    let outputs = Vec::from_iter(publications.iter().zip(outputs?));
+    outputs
+        .iter()
+        .try_for_each(|(item, output)| item.add_context(item.check_replaceable(output)))?;
+    outputs.into_iter().try_for_each(|(item, output)| item.add_context(item.name_output(output)))
 }
 
 impl Publication {
@@ -111,7 +116,9 @@ impl Publication {
             };
             match result {
                 Err(error) if Refusal::find_in_error(&error) == Some(Refusal::Unauthorized) => {
-                    copy_directory(source, &copy)
+                    // The files of a squashed root belong to another user.
+                    let is_squashed = staging.path.metadata()?.uid() != geteuid().as_raw();
+                    copy_directory(source, &copy, is_squashed)
                 }
                 result => result,
             }?;
@@ -141,6 +148,39 @@ impl Publication {
         Ok(StagedOutput::UnnamedFile(handle))
     }
 
+    /// Finds the refusals that would otherwise come after the earlier targets have been replaced.
+    fn check_replaceable(&self, output: &StagedOutput) -> Result<()> {
+        let Ok(metadata) = self.target.symlink_metadata() else { return Ok(()) };
+        let errno = match (output, metadata.is_dir()) {
+            (StagedOutput::UnnamedFile(_), true) => Errno::ISDIR,
+            (StagedOutput::Directory(_), false) => Errno::NOTDIR,
+            _ if geteuid().is_root() => return Ok(()),
+            _ if is_protected_by_sticky_bit(&self.target) => Errno::PERM,
+            (_, true) if metadata.uid() != geteuid().as_raw() => {
+                return Ok(rustix::fs::accessat(
+                    CWD,
+                    &self.target,
+                    Access::WRITE_OK,
+                    AtFlags::EACCESS,
+                )?);
+            }
+            _ => return Ok(()),
+        };
+        Err(errno.into())
+    }
+
+    /// `rename` moves only a writable directory to another parent.
+    fn rename_read_only_directory(&self, staging: &TemporaryTree) -> Result<()> {
+        let source = CommandChannel::open_directory(&staging.path)?;
+        let (parent, target) = CommandChannel::open_parent(&self.target)?;
+        let command = RenameOwnDirectory {
+            source: (source.get_token(), Name::new(STAGED_NAME.as_bytes())?),
+            target,
+            should_exchange: self.target.symlink_metadata().is_ok_and(|metadata| metadata.is_dir()),
+        };
+        parent.run_command(&command, drop)
+    }
+
     fn name_output(&self, output: StagedOutput) -> Result<()> {
         let rename_output = |staging: &TemporaryTree, flags| {
             rustix::fs::renameat_with(CWD, staging.path.join(STAGED_NAME), CWD, &self.target, flags)
@@ -161,13 +201,17 @@ impl Publication {
                 staging
             }
             StagedOutput::Directory(staging) => {
-                match rename_output(&staging, RenameFlags::NOREPLACE) {
+                let result = match rename_output(&staging, RenameFlags::NOREPLACE) {
                     Err(Errno::EXIST) if self.target.symlink_metadata()?.is_dir() => {
                         rename_output(&staging, RenameFlags::EXCHANGE)
                     }
                     Err(Errno::EXIST) => Err(Errno::NOTDIR),
                     result => result,
-                }?;
+                };
+                match result {
+                    Err(Errno::ACCESS) => self.rename_read_only_directory(&staging)?,
+                    result => result?,
+                }
                 staging
             }
         };
@@ -179,9 +223,10 @@ impl Publication {
 }
 
 /// For a mount that may not build images.
-fn copy_directory(source: File, target: &Path) -> Result<()> {
+fn copy_directory(source: File, target: &Path, is_squashed: bool) -> Result<()> {
     let mut command = std::process::Command::new("cp");
-    let status = command.args(["-aT", "/proc/self/fd/0/."]).arg(target).stdin(source).status()?;
+    command.arg("-aT").args(is_squashed.then_some("--no-preserve=ownership"));
+    let status = command.arg("/proc/self/fd/0/.").arg(target).stdin(source).status()?;
     ensure!(status.success(), "{command:?} ended with {status}");
     Ok(File::open(target)?.sync_all()?)
 }
@@ -192,7 +237,7 @@ pub fn copy_attributes(source: &File, target: &File) -> Result<()> {
     let initial = rustix::fs::statx(target, "", flags, StatxFlags::UID | StatxFlags::GID)?;
     let (uid, gid, mut mode) = (metadata.uid(), metadata.gid(), Mode::from(metadata.mode()));
     let has_same_owners = (uid, gid) == (initial.stx_uid, initial.stx_gid)
-        || rustix::process::geteuid().is_root() && fchown(target, Some(uid), Some(gid)).is_ok();
+        || geteuid().is_root() && fchown(target, Some(uid), Some(gid)).is_ok();
     if !has_same_owners && metadata.is_file() {
         mode -= Mode::SUID | Mode::SGID;
     }
@@ -201,7 +246,16 @@ pub fn copy_attributes(source: &File, target: &File) -> Result<()> {
         Err(Errno::NOTSUP) => 0,
         length => length?,
     };
-    for name in names[..length].split(|byte| *byte == 0).filter(|name| !name.is_empty()) {
+    let mut names = Vec::from_iter(names[..length].split(|byte| *byte == 0));
+    // An ACL can end the permission to set the others.
+    names.sort_by_key(|name| name.starts_with(b"system."));
+    for acl in [SecurityXattr::AccessAcl, SecurityXattr::DefaultAcl].map(SecurityXattr::get_name) {
+        // `target` has inherited it from its directory.
+        if rustix::fs::fgetxattr(target, acl, &mut [0; 0]).is_ok() {
+            rustix::fs::fremovexattr(target, acl)?;
+        }
+    }
+    for name in names.into_iter().filter(|name| !name.is_empty()) {
         let length = rustix::fs::fgetxattr(source, name, &mut value[..])?;
         match rustix::fs::fsetxattr(target, name, &value[..length], XattrFlags::empty()) {
             Err(Errno::PERM | Errno::ACCESS | Errno::NOTSUP) if name.starts_with(b"security.") => {}

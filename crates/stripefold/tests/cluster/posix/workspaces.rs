@@ -104,3 +104,34 @@ fn local_job_waits_for_the_time_of_its_snapshot() {
     let cluster = TestCluster::configure().with_executable(&directory.path().join("launcher"));
     run_fixture(&cluster.start(), "clock", "");
 }
+
+#[test]
+fn commands_work_for_each_user_on_each_kind_of_mount_needs_root() {
+    require_root();
+    run_fixture(&TestCluster::start(), "matrix", "");
+}
+
+#[test]
+fn commands_permit_no_more_than_system_calls_needs_root() {
+    require_root();
+    run_fixture(&TestCluster::start(), "permissions", "");
+}
+
+#[test]
+#[should_panic(expected = "got 'job', expected 'next'")]
+fn known_issue_job_changes_the_replacement_of_a_local_path() {
+    run_fixture(&TestCluster::start(), "local_path", "");
+}
+
+#[test]
+#[should_panic(expected = "got 'old', expected 'new'")]
+fn known_issue_overlay_mapping_misses_later_writes_needs_root() {
+    require_root();
+    run_fixture(&TestCluster::start(), "stale_mapping", "");
+}
+
+#[test]
+fn next_connection_removes_the_mountpoint_of_a_killed_cleaner_needs_root() {
+    require_root();
+    run_fixture(&TestCluster::start(), "cleaner", "");
+}

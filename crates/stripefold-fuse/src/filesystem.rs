@@ -248,6 +248,10 @@ impl Filesystem for RequestHandler {
         let _ = config.add_capabilities((CAPABILITIES | OPTIONAL_CAPABILITIES) & offered);
         // Concurrent parts of one direct write could reorder an append.
         config.remove_capabilities(InitFlags::FUSE_ASYNC_DIO);
+        if self.0.client.get_scope().is_root_squashed {
+            // The kernel would give root a target that another user has read.
+            config.remove_capabilities(InitFlags::FUSE_CACHE_SYMLINKS);
+        }
         let _ = config.set_max_write(MAX_REQUEST_BYTES);
         let _ = config.set_max_background(MAX_BACKGROUND_REQUESTS);
         let is_coherent = config.kernel_abi() >= COHERENT_DIRECT_IO_VERSION;
@@ -627,7 +631,7 @@ impl Filesystem for RequestHandler {
 
     fn listxattr(&self, request: &Request, inode: INodeNo, buffer_length: u32, reply: ReplyXattr) {
         let (id, is_root) = (self.get_inode_id(inode), request.uid() == Some(0));
-        respond!(self.begin(Opcode::Listxattr, request, inode), reply, |adapter| {
+        respond!(self.begin(Opcode::Listxattr, request, inode).with_access(RootAccess::Mode(0)), reply, |adapter| {
             let bytes = encode_xattr_names(adapter.client.list_xattrs(id).await?, is_root);
             Ok(XattrData { bytes, buffer_length })
         });

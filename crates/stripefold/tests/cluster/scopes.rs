@@ -481,6 +481,9 @@ fn a_squashed_certificate_lacks_the_rights_of_root() {
         fs::remove_file(get_path("tenant/packed")),
         fs::rename(get_path("tenant/packed"), get_path("moved")),
         fs::hard_link(get_path("secret/packed"), get_path("link")),
+        rustix::fs::listxattr(get_path("secret/packed"), &mut [0; 64])
+            .map(drop)
+            .map_err(Into::into),
     ] {
         assert_errno(result, libc::EACCES);
     }

@@ -35,6 +35,9 @@ handlers have returned, but idle readers are parked inside a handler. They now l
 It was also limited to the initial mount namespace, because a killed mount that ends its namespace would wait for its own
 reply to DESTROY. The mount now keeps a descriptor of the namespace, which delays the unmount until `/dev/fuse` is closed.
 
+After a `restart-mount` with release 0.3.0, `umount` hung again. So a mount gets this type only once an upgrade can no
+longer be undone, and then refuses such a restart.
+
 ## Killed mounts
 
 With paused storage nodes, one thread reads a page and another calls `fstat` on an `O_RDWR` descriptor. The invalidation then

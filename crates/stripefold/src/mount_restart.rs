@@ -195,9 +195,13 @@ impl Invocation {
             )?;
         ensure!(
             !handover.has_sorted_listing()
-                || !self.predates_sorted_listings(paused_check_timeout).await?,
+                || !self.predates_release(3, paused_check_timeout).await?,
             "its release would repeat the entries of a directory that a program is listing; \
              try again when that program has closed the directory"
+        );
+        ensure!(
+            !handover.is_block_mount() || !self.predates_release(4, paused_check_timeout).await?,
+            "its release cannot unmount a file system of the type fuseblk; unmount and mount again"
         );
         let state = self.write_state(handover, identity)?;
         let descriptors = [state.as_fd(), handover.get_device(), executable.as_fd()];
@@ -205,11 +209,13 @@ impl Invocation {
         self.execute_binary(self.executable.clone(), descriptors, None)
     }
 
-    async fn predates_sorted_listings(&self, timeout: Duration) -> Result<bool> {
+    /// True if the installed binary is older than the release `0.minor_version.0`.
+    async fn predates_release(&self, minor_version: u32, timeout: Duration) -> Result<bool> {
         let mut command = tokio::process::Command::new(&self.executable);
         command.arg0(PROGRAM_NAME).arg("--version").kill_on_drop(true);
         let version = tokio::time::timeout(timeout, command.output()).await??.stdout;
-        Ok([b"stripefold 0.1.", b"stripefold 0.2."].iter().any(|old| version.starts_with(*old)))
+        Ok((1..minor_version)
+            .any(|old| version.starts_with(format!("stripefold 0.{old}.").as_bytes())))
     }
 
     fn write_state(&self, handover: &Handover, identity: MountIdentity) -> Result<File> {

@@ -7,6 +7,8 @@ A rename moves a dentry with its timeout. Without a thread id nothing shows when
 invalidate the target, and the next holder of the lock waited for the timeout.
 
 A directory now caches no names for 30 s after such a rename. That costs the visible callers there a LOOKUP per use.
-It left 2 of 100 seeds; both were traced to such a rename among names that were still cached.
+It left 2 of 100 seeds; both were traced to such a rename among names that were still cached. For that case a helper now
+revalidates the target with the moved inode, which succeeds only once the kernel has applied the rename.
+Then no call in 100 seeds took over 0.26 s.
 
 Test: `hidden_callers_wait_for_no_timeout`.

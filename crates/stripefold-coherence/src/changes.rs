@@ -176,8 +176,19 @@ impl State {
         let moves = change.list_moves();
         for id in change.list_directories().filter(|_| !moves.is_empty()) {
             let targets = moves.iter().filter(|(_, target)| target.0 == id);
+            // Only without a thread id is each inode that the rename has resolved a recorded source.
+            let moved_entry =
+                targets.clone().filter(|_| thread == 0).find_map(|(source, target)| {
+                    let replaced = self.list_source_inodes(target);
+                    let moved = self.list_source_inodes(source);
+                    Some((
+                        target.1.clone(),
+                        moved.into_iter().find(|inode| !replaced.contains(inode))?,
+                    ))
+                });
             let targets = targets.map(|(_, target)| target.1.clone()).collect();
-            self.ensure_directory(id).last_rename = Some(LastRename { thread, arrival, targets });
+            self.ensure_directory(id).last_rename =
+                Some(LastRename { thread, arrival, targets, moved_entry });
             // Nothing shows when such a thread has moved the dentry, so no helper could end its timeout.
             if !self.threads.get(&thread).is_some_and(|thread| thread.is_observable) {
                 let end = self.kernel.read_clock() + SHORT_TIMEOUTS_DURATION.get_value();

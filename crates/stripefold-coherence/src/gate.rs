@@ -85,7 +85,9 @@ impl Coherence {
                 }
                 _ if age >= max_age => return Err(Error::Timeout),
                 GetattrAction::Revalidate => {
-                    if !self.revalidate_wrong_names(request, id, &verified).await {
+                    if !self.confirm_rename(id).await
+                        && !self.revalidate_wrong_names(request, id, &verified).await
+                    {
                         verification_guard = None;
                     }
                 }

@@ -23,6 +23,8 @@ pub struct LastRename {
     pub arrival: Sequence,
     /// The names that get a dentry.
     pub targets: Vec<Name>,
+    /// One of them, with an inode that the kernel has there only after it has applied the rename.
+    pub moved_entry: Option<(Name, InodeId)>,
 }
 
 impl Coherence {
@@ -34,6 +36,23 @@ impl Coherence {
                 || thread.reply.directory == Some(id)
                 || thread.reply.hazards.iter().any(|(directory, _)| *directory == id)
         });
+    }
+
+    /// Makes one attempt to confirm the last rename in `id` without its thread or the lock.
+    pub(crate) async fn confirm_rename(&self, id: KernelId) -> bool {
+        let take_entry = |state: &mut State| {
+            let arrival = state.find_unapplied_rename(id)?.arrival;
+            Some((arrival, state.ensure_directory(id).last_rename.as_mut()?.moved_entry.take()?))
+        };
+        let Some((arrival, (name, inode))) = self.update_state(take_entry) else { return false };
+        self.confirm_entry((id, name), inode).await
+            && self.update_state(|state| {
+                state
+                    .ensure_directory(id)
+                    .last_rename
+                    .take_if(|last| last.arrival == arrival)
+                    .is_some()
+            })
     }
 
     /// Gets the evidence for the replies that a lease on `inode` can cover. After its revocation, a lock's

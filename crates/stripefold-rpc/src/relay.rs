@@ -69,8 +69,11 @@ impl ClusterClient {
         let message = self.get_rpc().encode_request(request, Vec::new())?.into_message();
         let request = Relay { target: node, method: R::METHOD, message };
         let result = self.get_rpc().call(&self.get_address(relay)?, &request, timeout).await;
-        if let Err(Error::Unreachable(_)) = result {
-            self.state.relays.lock().0.remove(&node);
+        // The next follower that names `node` takes over. A new wait could end at the same one again.
+        if let Err(Error::Unreachable(_)) = result
+            && let Some(reports) = self.state.relays.lock().0.get_mut(&node)
+        {
+            reports.relay.take_if(|(current_relay, _)| *current_relay == relay);
         }
         self.get_rpc().decode_response::<R>(&result?)
     }

@@ -116,3 +116,31 @@ fn only_node_that_reaches_the_others_is_elected() {
         });
     }
 }
+
+#[test]
+fn follower_that_hears_the_leader_but_cannot_reach_it_does_not_stay_the_relay() {
+    // The wait for a relay ends at each position in the cycle of probes.
+    for case_index in 0..16 {
+        Simulation::new(3).run(|world| async move {
+            let mut options = ClusterOptions::default();
+            options.settings.election_timeout += Duration::from_millis(100) * (case_index / 2);
+            let cluster = SimulatedCluster::start(&world, options).await;
+            let (mount, network) = (cluster.add_mount("a").await, world.get_network());
+            let leader = cluster.find_leader(InodeId::ROOT.get_shard()).unwrap().machine;
+            let mut followers = cluster.get_nodes(NodeKind::Metadata);
+            followers.retain(|node| node.machine.get_name() != leader.get_name());
+            followers.rotate_left(case_index as usize % 2);
+            network.block_link(&followers[0].machine, &leader);
+            network.block_link(&mount.machine, &leader);
+            // Until it returns, the probes slow down to a constant rate.
+            network.block_link(&mount.machine, &followers[1].machine);
+            let restore_link = async {
+                world.sleep(Duration::from_secs(2)).await;
+                network.unblock_link(&mount.machine, &followers[1].machine);
+            };
+            let location = create_location(InodeId::ROOT, "absent");
+            assert_eq!(futures::join!(mount.lookup(&location), restore_link).0, Ok(None));
+            assert!(world.now() < Duration::from_secs(6), "case {case_index}: {:?}", world.now());
+        });
+    }
+}

@@ -13,9 +13,6 @@ use super::Leader;
 
 /// The storage nodes are probed once a read has taken this long.
 const SLOW_READ_DURATION: Tunable = Tunable::from_secs(1);
-/// After this time, a silent node is taken to be needed, because a fragment on another one can be
-/// unreadable.
-const STUCK_READ_DURATION: Tunable = Tunable::from_secs(3);
 const PROBE_TIMEOUT: Tunable = Tunable::from_secs(1);
 /// Every stripe is readable without this many nodes.
 const MIN_PARITY_COUNT: usize = 2;
@@ -34,20 +31,19 @@ impl Leader {
         };
         if let Err(error) = &result {
             tracing::warn!(%image, %error, "cannot read a directory of an image");
-            self.probe_storage_nodes(true).await;
+            self.probe_storage_nodes().await;
         }
         result.map_err(|error| Error::Unavailable(format!("cannot read image {image}: {error}")))
     }
 
     async fn watch_storage_nodes(&self) -> Infallible {
-        let stuck_time = self.runtime.now() + STUCK_READ_DURATION.get_value();
         loop {
             self.runtime.sleep(SLOW_READ_DURATION.get_value()).await;
-            self.probe_storage_nodes(self.runtime.now() >= stuck_time).await;
+            self.probe_storage_nodes().await;
         }
     }
 
-    async fn probe_storage_nodes(&self, is_read_stuck: bool) {
+    async fn probe_storage_nodes(&self) {
         let Ok(_probing) = self.storage_probe_lock.try_lock() else { return };
         let (map, rpc, start) =
             (self.cluster.get_map(), self.cluster.get_rpc(), self.runtime.now());
@@ -64,7 +60,7 @@ impl Leader {
         }
         let silent_count =
             join_all(probes).await.into_iter().filter(|is_silent| *is_silent).count();
-        if silent_count > 0 && (is_read_stuck || silent_count + down_count > MIN_PARITY_COUNT) {
+        if silent_count > 0 && silent_count + down_count > MIN_PARITY_COUNT {
             let result = self.group.transfer_to_any_follower();
             tracing::warn!(shard = %self.shard, silent_count, ?result, "too few storage nodes answer; transferring leadership");
         }

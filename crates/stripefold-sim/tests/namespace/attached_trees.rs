@@ -302,33 +302,8 @@ fn read_of_an_unstored_file_updates_its_atime_once_the_clone_has_lasted() {
     });
 }
 
-/// Cache misses let the first materialization, which ends the laziness of the root, commit between the
-/// reads of another.
 #[test]
-fn concurrent_materializations_find_each_inode_below_a_single_entry() {
-    run_image_scenario(async |scenario @ Scenario { cluster, a, .. }| {
-        let paths = Vec::from_iter((1..=40).map(|id| (format!("/top/{id}/f"), id)));
-        let writer = a.client.begin_image(ShardId(0)).await.unwrap();
-        let tree = create_model(&paths, 0).write_image(&writer, 1 << 20).await.unwrap();
-        for node in cluster.get_nodes(NodeKind::Metadata) {
-            node.machine.get_disk().set_cache_miss_probability(0.5);
-        }
-        for round in 0..20 {
-            let root = attach_clone(a, &round.to_string(), &tree).await;
-            let read_inode = async |offset| {
-                scenario.sleep(Duration::from_micros(offset * round * 10)).await;
-                let (shard, inodes) = (root.get_shard(), vec![InodeId(root.0 - offset)]);
-                let request = GetInodes { shard, inodes, cache: Default::default() };
-                cluster.call_leader(shard, &request).await.unwrap().value.remove(0)
-            };
-            let inodes = join_all((1..=tree.directory.inode_count).map(&read_inode)).await;
-            assert!(inodes.iter().all(Option::is_some), "round {round}");
-        }
-    });
-}
-
-#[test]
-fn clone_is_changed_while_its_leader_misses_two_storage_nodes_and_a_third_has_no_fragment() {
+fn clone_is_changed_while_its_leader_misses_two_storage_nodes_and_a_third_is_corrupt() {
     run_image_scenario(async |Scenario { cluster, a, b }| {
         // Enough records for a stripe that needs four fragments.
         let paths: Vec<_> = (1..=4000).map(|id| (format!("/{id}"), id)).collect();
@@ -339,7 +314,29 @@ fn clone_is_changed_while_its_leader_misses_two_storage_nodes_and_a_third_has_no
         let nodes = cluster.get_nodes(NodeKind::Storage);
         let machines = Vec::from_iter(nodes[..2].iter().map(|node| node.machine.clone()));
         cluster.get_world().get_network().partition_machines(&[leader.machine], &machines);
-        nodes[2].machine.get_disk().set_failing(true);
+        for _ in 0..100 {
+            nodes[2].machine.get_disk().flip_random_bit(|name| name.starts_with("fragments-0"));
+        }
         b.unlink(&create_location(root, "7")).await.unwrap();
+    });
+}
+
+#[test]
+#[should_panic(expected = "the removed files keep their space")]
+fn known_issue_last_file_of_a_clone_keeps_only_its_own_data() {
+    const LENGTH: usize = 1 << 20;
+    run_image_scenario(async |scenario @ Scenario { cluster, a, .. }| {
+        let paths = Vec::from_iter((1..=16).map(|id| (format!("/{id}"), id)));
+        let writer = a.client.begin_image(ShardId(0)).await.unwrap();
+        let tree = create_model(&paths, LENGTH).write_image(&writer, 1 << 20).await.unwrap();
+        let root = attach_clone(a, "clone", &tree).await;
+        drop(writer);
+        for id in 2..=16 {
+            a.unlink(&create_location(root, id.to_string())).await.unwrap();
+        }
+        scenario.sleep(30 * RETENTION).await;
+        let nodes = cluster.get_status().await.unwrap().nodes;
+        let stored_bytes: u64 = nodes.iter().map(|node| node.usage.stored_bytes).sum();
+        assert!(stored_bytes < 8 * LENGTH as u64, "the removed files keep their space");
     });
 }

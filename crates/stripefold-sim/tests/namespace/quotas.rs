@@ -364,3 +364,18 @@ fn usage_of_a_clone_omits_a_lazy_unlistable_directory_after_a_change_of_its_sibl
         assert_eq!((report.total.inode_count, report.unlisted_count), (5, 1));
     });
 }
+
+#[test]
+#[should_panic(expected = "the file exceeds the quota")]
+fn known_issue_open_file_without_a_name_counts_towards_its_quota() {
+    run_default_scenario(async |scenario @ Scenario { a, .. }| {
+        let directory = make_limited_directory(a, ROOT, build_block_limit(1)).await;
+        let inode = stripefold_sim::describe_new_inode(FileKind::Regular);
+        let (_, file) = a.client.create_unlinked(directory, inode).await.unwrap();
+        a.client.append(file.handle, &BLOCK).await.unwrap();
+        a.client.fsync(file.handle).await.unwrap();
+        scenario.sleep(3 * MAX_USAGE_DELAY).await;
+        let result = a.client.append(file.handle, &BLOCK).await;
+        assert_eq!(result, Err(EXCEEDED), "the file exceeds the quota");
+    });
+}

@@ -182,3 +182,19 @@ fn snapshot_is_charged_to_its_source_although_another_directory_takes_the_name()
         }
     });
 }
+
+#[test]
+#[should_panic(expected = "cannot clone it back: Posix(QuotaExceeded)")]
+fn known_issue_removed_tree_is_cloned_back_within_its_quota() {
+    run_image_scenario(async |scenario @ Scenario { a, .. }| {
+        let limited = make_limited_directory(a, ROOT, build_limit(1)).await;
+        write_output(a, a.make_directory(limited, "job").await.unwrap()).await.unwrap();
+        let snapshot = create_snapshot(a, "x").await.expect("the snapshot fits");
+        let location = create_location(limited, "job");
+        a.remove_tree(&location, USER).await.unwrap();
+        scenario.sleep(8 * RETENTION).await;
+        let root = a.lookup(&(snapshot.directory, snapshot.get_entry_name().unwrap())).await;
+        let tree = a.client.find_image_tree(root.unwrap().unwrap()).await.unwrap().unwrap();
+        a.attach_image(&location, tree, Default::default()).await.expect("cannot clone it back");
+    });
+}

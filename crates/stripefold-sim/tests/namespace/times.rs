@@ -264,3 +264,17 @@ fn wrong_clock_at_a_start_of_all_nodes_changes_no_time() {
         });
     }
 }
+
+#[test]
+#[should_panic(expected = "the times have changed without a change")]
+fn known_issue_hot_directory_keeps_its_times_after_its_last_change() {
+    run_default_scenario(async |scenario @ Scenario { cluster, a, b }| {
+        let directory = create_directory(scenario, SPLIT_ENTRY_COUNTS[0]).await;
+        let third = cluster.add_mount("third").await;
+        for (mount, prefix) in [(a, "a"), (b, "b"), (&third, "c")] {
+            create_files(mount, directory, prefix, 8).await;
+        }
+        let (first, second) = (read_times(a, directory).await, read_times(a, directory).await);
+        assert_eq!(first, second, "the times have changed without a change");
+    });
+}

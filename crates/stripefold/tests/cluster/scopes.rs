@@ -660,3 +660,15 @@ fn known_issue_squashing_keeps_the_rights_of_other_users_needs_root() {
         "setpriv --reuid 1234 --regid 1234 --clear-groups sh -ec 'flock 3 3>>log; ./program'";
     run_cli_script(&caller.start_mount(&cluster).mountpoint, script);
 }
+
+#[test]
+#[should_panic(expected = "root can stat a private file")]
+fn squashed_root_cannot_stat_a_private_file_needs_root() {
+    let cluster = start_cluster();
+    let directory = cluster.get_mountpoint(0).join("secret");
+    chown(&directory, Some(2001), Some(2001)).unwrap();
+    fs::set_permissions(&directory, Permissions::from_mode(0o700)).unwrap();
+    let mount = Caller::connect(&cluster, "squashed", &["--squash-root"]).start_mount(&cluster);
+    let result = fs::metadata(mount.mountpoint.join("secret/packed"));
+    assert!(result.is_err(), "root can stat a private file");
+}

@@ -215,3 +215,17 @@ fn overlayfs_copies_up_a_directory_with_an_acl_and_an_attribute_needs_root() {
     let observation = "getfacl -n upper/source; getfattr -d upper/source; ls upper/source/nested";
     compare_with_local_directory(&TestCluster::start(), &[step], observation);
 }
+
+#[test]
+#[should_panic(expected = "the handle is refused")]
+fn file_handle_of_an_alias_opens_a_directory_that_has_another_id_needs_root() {
+    require_root();
+    let cluster = TestCluster::start();
+    let [a, b] = cluster.get_mounts();
+    fs::create_dir_all(a.join("outer/inner")).unwrap();
+    let inner = File::open(a.join("outer/inner")).unwrap();
+    run_script(&b, "mv outer/inner .; mv outer inner");
+    let _directory = File::open(b.join("inner/outer")).unwrap();
+    let alias = rustix::fs::openat(&inner, "outer", OFlags::CLOEXEC, 0.into()).unwrap();
+    open_file_handle(&b, &encode_file_handle(&alias.into())).expect("the handle is refused");
+}

@@ -253,10 +253,10 @@ impl Resumption {
         *adapter.kernel_permissions.0.lock() = saved.permissions;
         adapter.client.restore_state(saved.client);
         // One channel is that of the restart. A job with another can have seen the lost changes.
-        let is_still_fenced = saved.is_fenced && saved.channels.len() > 1;
-        if is_still_fenced {
+        if saved.is_fenced && saved.channels.len() > 1 {
             adapter.client.restore_fence();
         }
+        let is_still_fenced = saved.is_fenced && adapter.client.find_fence().is_some();
         let failure = failure.or_else(|| is_still_fenced.then(|| REMAINING_FENCE_MESSAGE.into()));
         adapter.coherence.restore_state(saved.coherence);
         adapter.commands.restore_state(&adapter, saved.channels, failure);

@@ -123,6 +123,11 @@ fn lost_lock_and_unreported_error_stay() {
     assert_errno(write_and_close(&resumed), libc::EIO);
     assert_errno(close_file(failed.try_clone().unwrap()), libc::EIO);
 
+    assert!(run_failing_command(&mut build_restart_command(&a)).contains("stays fenced"));
+    assert_errno(write_and_close(&fenced), libc::EIO);
+    assert_errno(save_file(a.join("journal"), "stale"), libc::EIO);
+
+    [&fenced, &failed, &resumed].iter().for_each(|file| file.unlock().unwrap());
     restart_mount(&a);
     assert_errno(failed.sync_all(), libc::EIO);
     assert_errno(write_and_close(&fenced), libc::EIO);

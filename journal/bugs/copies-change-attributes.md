@@ -8,6 +8,7 @@ Independent tests, run by a model, found these. Each command exited with 0.
 | An import stored an ACL for which the kernel then refused every access | In a user namespace, an unmapped id reads as 4294967295 | The import refuses that id |
 | bsdtar's attribute names stayed percent-encoded, and its `LIBARCHIVE.xattr` records were dropped | Only GNU tar's form was decoded | Both are |
 | `tree clone --owner` dropped `trusted.*` and `security.*` attributes | The clone was restricted like one by the new owner | It keeps the caller's `CAP_SYS_ADMIN` |
+| Outside the mount's PID namespace, root's clone and import gave all files to root | A hidden caller has no capabilities | Root proves `CAP_SYS_ADMIN` through an extended attribute. Without it, such a copy is refused |
 
 The check of the ACL is not in `Acl::parse`, because replicas of different releases must apply the same log entry alike.
 

@@ -274,6 +274,7 @@ impl TreeImport {
                 inode.xattrs.push((name, value));
             }
         }
+        user.check_owners_known(inode.uid, inode.gid)?;
         inode.restrict_to(user, None);
         if !user.has_capability(Capability::Chown) {
             let ImageInode { gid, mode, .. } = self.default_directory;

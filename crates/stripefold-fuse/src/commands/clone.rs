@@ -169,6 +169,13 @@ pub(super) async fn prepare_clone(
         !tree.directory.has_devices || credentials.has_capability(Capability::Mknod),
         Refusal::DeviceFile
     );
+    // Without a summary, the tree has many owners or modes.
+    let owners = tree.directory.access_rules.as_ref().map_or(vec![(u32::MAX, u32::MAX)], |list| {
+        list.iter().map(|rules| (rules.uid, rules.gid)).collect()
+    });
+    for (uid, gid) in owners.into_iter().chain([(tree.root.uid, tree.root.gid)]) {
+        credentials.check_owners_known(uid, gid)?;
+    }
     let options = AttachOptions {
         is_read_only: false,
         new_owner: Some(credentials.clone()),

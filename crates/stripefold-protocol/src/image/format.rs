@@ -183,6 +183,18 @@ impl UserCredentials {
         )
     }
 
+    /// Fails for a root whose capabilities the mount cannot see, unless a copy of an inode with these
+    /// owners does not depend on them.
+    pub fn check_owners_known(&self, uid: u32, gid: u32) -> Result<()> {
+        let is_hidden_root = self.uid == 0 && self.groups.is_none() && self.capabilities == 0;
+        if is_hidden_root && (uid, gid) != (self.uid, self.gid) {
+            let message =
+                "outside the mount's PID namespace, root needs CAP_SYS_ADMIN to keep owners";
+            return Err(crate::Error::Invalid(message.into()));
+        }
+        Ok(())
+    }
+
     fn can_assign_group(&self, gid: u32) -> bool {
         self.has_capability(Capability::Chown) || self.is_in_group(gid) == Some(true)
     }

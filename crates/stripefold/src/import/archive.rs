@@ -4,6 +4,8 @@ use std::fs::File;
 use std::io::{BufRead, BufReader, Read};
 
 use anyhow::{Context, Result, bail, ensure};
+use base64::Engine;
+use base64::engine::general_purpose::STANDARD_PAD_INDIFFERENT;
 use bytes::Bytes;
 use stripefold_client::ImportRecord;
 use stripefold_protocol::image::ImageInode;
@@ -255,20 +257,30 @@ impl Archive<'_> {
                 );
                 anyhow::Ok(())
             };
-            match extension.key()? {
-                "MTIME" | "mtime" => inode.mtime = parse_time(extension.value()?)?,
-                "atime" => atime = Some(parse_time(extension.value()?)?),
-                "SCHILY.acl.access" => add_acl(SecurityXattr::AccessAcl)?,
-                "SCHILY.acl.default" => add_acl(SecurityXattr::DefaultAcl)?,
-                "SCHILY.acl.ace" => bail!("it has an NFSv4 ACL"),
-                key => inode.xattrs.extend(key.strip_prefix("SCHILY.xattr.").map(|name| {
-                    let name = name.replace("%3D", "=").replace("%25", "%");
-                    (name.into(), Bytes::copy_from_slice(extension.value_bytes()))
-                })),
+            match extension.key_bytes() {
+                b"MTIME" | b"mtime" => inode.mtime = parse_time(extension.value()?)?,
+                b"atime" => atime = Some(parse_time(extension.value()?)?),
+                b"SCHILY.acl.access" => add_acl(SecurityXattr::AccessAcl)?,
+                b"SCHILY.acl.default" => add_acl(SecurityXattr::DefaultAcl)?,
+                b"SCHILY.acl.ace" => bail!("it has an NFSv4 ACL"),
+                key => inode.xattrs.extend(parse_xattr(key, extension.value_bytes())?),
             }
         }
         Ok(ImageInode { atime: atime.unwrap_or(inode.mtime), ..inode })
     }
+}
+
+/// Returns `None` unless the pax record is an extended attribute. bsdtar writes it in one form or both.
+fn parse_xattr(key: &[u8], value: &[u8]) -> Result<Option<(Bytes, Bytes)>> {
+    let (name, value) = if let Some(name) = key.strip_prefix(b"SCHILY.xattr.") {
+        (name, value.to_vec())
+    } else if let Some(name) = key.strip_prefix(b"LIBARCHIVE.xattr.") {
+        let value = STANDARD_PAD_INDIFFERENT.decode(value);
+        (name, value.with_context(|| format!("{} is not base64", key.escape_ascii()))?)
+    } else {
+        return Ok(None);
+    };
+    Ok(Some((percent_encoding::percent_decode(name).collect(), value.into())))
 }
 
 /// `text` is in seconds, with any number of decimals.

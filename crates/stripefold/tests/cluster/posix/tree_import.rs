@@ -192,6 +192,20 @@ fn space_returns_after_a_killed_command_and_after_a_removal() {
 }
 
 #[test]
+fn encoded_attribute_names_of_bsdtar_are_decoded() {
+    let cluster = TestCluster::start();
+    let script = r#"python3 -c '
+import tarfile
+with tarfile.open("archive", "w", format=tarfile.PAX_FORMAT) as archive:
+    member = tarfile.TarInfo("file")
+    member.pax_headers = {"SCHILY.xattr.user.a%20b": "first", "LIBARCHIVE.xattr.user.c%20d": "c2Vjb25kIQ"}
+    archive.addfile(member)'
+        stripefold tree import archive tree; getfattr -d tree/file | tail -n +2"#;
+    let expected = "user.a b=\"first\"\nuser.c d=\"second!\"";
+    assert_eq!(run_cli_script(&cluster.get_mountpoint(0), script), expected);
+}
+
+#[test]
 fn imports_are_charged_for_the_memory_that_they_hold() {
     let (cluster, local) = (TestCluster::start(), create_directory());
     let script = r#"python3 -c '

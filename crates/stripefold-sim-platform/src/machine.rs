@@ -165,6 +165,11 @@ impl Machine {
         }
     }
 
+    /// Makes consecutive reads of the monotonic clock differ by `cost`, as on a real machine.
+    pub fn set_clock_read_cost(&self, cost: Duration) {
+        self.0.clock.lock().read_cost = cost;
+    }
+
     /// Moves the wall clock forwards or backwards.
     pub fn shift_wall_clock(&self, milliseconds: i64) {
         self.0.clock.lock().wall_offset_nanoseconds += i128::from(milliseconds) * 1_000_000;

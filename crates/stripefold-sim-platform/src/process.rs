@@ -26,6 +26,8 @@ pub(crate) struct Clock {
     pub origin: (Duration, Duration),
     pub drift_ppm: i32,
     pub wall_offset_nanoseconds: i128,
+    /// Each read of the monotonic clock advances it by this much.
+    pub read_cost: Duration,
 }
 
 impl Clock {
@@ -100,7 +102,10 @@ impl Scheduler for ProcessScheduler {
     fn spawn_blocking(&self, job: Box<dyn FnOnce() + Send>) {
         let executor = &self.0.executor;
         let delay = executor.generate_duration(&(Duration::ZERO..=Duration::from_micros(200)));
-        let delay = Sleep::until(executor, executor.now() + delay);
+        let machine = self.0.machine.upgrade().map(Machine);
+        let stall_end = machine.map(|machine| machine.get_disk().get_read_stall_end());
+        let delay =
+            Sleep::until(executor, executor.now().max(stall_end.unwrap_or_default()) + delay);
         self.spawn(Box::pin(async move {
             delay.await;
             job();
@@ -108,7 +113,9 @@ impl Scheduler for ProcessScheduler {
     }
 
     fn now(&self) -> Instant {
-        Instant(self.0.clock.lock().to_monotonic(self.0.executor.now()))
+        let clock = &mut *self.0.clock.lock();
+        clock.origin.1 += clock.read_cost;
+        Instant(clock.to_monotonic(self.0.executor.now()))
     }
 
     fn read_wall_clock(&self) -> Timestamp {

@@ -112,6 +112,9 @@ impl Disk for DiskHandle {
     }
 
     fn open_store(&self, name: &str) -> io::Result<Arc<dyn KeyValueStore>> {
+        if let Some(code) = self.lock_state()?.open_store_error {
+            return Err(io::Error::from_raw_os_error(code));
+        }
         self.lock_state()?.image.stores.entry(name.to_owned()).or_default();
         let store = StoreHandle { disk: self.clone(), name: name.to_owned() };
         drop(store.lock_store()?);
@@ -139,8 +142,11 @@ struct FileHandle {
 
 impl FileHandle {
     fn lock_file(&self) -> io::Result<MappedMutexGuard<'_, File>> {
-        MutexGuard::try_map(self.disk.lock_state()?, |state| state.image.files.get_mut(&self.id))
-            .map_err(|_| create_device_error())
+        MutexGuard::try_map(self.disk.lock_state()?, |state| {
+            let is_failing = state.failing_file_ids.contains(&self.id);
+            state.image.files.get_mut(&self.id).filter(|_| !is_failing)
+        })
+        .map_err(|_| create_device_error())
     }
 
     /// Applies `changes`, which need the file to have at least `required_length`.

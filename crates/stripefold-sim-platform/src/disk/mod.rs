@@ -48,11 +48,14 @@ struct DiskState {
     sync_latency: RangeInclusive<Duration>,
     cache_miss_probability: f64,
     stall_end: Duration,
+    read_stall_end: Duration,
+    failing_file_ids: BTreeSet<u64>,
     operation_count: u64,
     sync_count: u64,
     scheduled_crash: Option<(u64, CrashKind)>,
     fails_next_sync: bool,
     is_failing: bool,
+    open_store_error: Option<i32>,
 }
 
 impl DiskState {
@@ -91,11 +94,14 @@ impl SimulatedDisk {
             sync_latency: Duration::from_micros(100)..=Duration::from_millis(1),
             cache_miss_probability: 0.0,
             stall_end: Duration::ZERO,
+            read_stall_end: Duration::ZERO,
+            failing_file_ids: BTreeSet::new(),
             operation_count: 0,
             sync_count: 0,
             scheduled_crash: None,
             fails_next_sync: false,
             is_failing: false,
+            open_store_error: None,
         };
         Self { executor, state: Arc::new(Mutex::new(state)) }
     }
@@ -137,9 +143,29 @@ impl SimulatedDisk {
         self.state.lock().stall_end = self.executor.now() + duration;
     }
 
+    /// Jobs of the thread pool, which reads the disk, that start within `duration` run only after it.
+    pub fn stall_reads(&self, duration: Duration) {
+        self.state.lock().read_stall_end = self.executor.now() + duration;
+    }
+
+    pub(crate) fn get_read_stall_end(&self) -> Duration {
+        self.state.lock().read_stall_end
+    }
+
+    /// Each use of the file fails, as with a bad sector. A new file with that name works.
+    pub fn fail_file(&self, file_name: &str) {
+        let state = &mut *self.state.lock();
+        state.failing_file_ids.insert(state.image.directory[file_name]);
+    }
+
     /// The next sync fails, and a random part of its writes never becomes durable.
     pub fn fail_next_sync(&self) {
         self.state.lock().fails_next_sync = true;
+    }
+
+    /// While set, opening a store fails with this errno.
+    pub fn set_open_store_error(&self, code: Option<i32>) {
+        self.state.lock().open_store_error = code;
     }
 
     /// While set, every operation fails.
@@ -207,6 +233,14 @@ impl SimulatedDisk {
         };
         self.flip_bit(&name, offset);
         Some((name, offset))
+    }
+
+    /// Durable at once.
+    pub fn truncate_file(&self, file_name: &str, length: u64) {
+        let image = &mut self.state.lock().image;
+        let file = image.files.get_mut(&image.directory[file_name]).expect("the file exists");
+        file.add_change(0, file::Change::SetLength(length));
+        file.sync_through(u64::MAX);
     }
 
     /// Call it while no process runs.

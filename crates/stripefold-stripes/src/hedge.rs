@@ -14,6 +14,11 @@ const MIN_HEDGE_DELAY: Tunable = Tunable::from_millis(10);
 const INITIAL_HEDGE_DELAY: Tunable = Tunable::from_millis(40);
 const INITIAL_GAP_LIMIT: Tunable = Tunable::from_secs(1);
 const MIN_STALL_DELAY: Tunable = Tunable::from_millis(50);
+/// Applies to a read that has no other read to be compared with.
+const SINGLE_READ_STALL_DELAY: Tunable = Tunable::from_secs(2);
+/// A write may take this long, plus a multiple of the time of its stripe's other fragments.
+const MIN_STRAGGLER_DELAY: Tunable = Tunable::from_millis(2500);
+const STRAGGLER_FACTOR: u32 = 4;
 /// Hedges of slow requests add at most this fraction to the cost of the answered requests.
 const BUDGET_DIVISOR: usize = 25;
 /// The cost of a request beyond its bytes.
@@ -151,9 +156,9 @@ impl HedgePolicy {
             .map_or(Duration::ZERO, |estimate| estimate.mean + 2 * estimate.deviation)
     }
 
-    /// True if a request is far overdue although requests that started no earlier were answered,
-    /// which points to one node's disk and not to overload. Its node has answered a request that
-    /// started `delay` later.
+    /// True if a request is far overdue although requests from `start` on were answered, which
+    /// points to one node's disk and not to overload. Its node has answered a request that started
+    /// `delay` later.
     pub fn is_stalled(
         &self,
         class: RequestClass,
@@ -161,10 +166,17 @@ impl HedgePolicy {
         delay: Duration,
         now: Instant,
     ) -> bool {
-        self.estimates[class.0].is_some_and(|estimate| estimate.latest_answered_start >= start)
-            && delay
-                >= MIN_STALL_DELAY.get_value().max(4 * self.get_hedge_delay(class))
-                    + self.get_margin(now)
+        let min_delay = match self.estimates[class.0] {
+            Some(estimate) if estimate.latest_answered_start >= start => MIN_STALL_DELAY,
+            _ if class.is_read() => SINGLE_READ_STALL_DELAY,
+            _ => return false,
+        };
+        delay >= min_delay.get_value().max(4 * self.get_hedge_delay(class)) + self.get_margin(now)
+    }
+
+    /// How long a stripe waits for its last m nodes after the others have taken `latency`.
+    pub fn get_straggler_delay(&self, latency: Duration, now: Instant) -> Duration {
+        MIN_STRAGGLER_DELAY.get_value() + STRAGGLER_FACTOR * latency + self.get_margin(now)
     }
 
     /// How long queues and retransmissions can keep a healthy node silent during a bulk request.

@@ -42,6 +42,8 @@ const PROBE_INTERVAL: Tunable = Tunable::from_millis(100);
 const RESPONSE_VALIDITY: Tunable = Tunable::from_secs(1);
 /// How long a stalled, failing or full disk is avoided.
 const DISK_PENALTY: Tunable = Tunable::from_secs(1);
+/// A node that has delayed a stripe gets no writes for this multiple of that delay.
+const STRAGGLER_PENALTY_FACTOR: u32 = 4;
 /// Lets a write try every node of a full cluster before the first one counts as free again.
 const FULL_PENALTY_PER_NODE: Tunable = Tunable::from_millis(25);
 /// A slow node's latency decays, so that the node is tried again.
@@ -68,6 +70,8 @@ struct NodeState {
     /// When the short requests sent so far should be complete. A probe queues behind them.
     busy_until: Instant,
     impaired_until: Instant,
+    /// Like `impaired_until`, but only for writes.
+    straggler_until: Instant,
     full_until: Instant,
     /// The start times of bulk requests, oldest first. Each running request owns its entry.
     bulk_starts: Vec<Weak<Instant>>,
@@ -128,6 +132,8 @@ pub struct Call<'a> {
     pub length: usize,
     /// A hedge consists of this many requests of the same length.
     pub hedge_request_count: usize,
+    /// When the first write of the same stripe started. `None` for a read.
+    pub stripe_start: Option<Instant>,
     pub deadline: Instant,
 }
 
@@ -140,14 +146,28 @@ impl<'a> Call<'a> {
     ) -> Self {
         let (class, hedge_request_count) =
             (RequestClass::for_read(length), stripe.data_count.into());
-        Self { node, upstream: None, class, length, hedge_request_count, deadline }
+        Self {
+            node,
+            upstream: None,
+            class,
+            length,
+            hedge_request_count,
+            stripe_start: None,
+            deadline,
+        }
     }
 
-    pub fn for_write(node: &'a Arc<Node>, stripe: &Stripe, deadline: Instant) -> Self {
+    pub fn for_write(
+        node: &'a Arc<Node>,
+        stripe: &Stripe,
+        start: Instant,
+        deadline: Instant,
+    ) -> Self {
         let length = stripe.get_fragment_length() as usize;
         let (class, hedge_request_count) =
             (RequestClass::for_write(length), stripe.get_fragment_count());
-        Self { node, upstream: None, class, length, hedge_request_count, deadline }
+        let stripe_start = Some(start);
+        Self { node, upstream: None, class, length, hedge_request_count, stripe_start, deadline }
     }
 }
 
@@ -184,6 +204,30 @@ impl StorageNodes {
             self.start_probe(node);
         }
         health
+    }
+
+    pub fn check_write_health(self: &Arc<Self>, node: &Arc<Node>, now: Instant) -> Health {
+        let is_straggler = self.update_node(node.id, |state| now < state.straggler_until);
+        self.check_health(node, now).max(if is_straggler {
+            Health::Impaired
+        } else {
+            Health::Healthy
+        })
+    }
+
+    /// Returns when the last writes of a stripe from `start` count as stragglers. All others have
+    /// just completed.
+    pub async fn wait_for_stragglers(&self, start: Instant) {
+        let now = self.runtime.now();
+        let delay = self.state.lock().policy.get_straggler_delay(now - start, now);
+        self.runtime.sleep(delay).await;
+    }
+
+    pub fn record_straggler(&self, node: NodeId, start: Instant) {
+        counter!("stripefold_client_late_requests_total", "reason" => "straggler").increment(1);
+        let now = self.runtime.now();
+        let end = now + (now - start) * STRAGGLER_PENALTY_FACTOR;
+        self.update_node(node, |state| state.straggler_until = end);
     }
 
     /// True while more nodes answer late than can be faulty.
@@ -275,7 +319,7 @@ impl StorageNodes {
     /// A read outlasts its timeout while the responses in front of it arrive, because another
     /// attempt would only queue the same bytes again.
     async fn send_request<R: Request>(
-        &self,
+        self: &Arc<Self>,
         call: &Call<'_>,
         request: &R,
         payload: Vec<Bytes>,
@@ -285,16 +329,24 @@ impl StorageNodes {
         // Half of the time is left for another attempt.
         let timeout = (call.deadline - start).min(request_timeout / 2);
         let expiry = async {
-            self.runtime.sleep_until(start + timeout).await;
-            while call.class.is_read()
-                && self.has_received_since(
-                    call.node,
-                    Instant(self.runtime.now().0.saturating_sub(request_timeout / 4)),
-                )
-                && (call.upstream.is_some()
-                    || self.measure_reordering(call.node, start) < request_timeout / 4)
-            {
-                self.runtime.sleep(request_timeout / 8).await;
+            if !call.class.is_read() {
+                return self.runtime.sleep_until(start + timeout).await;
+            }
+            let interval = request_timeout / 32;
+            let max_reordering = interval.max(timeout / 2);
+            self.runtime.sleep_until(start + max_reordering).await;
+            loop {
+                // An answer shows that the response is not queued in the network.
+                self.start_probe(call.node);
+                let check_time = (start + timeout).max(self.runtime.now() + interval);
+                self.runtime.sleep_until(check_time).await;
+                let recent_time = Instant(self.runtime.now().0.saturating_sub(request_timeout / 4));
+                if !self.has_received_since(call.node, recent_time)
+                    || (call.upstream.is_none()
+                        && self.measure_reordering(call.node, start) >= max_reordering)
+                {
+                    return;
+                }
             }
         };
         let (rpc, max_duration) =
@@ -380,7 +432,12 @@ impl StorageNodes {
                 {
                     return "stalled";
                 }
-            } else if self.state.lock().policy.is_stalled(call.class, start, reordering, now) {
+            } else if self.state.lock().policy.is_stalled(
+                call.class,
+                call.stripe_start.unwrap_or(start),
+                reordering,
+                now,
+            ) {
                 self.update_node(call.node.id, |state| {
                     state.impaired_until = now + DISK_PENALTY.get_value()
                 });

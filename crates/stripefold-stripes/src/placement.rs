@@ -1,6 +1,7 @@
 //! The choice of a placement group and slots for new stripes.
 
 use std::cmp::Reverse;
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use stripefold_platform::Instant;
@@ -139,6 +140,36 @@ pub fn choose_placement(
     Err(Error::Unavailable("no placement group has m + 1 live storage nodes".to_owned()))
 }
 
+/// Like `choose_placement`, without the `late_nodes` of earlier attempts. Their whole failure domains
+/// can be silent, so those are left out too if k stays the same, or if two of their nodes were late.
+pub fn choose_other_placement(
+    nodes: &Arc<StorageNodes>,
+    length: usize,
+    late_nodes: &[NodeId],
+    class: &SpaceClass,
+) -> Result<Placement> {
+    let placement = choose_placement(nodes, length, late_nodes, class)?;
+    let map = nodes.cluster.get_map();
+    let late_entries =
+        late_nodes.iter().collect::<BTreeSet<_>>().into_iter().filter_map(|id| map.nodes.get(id));
+    let domains = Vec::from_iter(late_entries.map(|node| &node.failure_domain));
+    let count_late_nodes =
+        |node: &Node| domains.iter().filter(|domain| ***domain == node.failure_domain).count();
+    for (min_late_count, min_data_count) in [(1, placement.get_data_count()), (2, 1)] {
+        let is_avoided = |node: &Node| count_late_nodes(node) >= min_late_count;
+        if !placement.members.iter().any(|(_, node)| is_avoided(node)) {
+            break;
+        }
+        let avoided_ids = map.nodes.values().filter(|node| is_avoided(node)).map(|node| node.id);
+        let excluded_nodes = Vec::from_iter(avoided_ids.chain(late_nodes.iter().copied()));
+        match choose_placement(nodes, length, &excluded_nodes, class) {
+            Ok(other) if other.get_data_count() >= min_data_count => return Ok(other),
+            _ => {}
+        }
+    }
+    Ok(placement)
+}
+
 impl Search<'_> {
     fn find_with_affinity(&self) -> Option<Placement> {
         let mut affinity = self.nodes.affinity.lock();
@@ -197,7 +228,7 @@ impl Search<'_> {
             .filter_map(|slot| Some((slot, self.map.nodes.get(&group.slots[slot].holder)?)))
             .filter(|(_, node)| {
                 !self.excluded_nodes.contains(&node.id)
-                    && self.nodes.check_health(node, self.now) <= worst_health
+                    && self.nodes.check_write_health(node, self.now) <= worst_health
                     && (node.is_up || worst_health < Health::Down)
                     && (should_use_full_nodes || !self.is_full(node.id))
             })

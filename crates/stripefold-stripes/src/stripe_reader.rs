@@ -139,6 +139,9 @@ pub async fn read_piece(
                 (index, read_blocks(nodes, call, stripe, fragment_index, blocks, report_late).await)
             });
         }
+        if is_deleted(&stripe, &sources) {
+            break Err(describe_failure(&stripe, &sources));
+        }
         let response = tokio::select! {
             biased;
             response = responses.next() => response,
@@ -236,6 +239,15 @@ fn choose_source(sources: &[Source], target: u8, missing_count: usize) -> Option
         source.progress == Progress::Unused
             && (valid_mask | requested_mask) >> source.fragment_index & 1 == 0
     })
+}
+
+/// True if more than m holders lack their fragments, and only late nodes have not answered. The
+/// caller then has to fetch the extents again instead of waiting for those.
+fn is_deleted(stripe: &Stripe, sources: &[Source]) -> bool {
+    let is_missing =
+        |source: &&Source| source.must_have_fragment && source.progress == Progress::Missing;
+    sources.iter().filter(is_missing).count() > stripe.parity_count.into()
+        && sources.iter().all(|source| source.progress != Progress::Requested)
 }
 
 fn describe_failure(stripe: &Stripe, sources: &[Source]) -> Error {

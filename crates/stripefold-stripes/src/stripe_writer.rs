@@ -1,12 +1,14 @@
 //! Stores bytes as stripes whose k + m fragments are all durable (I2).
 
+use std::collections::BTreeSet;
+use std::pin::pin;
 use std::sync::Arc;
 
 use bytes::Bytes;
 use futures::channel::mpsc;
-use futures::future::try_join_all;
+use futures::future::Fuse;
 use futures::stream::FuturesUnordered;
-use futures::{FutureExt, StreamExt};
+use futures::{FutureExt, StreamExt, TryStreamExt};
 use metrics::counter;
 use stripefold_erasure::EncodedStripe;
 use stripefold_platform::{Backoff, Instant};
@@ -19,10 +21,12 @@ use tokio::sync::Semaphore;
 
 use crate::buffer_pool::{BufferPool, PooledBuffer};
 use crate::nodes::{Call, StorageNodes};
-use crate::placement::{Placement, SpaceClass, choose_placement};
+use crate::placement::{Placement, SpaceClass, choose_other_placement, choose_placement};
 
 const PLACEMENT_RETRY_DELAY: Tunable = Tunable::from_millis(20);
 const MAX_CONCURRENT_ATTEMPTS: usize = 4;
+/// More nodes that refuse a write point to overload, which a narrower stripe would increase.
+const MAX_AVOIDED_FAILURE_COUNT: usize = 2;
 /// Shorter uploads do not queue behind streams for `upload_permits`.
 const MIN_THROTTLED_LENGTH: usize = 512 << 10;
 /// Limits the queue in front of small requests, and the bytes to rewrite when a node fails.
@@ -91,14 +95,18 @@ pub async fn store_stripes<R>(
     let (late_sender, mut late_receiver) = mpsc::unbounded();
     let mut attempts: Vec<Attempt> = Vec::new();
     let mut results = FuturesUnordered::new();
-    let mut failed_nodes = Vec::new();
+    // A full node is excluded only from the next attempt, after which `choose_placement` decides.
+    let (mut failed_nodes, mut full_nodes) = (Vec::new(), Vec::new());
     let (mut next_id, mut backoff) = (0, Backoff::FOREGROUND);
     let mut next_attempt_time = Instant::default();
     let mut last_error = Error::Timeout;
     loop {
         let now = nodes.runtime.now();
         if now >= deadline {
-            Box::pin(nodes.record_write_failure()).await;
+            // A write that was only too slow is no outage.
+            if choose_placement(nodes, data.len(), &[], &class).is_err() {
+                Box::pin(nodes.record_write_failure()).await;
+            }
             return Err(last_error);
         }
         let needs_attempt = |attempts: &[Attempt]| {
@@ -108,8 +116,8 @@ pub async fn store_stripes<R>(
         if needs_attempt(&attempts) && now >= next_attempt_time {
             let late_nodes = attempts.iter().flat_map(|attempt| &attempt.late_nodes);
             let excluded_nodes: Vec<_> =
-                late_nodes.copied().chain(failed_nodes.drain(..)).collect();
-            match choose_placement(nodes, data.len(), &excluded_nodes, &class) {
+                late_nodes.chain(&failed_nodes).copied().chain(full_nodes.drain(..)).collect();
+            match choose_other_placement(nodes, data.len(), &excluded_nodes, &class) {
                 Ok(placement) => {
                     if next_id > 0 {
                         counter!("stripefold_client_stripe_rewrites_total").increment(1);
@@ -138,6 +146,7 @@ pub async fn store_stripes<R>(
                     {
                         return Err(error);
                     }
+                    failed_nodes.clear();
                     last_error = error;
                     next_attempt_time = now + PLACEMENT_RETRY_DELAY.get_value();
                 }
@@ -158,7 +167,12 @@ pub async fn store_stripes<R>(
                     Error::StaleEpoch(group) => {
                         nodes.cluster.update_placement_group((**group).clone());
                     }
-                    _ => failed_nodes.push(node),
+                    Error::Posix(Errno::NoSpace) => full_nodes.push(node),
+                    _ => {
+                        failed_nodes.retain(|other| *other != node);
+                        failed_nodes.insert(0, node);
+                        failed_nodes.truncate(MAX_AVOIDED_FAILURE_COUNT);
+                    }
                 }
                 // Each `NoSpace` removes one node from the choice, so those retries need no delay.
                 if error == Errno::NoSpace.into() {
@@ -187,7 +201,8 @@ async fn write_stripes<R>(
     deadline: Instant,
     report_late: impl Fn(NodeId) + Copy,
 ) -> Result<StoredData<R>, (NodeId, Error)> {
-    let nodes = &writer.nodes;
+    let (nodes, start) = (&writer.nodes, writer.nodes.runtime.now());
+    let mut pending_nodes = Vec::new();
     let max_length = usize::from(placement.get_data_count()) * MAX_FRAGMENT_LENGTH as usize;
     let (mut stripes, mut reservations, mut writes) = (Vec::new(), Vec::new(), Vec::new());
     for chunk in data.chunks(max_length) {
@@ -204,7 +219,7 @@ async fn write_stripes<R>(
         for (fragment_index, slot) in (0..).zip(stripe.iterate_slots()) {
             let node = placement.get_holder(slot);
             let group_epoch = placement.group.epoch;
-            let call = Call::for_write(node, &stripe, deadline);
+            let call = Call::for_write(node, &stripe, start, deadline);
             let latency_sample = nodes.take_latency_sample(call.class);
             let request = WriteFragment {
                 node: node.id,
@@ -215,14 +230,39 @@ async fn write_stripes<R>(
                 latency_sample,
             };
             let payload = encoded.get_payload(fragment_index);
+            pending_nodes.push(node.id);
             writes.push(async move {
                 let result = nodes.call(call, &request, payload, || report_late(node.id)).await;
-                result.map_err(|error| (node.id, error))
+                result.map(|_| node.id).map_err(|error| (node.id, error))
             });
         }
         stripes.push(stripe);
         reservations.push(reservation);
     }
-    try_join_all(writes).await?;
+    let (mut writes, mut straggler_timer) =
+        (FuturesUnordered::from_iter(writes), pin!(Fuse::terminated()));
+    let mut has_started_timer = false;
+    while !pending_nodes.is_empty() {
+        tokio::select! {
+            biased;
+            result = writes.try_next() => {
+                let node = result?;
+                let index = pending_nodes.iter().position(|other| Some(*other) == node);
+                pending_nodes.swap_remove(index.expect("each write has an entry"));
+            }
+            // Such a node keeps answering, so neither silence nor a stall reveals it.
+            () = &mut straggler_timer => for &node in &pending_nodes {
+                nodes.record_straggler(node, start);
+                report_late(node);
+            },
+        }
+        let parity_count = usize::from(placement.group.code.parity_count);
+        if !has_started_timer && pending_nodes.iter().collect::<BTreeSet<_>>().len() <= parity_count
+        {
+            has_started_timer = true;
+            straggler_timer.set(nodes.wait_for_stragglers(start).fuse());
+        }
+    }
+    drop(writes);
     Ok(StoredData { stripes, reservations, placement })
 }

@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use futures::{FutureExt, StreamExt, future};
-use stripefold_platform::Instant;
+use stripefold_platform::{Backoff, Instant};
 use stripefold_protocol::timing::Tunable;
 use stripefold_protocol::{Errno, Error, Result};
 use stripefold_stripes::{SpaceClass, choose_placement};
@@ -47,7 +47,8 @@ impl Context {
             }
             let reclamation_deadline = *reclamation_deadline
                 .get_or_insert_with(|| compute_reclamation_deadline(&self.nodes.cluster));
-            if !is_refused(&result) || !self.wait_for_space(data.len(), reclamation_deadline).await
+            if !is_refused(&result)
+                || !self.wait_for_space(data.len(), reclamation_deadline).await?
             {
                 return result;
             }
@@ -56,24 +57,41 @@ impl Context {
     }
 
     /// Returns false once no garbage is left and `length` bytes still do not fit.
-    async fn wait_for_space(&self, length: usize, deadline: Instant) -> bool {
+    async fn wait_for_space(&self, length: usize, deadline: Instant) -> Result<bool> {
         let cluster = &self.nodes.cluster;
         // With k = 1 a node stores all bytes, and their checksums.
         let required_bytes = (length + length / 64 + 1024) as u64;
-        let can_place =
-            || choose_placement(&self.nodes, length, &[], &SpaceClass::Unreserved).is_ok();
-        let start = self.runtime.now();
+        // The write itself waits for nodes that are unavailable.
+        let can_place = || {
+            let placement = choose_placement(&self.nodes, length, &[], &SpaceClass::Unreserved);
+            placement.err() != Some(Errno::NoSpace.into())
+        };
+        let (start, mut backoff) = (self.runtime.now(), Backoff::FOREGROUND);
+        let mut reply_deadline = self.compute_deadline();
         while self.runtime.now() < deadline {
             // The nodes can sweep the fragments of refused stripes only once those are fenced.
             self.metadata.advance_watermarks(self.runtime.now());
-            let (nodes, _) = list_sample_nodes(cluster, &cluster.get_map(), RECLAIMING_GROUP_COUNT);
+            let (nodes, parity_count) =
+                list_sample_nodes(cluster, &cluster.get_map(), RECLAIMING_GROUP_COUNT);
             let mut replies = std::pin::pin!(query_nodes(cluster, nodes, required_bytes));
-            let mut has_garbage = false;
+            let (mut has_garbage, mut reply_count) = (false, 0);
             while let Some((node, space)) = replies.next().await {
+                reply_count += 1;
                 self.nodes.set_full(node.id, space.available_bytes < required_bytes);
                 // Other mounts can have taken the space that was reclaimed.
                 has_garbage |= space.is_reclaiming || space.reclaimed_bytes >= required_bytes;
             }
+            // Too few nodes for any stripe tell nothing about the space.
+            if reply_count <= parity_count {
+                if self.runtime.now() >= reply_deadline.min(deadline) {
+                    return Err(Error::Unavailable(format!(
+                        "only {reply_count} storage nodes report their space"
+                    )));
+                }
+                backoff.wait(&self.runtime).await;
+                continue;
+            }
+            reply_deadline = self.compute_deadline();
             if !can_place()
                 && (!has_garbage || self.runtime.now() >= start + MAX_WIDTH_WAIT.get_value())
             {
@@ -81,13 +99,13 @@ impl Context {
                     self.runtime.now() + NARROW_STRIPE_PERIOD.get_value();
             }
             if can_place() {
-                return true;
+                return Ok(true);
             }
             if !has_garbage {
                 break;
             }
         }
-        false
+        Ok(false)
     }
 }
 

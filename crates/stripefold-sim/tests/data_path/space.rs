@@ -268,3 +268,28 @@ fn write_that_waits_for_a_small_grant_is_not_overtaken_by_streams() {
         },
     );
 }
+
+#[test]
+fn write_keeps_waiting_for_space_while_all_storage_nodes_restart() {
+    run_test(2, limit_capacity, async |fixture| {
+        let mount = fixture.cluster.add_mount("mount").await;
+        // The dead mount keeps the space of its open files until its session expires.
+        for (index, (inode, _)) in fill_cluster(&mount, "file").await.into_iter().enumerate() {
+            open_file(&mount.client, inode).await;
+            mount.unlink(&create_location(InodeId::ROOT, format!("file-{index}"))).await.unwrap();
+        }
+        fixture.sleep_milliseconds(1000).await;
+        mount.machine.kill();
+        fixture.sleep_milliseconds(8000).await;
+        let restart_nodes = async {
+            fixture.sleep_milliseconds(3000).await;
+            fixture.storage_nodes.iter().for_each(|node| node.machine.kill());
+            fixture.sleep_milliseconds(2000).await;
+            fixture.storage_nodes.iter().for_each(|node| node.start());
+        };
+        let write = fixture.measure_duration(fixture.write_file(2 * MIB));
+        let (((inode, data), duration), ()) = futures::join!(write, restart_nodes);
+        assert!(duration > Duration::from_secs(5), "{duration:?}");
+        fixture.assert_content(inode, &data).await;
+    });
+}

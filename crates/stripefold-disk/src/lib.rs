@@ -12,6 +12,7 @@ mod system_disk;
 pub use log::*;
 pub use permissions::PRIVATE_UMASK;
 pub use record_file::{
-    overwrite_record_file, read_record_file, read_upgraded_record_file, write_record_file,
+    overwrite_record_file, read_record_file, read_upgraded_record_file, remove_file_after_error,
+    write_record_file,
 };
 pub use system_disk::{ACTIVATED_MARKER_VERSION, SystemDisk};

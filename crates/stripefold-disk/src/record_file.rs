@@ -40,8 +40,14 @@ fn read_versioned_file<T>(
     }
     let file = disk.open_file(name)?;
     let content = file.read_at(0, file.get_length()?.min(MAX_FILE_LENGTH) as usize);
-    let content =
-        content.map_err(|error| Error::Corrupt(format!("cannot read {name}: {error}")))?;
+    let content = content.map_err(|error| {
+        let message = format!("cannot read {name}: {error}");
+        if Error::from(error).is_environment_failure() {
+            Error::Disk(message)
+        } else {
+            Error::Corrupt(message)
+        }
+    })?;
     let (version, value) = content
         .split_last_chunk()
         .filter(|(body, checksum)| crc_fast::crc32_iscsi(body).to_le_bytes() == **checksum)
@@ -64,11 +70,23 @@ pub fn overwrite_record_file<T: Serialize>(file: &dyn DiskFile, value: &T) -> Re
 /// Atomic, and durable on return.
 pub async fn write_record_file<T: Serialize>(disk: &dyn Disk, name: &str, value: &T) -> Result<()> {
     let temporary_name = format!("{name}.tmp");
-    let file = disk.open_file(&temporary_name)?;
-    overwrite_record_file(&*file, value)?;
-    file.sync().await?;
+    let write_and_sync = async {
+        let file = disk.open_file(&temporary_name)?;
+        overwrite_record_file(&*file, value)?;
+        Ok(file.sync().await?)
+    };
+    remove_file_after_error(disk, &temporary_name, write_and_sync.await)?;
     disk.rename_file(&temporary_name, name)?;
     Ok(disk.sync_directory().await?)
+}
+
+/// Returns the `result` of a write to a dispensable file. A bad sector can fail every overwrite, so
+/// after a disk error the next write gets a new file.
+pub fn remove_file_after_error(disk: &dyn Disk, name: &str, result: Result<()>) -> Result<()> {
+    if let Err(Error::Disk(_)) = result {
+        drop(disk.remove_file(name));
+    }
+    result
 }
 
 pub(crate) fn check_format_version(

@@ -103,6 +103,15 @@ impl Error {
         }
     }
 
+    /// True for a disk error that says nothing about the stored data. The variant has only a message,
+    /// and its encoding is released.
+    pub fn is_environment_failure(&self) -> bool {
+        /// `EAGAIN`, `ENOMEM`, `EACCES`, `ENFILE`, `EMFILE` and `EROFS`.
+        const CODES: [i32; 6] = [11, 12, 13, 23, 24, 30];
+        let descriptions = CODES.map(|code| std::io::Error::from_raw_os_error(code).to_string());
+        matches!(self, Self::Disk(message) if descriptions.iter().any(|text| message.contains(text)))
+    }
+
     /// True if the identical request can succeed later or on another replica.
     pub fn is_transient(&self) -> bool {
         matches!(self, Self::NotLeader { .. } | Self::Timeout | Self::Unreachable(_) | Self::Busy)

@@ -70,6 +70,9 @@ impl Reports {
 pub async fn send_heartbeats(node: Arc<Node>, witness: Arc<Witness>) {
     let mut is_starting = true;
     loop {
+        while node.store.watchdog.is_disk_hung() {
+            node.runtime.sleep(MIN_HEARTBEAT_GAP).await;
+        }
         let next_time = node.runtime.now() + HEARTBEAT_INTERVAL;
         let report_progress = async {
             node.runtime.sleep(PROGRESS_REPORT_DELAY).await;

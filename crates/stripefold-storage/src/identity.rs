@@ -42,6 +42,7 @@ pub async fn load_identity(platform: &NodePlatform, cluster: ClusterId) -> Resul
             write_record_file(&*platform.disk, FILE_NAMES[0], &identity).await?;
             identity
         }
+        [Err(error), _] | [_, Err(error)] if error.is_environment_failure() => return Err(error),
         [Err(error), _] | [_, Err(error)] => {
             return Err(Error::Corrupt(format!(
                 "cannot read the node identity ({error}); empty the data directory to join as a \

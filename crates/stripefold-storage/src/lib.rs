@@ -21,7 +21,8 @@ use stripefold_protocol::{ClusterConfig, Error, NodeConfig, NodeId, Result};
 use stripefold_rpc::{ClusterClient, Server};
 
 use crate::node::Node;
-use crate::store::Store;
+use crate::repair::DamageQueue;
+use crate::store::{Store, TICK_INTERVAL};
 use crate::witness::Witness;
 
 const SHUTDOWN_POLL_INTERVAL: Duration = Duration::from_millis(20);
@@ -71,33 +72,37 @@ struct Launcher {
 /// Everything that refers to one opening of the store.
 struct Instance {
     node: Arc<Node>,
-    _server: Server,
+    witness: Arc<Witness>,
+    /// `None` while the disk hangs, so that clients and nodes treat this node like a dead one.
+    server: Option<Server>,
     _tasks: Vec<Task>,
 }
 
 impl Launcher {
     async fn start_instance(&self, is_index_corrupt: bool) -> Result<Instance> {
-        let NodePlatform { runtime, network, .. } = self.platform.clone();
+        let runtime = self.platform.runtime.clone();
         let (platform, config) = (self.platform.clone(), self.cluster.get_config().clone());
         let cluster_id = config.cluster_id;
         let recovery = spawn_scoped_thread(&runtime, "storage-recovery", async move {
             let id = identity::load_identity(&platform, cluster_id).await?;
             let store = Store::open(&platform, &config.settings, is_index_corrupt).await?;
-            Ok::<_, Error>((id, store, Witness::load(&*platform.disk, id)))
+            let disk = &*platform.disk;
+            Ok::<_, Error>((id, store, Witness::load(disk, id), DamageQueue::load(disk)))
         });
-        let (id, store, witness) = recovery.await?;
+        let (id, store, witness, damage) = recovery.await?;
         let usage = store.index.lock_summary().total;
+        let damage_time = metrics::gauge!("stripefold_storage_damaged_start_timestamp_seconds");
+        if store.has_damage {
+            damage_time.set(runtime.read_wall_clock().0 as f64 / 1e9);
+        }
         tracing::info!(node = %id, usage.fragment_count, usage.stored_bytes, "opened fragment store");
 
-        let node = Arc::new(Node::new(id, self.config.clone(), self.cluster.clone(), store));
-        let mut router = service::create_router(&node);
-        witness.add_routes(self.cluster.clone(), &mut router);
-        let address = &self.config.listen_address;
-        // Only a map says which certificates are revoked.
-        let _server =
-            Server::start_in_cluster(&self.cluster, &*network, address, router, 1).await?;
-        let disk_tasks = futures::future::join(
+        let node =
+            Arc::new(Node::new(id, self.config.clone(), self.cluster.clone(), store, damage));
+        let server = Some(self.start_server(&node, &witness).await?);
+        let disk_tasks = futures::future::join3(
             maintenance::reclaim_space(node.clone()),
+            repair::persist_damage(node.clone(), self.platform.clone()),
             maintenance::check_files(node.clone(), self.platform.clone()),
         );
         let tasks = vec![
@@ -106,7 +111,7 @@ impl Launcher {
                 &runtime,
                 "storage-witness",
                 futures::future::join(
-                    witness.persist_progress(self.platform.clone()),
+                    witness.clone().persist_progress(self.platform.clone()),
                     Witness::persist_maps(node.clone(), self.platform.clone()),
                 )
                 .map(drop),
@@ -114,19 +119,59 @@ impl Launcher {
             runtime.spawn_scoped(hot_fragments::expire_entries(node.clone())),
             runtime.spawn_scoped(repair::rebuild_slots(node.clone())),
             runtime.spawn_scoped(repair::repair_fragments(node.clone())),
-            runtime.spawn_scoped(maintenance::sweep_orphans(node.clone())),
+            runtime.spawn_scoped(maintenance::sweep_orphans(
+                node.clone(),
+                witness.clone(),
+                self.platform.disk.clone(),
+            )),
             runtime.spawn_scoped(maintenance::scrub_fragments(node.clone())),
             runtime.spawn_scoped(maintenance::release_slots(node.clone())),
             spawn_scoped_thread(&runtime, "storage-compact", disk_tasks.map(drop)),
         ];
-        Ok(Instance { node, _server, _tasks: tasks })
+        Ok(Instance { node, witness, server, _tasks: tasks })
+    }
+
+    async fn start_server(&self, node: &Arc<Node>, witness: &Arc<Witness>) -> Result<Server> {
+        let mut router = service::create_router(node);
+        witness.add_routes(self.cluster.clone(), &mut router);
+        let (network, address) = (&*self.platform.network, &self.config.listen_address);
+        // Only a map says which certificates are revoked.
+        Server::start_in_cluster(&self.cluster, network, address, router, 1).await
+    }
+
+    /// Serves requests while the disk completes work. Returns if the server cannot start again.
+    async fn watch_disk(&self, instance: &mut Instance) -> Error {
+        let Instance { node, witness, server, .. } = instance;
+        loop {
+            node.runtime.sleep(TICK_INTERVAL).await;
+            if node.store.watchdog.advance_tick() {
+                node.store.request_probe();
+            }
+            if node.store.watchdog.is_disk_hung() {
+                if server.take().is_some() {
+                    tracing::error!(
+                        "the disk hangs or fails; the node is down until it works again"
+                    );
+                }
+            } else if server.is_none() {
+                tracing::info!("the disk works again");
+                match self.start_server(node, witness).await {
+                    Ok(new_server) => *server = Some(new_server),
+                    Err(error) => return error,
+                }
+            }
+        }
     }
 
     /// Replaces the instance when its index turns out to be corrupt. Returns a fatal error.
     async fn supervise(&self, mut instance: Instance) -> Error {
         let runtime = &self.platform.runtime;
         loop {
-            let error = instance.serve_until_failure().await;
+            let error = tokio::select! {
+                biased;
+                error = follow_maps_until_failure(instance.node.clone()) => error,
+                error = self.watch_disk(&mut instance) => error,
+            };
             let Error::Corrupt(reason) = &error else { return error };
             tracing::warn!(reason, "rebuilding the fragment index");
             let index = instance.node.store.index.clone();
@@ -147,17 +192,15 @@ impl Launcher {
     }
 }
 
-impl Instance {
-    async fn serve_until_failure(&self) -> Error {
-        let mut maps = self.node.cluster.watch_map();
-        loop {
-            let map = maps.borrow_and_update().clone();
-            self.node.count_storage_nodes(&map);
-            tokio::select! {
-                biased;
-                error = self.node.store.index.wait_for_failure() => return error,
-                Ok(()) = maps.changed() => {}
-            }
+async fn follow_maps_until_failure(node: Arc<Node>) -> Error {
+    let mut maps = node.cluster.watch_map();
+    loop {
+        let map = maps.borrow_and_update().clone();
+        node.count_storage_nodes(&map);
+        tokio::select! {
+            biased;
+            error = node.store.index.wait_for_failure() => return error,
+            Ok(()) = maps.changed() => {}
         }
     }
 }

@@ -52,7 +52,13 @@ pub struct Node {
 }
 
 impl Node {
-    pub fn new(id: NodeId, config: NodeConfig, cluster: ClusterClient, store: Store) -> Self {
+    pub fn new(
+        id: NodeId,
+        config: NodeConfig,
+        cluster: ClusterClient,
+        store: Store,
+        damage: DamageQueue,
+    ) -> Self {
         let runtime = cluster.get_runtime().clone();
         Self {
             id,
@@ -63,7 +69,7 @@ impl Node {
             store,
             reports: Reports::default(),
             hot_fragments: HotFragments::default(),
-            damage: DamageQueue::default(),
+            damage,
             reclamation: Reclamation::default(),
             has_joined: SetOnce::new(),
             client_reads: Semaphore::new(CLIENT_READ_CONCURRENCY),

@@ -11,9 +11,11 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use parking_lot::Mutex;
-use stripefold_disk::{overwrite_record_file, read_record_file, write_record_file};
+use stripefold_disk::{
+    overwrite_record_file, read_record_file, remove_file_after_error, write_record_file,
+};
 use stripefold_platform::{Backoff, Disk, NodePlatform, Worker};
-use stripefold_protocol::history::{ExchangeProgress, GetWitnessedMap, Progress};
+use stripefold_protocol::history::{ExchangeProgress, GetWitnessedMap, Progress, get_timeline};
 use stripefold_protocol::{ClusterMap, NodeId, NodeKind, Result};
 use stripefold_rpc::{ClusterClient, Router};
 use tokio::sync::Notify;
@@ -50,6 +52,11 @@ impl Witness {
 
     pub fn list_founding_ids(&self) -> BTreeSet<u64> {
         self.progress.lock().0.keys().map(|(founding_id, _)| *founding_id).collect()
+    }
+
+    /// Grows whenever a Raft group accepts a rollback.
+    pub fn sum_timelines(&self) -> u64 {
+        self.progress.lock().0.values().map(|entry| get_timeline(entry.index)).sum()
     }
 
     pub fn add_routes(self: &Arc<Self>, cluster: ClusterClient, router: &mut Router) {
@@ -89,9 +96,12 @@ impl Witness {
             .with_backoff(Backoff::new(SYNC_INTERVAL, SYNC_INTERVAL));
         loop {
             self.changed.notified().await;
-            worker
-                .retry_until_success(|| self.update_file(&platform, FILE_NAMES[file_index]))
-                .await;
+            let name = FILE_NAMES[file_index];
+            let update_file = async || {
+                let result = self.update_file(&platform, name).await;
+                remove_file_after_error(&*platform.disk, name, result)
+            };
+            while worker.finish_attempt(update_file().await).await.is_none() {}
             file_index ^= 1;
         }
     }

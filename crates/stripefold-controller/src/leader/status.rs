@@ -284,7 +284,24 @@ impl StatusBuilder<'_> {
         }
         let damaged_fragment_count = self.status.usage.damaged_fragment_count as usize;
         self.add_count(Health::Degraded, "slots with missing fragments", damaged_slot_count);
-        self.add_count(Health::Degraded, "damaged fragments", damaged_fragment_count);
+        let health =
+            if self.has_unreadable_damage() { Health::Unavailable } else { Health::Degraded };
+        let description = "damaged fragments that could not be repaired (`stripefold admin fsck` names their files)";
+        self.add_count(health, description, damaged_fragment_count);
+    }
+
+    /// A node reports only damage that it failed to repair. With more than m such nodes and lost
+    /// slots in one group, the cause is that a stripe has too few fragments.
+    fn has_unreadable_damage(&self) -> bool {
+        let is_intact = |id| {
+            let heartbeat = self.observations.get_heartbeat(id);
+            self.live_ids.contains(&id)
+                && heartbeat.is_none_or(|heartbeat| heartbeat.usage.damaged_fragment_count == 0)
+        };
+        self.status.usage.damaged_fragment_count > 0
+            && self.state.map.placement_groups.iter().enumerate().any(|(index, group)| {
+                self.state.count_lost_slots(index, is_intact) > group.code.parity_count.into()
+            })
     }
 }
 

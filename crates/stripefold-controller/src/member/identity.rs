@@ -48,7 +48,7 @@ pub async fn load_identity(platform: &NodePlatform, cluster_id: ClusterId) -> Re
             identity.cluster_id
         ))),
         Ok(None) => recover_identity(platform, cluster_id).await,
-        Err(error) if is_damage(&error) => {
+        Err(error) if is_damage(&error) && !error.is_environment_failure() => {
             tracing::error!(%error, "identity is unreadable");
             recover_identity(platform, cluster_id).await
         }

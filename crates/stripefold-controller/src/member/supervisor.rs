@@ -189,11 +189,13 @@ impl<S: StateMachine> Supervisor<S> {
 
 impl<S: StateMachine> Member<S> {
     /// An identity that has not joined has nothing to set aside. While writes fail, each further
-    /// one would only leave files that nothing retires.
+    /// one would only leave files that nothing retires. An intact disk is only opened again.
     fn can_gain_from_new_identity(&self) -> bool {
         let MemberState { cluster, damage, .. } = &*self.0;
-        cluster.get_map().nodes.contains_key(&self.get_node_id())
-            || matches!(*damage.lock(), Some(Error::Corrupt(_)))
+        let damage = damage.lock().clone();
+        !damage.as_ref().is_some_and(Error::is_environment_failure)
+            && (cluster.get_map().nodes.contains_key(&self.get_node_id())
+                || matches!(damage, Some(Error::Corrupt(_))))
     }
 
     /// The node has no active Raft host during this call, so it is in none of the quorums.

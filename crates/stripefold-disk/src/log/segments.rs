@@ -79,8 +79,13 @@ impl Segments {
         Ok(())
     }
 
+    /// Leaves the set of open files as it is, so it suits a pass over all segments.
     pub fn get_file_length(&self, number: u64) -> Result<u64> {
-        Ok(self.open_segment(number)?.1.get_length()?)
+        let table = self.table.lock();
+        let segment = table.segments.get(&number).ok_or_else(|| describe_absence(number))?;
+        let file = self.disk.open_file(&segment.identity.format_file_name(self.options))?;
+        drop(table);
+        Ok(file.get_length()?)
     }
 
     /// Returns the payload of a record after verifying its checksum.

@@ -190,3 +190,22 @@ fn log_is_compacted_without_a_change_of_bytes_or_times() {
         },
     );
 }
+
+#[test]
+fn nodes_that_start_together_sweep_at_different_times() {
+    run_test(
+        2,
+        |_| {},
+        async |fixture| {
+            fixture.storage_nodes.iter().for_each(|node| node.start());
+            let mut counts = Vec::new();
+            for _ in 0..3 * fixture.cluster.get_settings().garbage_retention.as_secs() {
+                fixture.write_file(100 * KIB).await;
+                fixture.sleep_milliseconds(1000).await;
+                counts.push(fixture.take_count("GetStripeStates"));
+            }
+            counts.retain(|count| *count > 0);
+            assert!(counts.len() >= 10, "{counts:?}");
+        },
+    );
+}

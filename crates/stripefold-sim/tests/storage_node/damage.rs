@@ -106,3 +106,28 @@ fn node_with_an_empty_disk_or_a_lost_segment_is_refilled() {
         },
     );
 }
+
+#[test]
+fn scrub_verifies_a_new_fragment_within_one_interval() {
+    const INTERVAL_SECONDS: u64 = 60;
+    run_scenario(
+        |settings| settings.scrub_interval = Duration::from_secs(INTERVAL_SECONDS),
+        async |fixture| {
+            for _ in 0..20 {
+                fixture.write_file(4 << 20).await.unwrap();
+            }
+            fixture.sleep_seconds(3).await;
+            // A start begins a cycle, which ends before the next fragments.
+            fixture.nodes[0].start();
+            fixture.sleep_seconds(3).await;
+            fixture.write_files(40).await;
+            let disk = fixture.nodes[0].machine.get_disk();
+            let segment =
+                disk.list_files().into_iter().rfind(|name| name.starts_with("fragments-0"));
+            (0..20).for_each(|_| _ = disk.flip_random_bit(|name| Some(name) == segment.as_deref()));
+            assert!(count_damaged_fragments(fixture).await > 0);
+            fixture.sleep_seconds(INTERVAL_SECONDS).await;
+            assert_eq!(count_damaged_fragments(fixture).await, 0);
+        },
+    );
+}

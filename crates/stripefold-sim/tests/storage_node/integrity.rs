@@ -4,6 +4,7 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use anyhow::ensure;
+use stripefold_metadata::recovery::{create_backup, repair_shards, restore_backup};
 use stripefold_protocol::metadata::{GetInodes, GetShardStatistics, GetStripeStates, StripeState};
 use stripefold_protocol::storage::DeleteStripes;
 use stripefold_protocol::{ExtentData, InodeId, NodeKind, Role, ShardId, Stripe, encode};
@@ -205,4 +206,26 @@ fn a_source_that_a_rebuild_missed_is_listed_later() {
             },
         );
     }
+}
+
+#[test]
+fn data_that_a_restore_discards_returns_its_space() {
+    run_scenario(
+        |_| {},
+        async |fixture| {
+            fixture.write_files(8).await;
+            let (stored_bytes, mut backup) = (fixture.get_stored_bytes().await, Vec::new());
+            create_backup(fixture.cluster.get_admin(), &mut backup).await.unwrap();
+            fixture.write_files(20).await;
+            // The sweep confirms all fragments.
+            fixture.sleep_seconds(15).await;
+            fixture.mount.machine.kill();
+            let (admin, backup) = (fixture.cluster.get_admin(), std::io::Cursor::new(backup));
+            restore_backup(admin, backup, Default::default()).await.unwrap();
+            repair_shards(admin, |finding| panic!("{finding}")).await.unwrap();
+            fixture.wait_for_stored_bytes(stored_bytes).await;
+            fixture.files.truncate(8);
+            fixture.verify_files().await;
+        },
+    );
 }

@@ -1,6 +1,7 @@
 //! Storage nodes in a simulated cluster.
 
 mod damage;
+mod health;
 mod integrity;
 mod rebuild;
 mod rebuild_rate;

@@ -47,6 +47,17 @@ impl SpaceTrend {
 }
 
 impl Node {
+    /// Returns after a random part of `garbage_retention`, or earlier if space is short. Nodes that
+    /// start together would otherwise query the shards in the same second for as long as they run.
+    pub(super) async fn wait_for_sweep_offset(&self) {
+        let offset =
+            self.cluster.get_settings().garbage_retention / 1024 * (self.id.0 % 1024) as u32;
+        let request = &self.reclamation.sweep_requested;
+        if self.runtime.run_with_timeout(offset, request.notified()).await.is_ok() {
+            request.notify_one();
+        }
+    }
+
     /// Returns after `garbage_retention`, or earlier if space is short.
     /// Returns true if a lack of space has ended the wait.
     pub(super) async fn wait_for_sweep(&self) -> bool {

@@ -34,8 +34,9 @@ pub async fn scrub_fragments(node: Arc<Node>) {
     };
     let verify_periodically = async {
         loop {
-            let cycle_end = node.runtime.now() + interval;
-            verify_cycle(&node, interval).await;
+            // A fragment can be first in one cycle, or just miss it, and be last in the next.
+            let cycle_end = node.runtime.now() + interval / 2;
+            verify_cycle(&node, interval / 2).await;
             node.runtime.sleep_until(cycle_end).await;
         }
     };
@@ -43,7 +44,7 @@ pub async fn scrub_fragments(node: Arc<Node>) {
 }
 
 /// Continues the cycle that a restart has interrupted, or runs a new one.
-async fn verify_cycle(node: &Node, interval: Duration) {
+async fn verify_cycle(node: &Node, duration: Duration) {
     let (mut range, live_bytes) = {
         let mut summary = node.store.index.lock_summary();
         let cursors = &mut summary.cursors;
@@ -62,7 +63,7 @@ async fn verify_cycle(node: &Node, interval: Duration) {
         range.start = next_position;
         node.store.index.lock_summary().cursors.scrub_start = range.start;
         let share = length as f64 / live_bytes.max(length).max(1) as f64;
-        next_time = next_time + interval.mul_f64(share);
+        next_time = next_time + duration.mul_f64(share);
         node.runtime.sleep_until(next_time).await;
     }
 }

@@ -5,18 +5,22 @@
 
 use std::sync::Arc;
 
-use stripefold_disk::LogPosition;
-use stripefold_platform::Worker;
+use stripefold_disk::{LogPosition, read_record_file, write_record_file};
+use stripefold_platform::{Disk, Worker};
 use stripefold_protocol::Result;
 use stripefold_protocol::metadata::StripeState;
 
 use crate::node::Node;
 use crate::store::IndexEntry;
+use crate::witness::Witness;
 
 const PAGE_LENGTH: usize = 16_384;
 /// The sweep does not advance while this many stripes are undecided.
 const MAX_UNDECIDED_COUNT: usize = 65_536;
+/// Holds the value of `Witness::sum_timelines` for which the `confirmed` cursor is valid.
+const TIMELINES_FILE_NAME: &str = "swept-timelines";
 
+#[derive(Default)]
 struct Sweep {
     /// The records below this position are confirmed, deleted or in `undecided`.
     next_position: LogPosition,
@@ -24,8 +28,14 @@ struct Sweep {
     undecided: Vec<IndexEntry>,
 }
 
-pub async fn sweep_orphans(node: Arc<Node>) {
+pub async fn sweep_orphans(node: Arc<Node>, witness: Arc<Witness>, disk: Arc<dyn Disk>) {
     node.wait_until_joined().await;
+    node.wait_for_sweep_offset().await;
+    let reader = disk.clone();
+    let stored_sum =
+        node.runtime.run_blocking(move || read_record_file(&*reader, TIMELINES_FILE_NAME));
+    let mut stored_sum = stored_sum.await.ok().flatten().unwrap_or(0);
+    let mut timeline_sum = stored_sum;
     let next_position = node.store.index.lock_summary().cursors.confirmed;
     let mut sweep = Sweep { next_position, undecided: Vec::new() };
     let mut worker = Worker::new(&node.runtime, "sweep orphaned fragments");
@@ -34,6 +44,21 @@ pub async fn sweep_orphans(node: Arc<Node>) {
         let mut end = node.store.index.lock_summary().cursors.applied;
         if node.wait_for_sweep().await {
             end = node.store.index.lock_summary().cursors.applied;
+        }
+        // A rollback discards stripes that were committed.
+        if std::mem::replace(&mut timeline_sum, witness.sum_timelines()) != timeline_sum {
+            sweep = Sweep::default();
+            node.store.index.lock_summary().cursors.confirmed = sweep.next_position;
+        }
+        if stored_sum != timeline_sum {
+            let (index, disk) = (node.store.index.clone(), disk.clone());
+            let store_sum = node.runtime.run_on_thread("storage-sweep", async move {
+                index.write_checkpoint().await?;
+                write_record_file(&*disk, TIMELINES_FILE_NAME, &timeline_sum).await
+            });
+            if worker.record_result(store_sum.await).is_some() {
+                stored_sum = timeline_sum;
+            }
         }
         worker.record_result(sweep.advance(&node, end).await);
         let first_undecided = sweep.undecided.first().map(|entry| entry.position);

@@ -6,7 +6,8 @@ use std::time::Duration;
 
 use futures::{StreamExt, stream};
 use parking_lot::Mutex;
-use stripefold_platform::{Backoff, Instant};
+use stripefold_disk::{read_record_file, write_record_file};
+use stripefold_platform::{Backoff, Disk, Instant, NodePlatform, Worker};
 use stripefold_protocol::metadata::StripeState;
 use stripefold_protocol::{Error, Result};
 use tokio::sync::Notify;
@@ -21,6 +22,12 @@ const MAX_QUEUE_LENGTH: usize = 1 << 16;
 const REPAIR_CONCURRENCY: usize = 4;
 const MIN_RETRY_DELAY: Duration = Duration::from_millis(250);
 const MAX_RETRY_DELAY: Duration = Duration::from_secs(30);
+/// Holds the queue, which only the next scrub would fill again after a restart.
+const FILE_NAME: &str = "suspect-fragments";
+const PERSIST_INTERVAL: Duration = Duration::from_secs(1);
+
+/// Each key with its `is_confirmed`.
+type StoredSuspects = Vec<(FragmentKey, bool)>;
 
 #[derive(Default)]
 pub struct DamageQueue {
@@ -36,6 +43,16 @@ struct Suspect {
 }
 
 impl DamageQueue {
+    /// Blocks on the disk. An unreadable file counts as empty: the scrub finds the damage again.
+    pub fn load(disk: &dyn Disk) -> Self {
+        let queue = Self::default();
+        for (key, is_confirmed) in read_suspects(disk) {
+            queue.add_suspect(key);
+            queue.suspects.lock().entry(key).and_modify(|item| item.is_confirmed = is_confirmed);
+        }
+        queue
+    }
+
     pub fn add_suspect(&self, key: FragmentKey) {
         let mut suspects = self.suspects.lock();
         if suspects.len() < MAX_QUEUE_LENGTH {
@@ -62,6 +79,32 @@ impl DamageQueue {
             suspect.is_confirmed = is_confirmed;
             suspect.retry_time = now + suspect.backoff.record_failure();
         });
+    }
+}
+
+fn read_suspects(disk: &dyn Disk) -> StoredSuspects {
+    read_record_file(disk, FILE_NAME).ok().flatten().unwrap_or_default()
+}
+
+/// Blocks on the disk.
+pub async fn persist_damage(node: Arc<Node>, platform: NodePlatform) {
+    let mut stored_suspects = read_suspects(&*platform.disk);
+    let mut worker = Worker::new(&node.runtime, "write the list of damaged fragments");
+    loop {
+        node.runtime.sleep(PERSIST_INTERVAL).await;
+        let suspects: StoredSuspects = node
+            .damage
+            .suspects
+            .lock()
+            .iter()
+            .map(|(key, item)| (*key, item.is_confirmed))
+            .collect();
+        if suspects != stored_suspects {
+            let result = write_record_file(&*platform.disk, FILE_NAME, &suspects).await;
+            if worker.record_result(result).is_some() {
+                stored_suspects = suspects;
+            }
+        }
     }
 }
 
@@ -138,3 +181,6 @@ async fn repair_fragment(node: &Node, key: FragmentKey) -> Result<Outcome> {
     tracing::error!(stripe = %key.stripe, slot = ?key.slot, %error, "cannot repair fragment");
     Ok(Outcome::Damaged)
 }
+
+#[cfg(test)]
+stripefold_golden::define_golden_tests!("disk-2", suspects: StoredSuspects);

@@ -10,7 +10,7 @@ mod rebuild;
 mod source;
 mod source_load;
 
-pub use damage::{DamageQueue, repair_fragments};
+pub use damage::{DamageQueue, persist_damage, repair_fragments};
 pub use decoder::{Decoders, serve_decoding};
 pub use fetch::BATCH_CONCURRENCY;
 pub use inventory::compare_inventories;

@@ -8,6 +8,7 @@ mod space;
 mod summary;
 #[cfg(test)]
 mod tests;
+mod watchdog;
 mod writer;
 
 use std::sync::Arc;
@@ -21,8 +22,10 @@ use tokio::sync::{Semaphore, mpsc, oneshot};
 pub use index::Index;
 pub use reader::Reader;
 pub use record::{Fragment, FragmentKey, IndexEntry, Record, SlotId};
+pub use recovery::{check_segment_lengths, clear_damage_marker};
 pub use space::{MAX_LIVE_SHARE_WHEN_FULL, SpaceLimits};
 pub use summary::SegmentUsage;
+pub use watchdog::{TICK_INTERVAL, Watchdog};
 pub use writer::{Batch, measure_parts};
 use writer::{Submission, Writer};
 
@@ -38,7 +41,8 @@ pub struct Store {
     pub index: Arc<Index>,
     pub segments: Segments,
     pub limits: SpaceLimits,
-    /// Recovery found that acknowledged fragments can be missing.
+    pub watchdog: Arc<Watchdog>,
+    /// Acknowledged fragments can be missing, and the controller may not know that.
     pub has_damage: bool,
     runtime: Runtime,
     client_queue: mpsc::Sender<Submission>,
@@ -72,6 +76,7 @@ impl Store {
             index: Arc::new(index),
             segments: log.get_segments().clone(),
             limits: limits.clone(),
+            watchdog: Arc::default(),
             has_damage,
             runtime: platform.runtime.clone(),
             client_queue: client_sender,
@@ -80,14 +85,24 @@ impl Store {
             client_bytes: Semaphore::new(MAX_QUEUED_CLIENT_BYTES),
         };
         let (runtime, index) = (store.runtime.clone(), store.index.clone());
-        let writer =
-            Writer { runtime, log, index, limits, client_queue, background_queue, restore_queue };
+        let (disk, watchdog) = (platform.disk.clone(), store.watchdog.clone());
+        let writer = Writer {
+            runtime,
+            disk,
+            watchdog,
+            log,
+            index,
+            limits,
+            client_queue,
+            background_queue,
+            restore_queue,
+        };
         platform.runtime.spawn_thread("storage-writer", writer.run());
         Ok(store)
     }
 
     pub fn get_reader(&self) -> Reader<'_> {
-        Reader { index: &self.index, segments: &self.segments }
+        Reader { index: &self.index, segments: &self.segments, watchdog: &self.watchdog }
     }
 
     /// Runs `job` in the thread pool, where it may block on the disk.
@@ -96,7 +111,9 @@ impl Store {
         job: impl FnOnce(Reader<'_>) -> T + Send + 'static,
     ) -> T {
         let (index, segments) = (self.index.clone(), self.segments.clone());
-        self.runtime.run_blocking(move || job(Reader { index: &index, segments: &segments })).await
+        let watchdog = self.watchdog.clone();
+        let job = move || job(Reader { index: &index, segments: &segments, watchdog: &watchdog });
+        self.runtime.run_blocking(job).await
     }
 
     /// Returns when the fragment is durable. Fails with `Busy` if the queue is full or the epoch
@@ -116,6 +133,16 @@ impl Store {
         plan: impl FnOnce(&Index, &mut Batch) -> Result<()> + Send + 'static,
     ) -> Result<()> {
         submit_plan(&self.background_queue, plan).await
+    }
+
+    /// Has the writer sync a file, so that an idle node notices a hung disk. A full queue gives the
+    /// writer work anyway.
+    pub fn request_probe(&self) {
+        let plan = Box::new(|_: &Index, batch: &mut Batch| {
+            batch.should_probe_disk = true;
+            Ok(())
+        });
+        drop(self.background_queue.try_send(Submission { plan, reply: oneshot::channel().0 }));
     }
 
     /// On return, every write of an older epoch is either in the index or will be rejected.

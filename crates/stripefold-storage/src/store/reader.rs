@@ -9,6 +9,7 @@ use stripefold_protocol::{Error, Result};
 
 use super::index::Index;
 use super::record::{Fragment, FragmentKey, IndexEntry};
+use super::watchdog::Watchdog;
 
 /// A gap of this length between checksums and blocks is cheaper to read than a second call.
 const MAX_READ_GAP: usize = 8 << 10;
@@ -18,6 +19,7 @@ const MAX_READ_GAP: usize = 8 << 10;
 pub struct Reader<'a> {
     pub index: &'a Index,
     pub segments: &'a Segments,
+    pub watchdog: &'a Watchdog,
 }
 
 impl Reader<'_> {
@@ -52,7 +54,7 @@ impl Reader<'_> {
 
     /// Returns the payload after checking the record's checksum and the writer's checksums.
     pub fn read_verified_payload(self, entry: &IndexEntry) -> Result<Bytes> {
-        let record = self.segments.read_record(entry.position)?;
+        let record = self.watchdog.watch_read(|| self.segments.read_record(entry.position))?;
         let payload = record.slice(record.len().min(entry.get_payload_offset() as usize)..);
         entry.fragment.verify_payload(&payload)?;
         Ok(payload)
@@ -85,7 +87,7 @@ impl Reader<'_> {
             if let Some((_, error)) = failure.filter(|(position, _)| *position == entry.position) {
                 return Err(error);
             }
-            match read(&entry) {
+            match self.watchdog.watch_read(|| read(&entry)) {
                 Ok(value) => return Ok(value),
                 Err(error) => failure = Some((entry.position, error)),
             }

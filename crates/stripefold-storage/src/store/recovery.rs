@@ -1,7 +1,7 @@
 //! Brings the index up to date with the log at start.
 
-use stripefold_disk::{LogEvent, LogOptions, LogPosition, SegmentLog};
-use stripefold_platform::NodePlatform;
+use stripefold_disk::{LogEvent, LogOptions, LogPosition, SegmentLog, Segments};
+use stripefold_platform::{Disk, NodePlatform};
 use stripefold_protocol::{Error, Result};
 
 use super::index::{Index, convert_store_error};
@@ -9,6 +9,8 @@ use super::record::Record;
 
 const INDEX_NAME: &str = "fragment-index";
 const LOG_NAME: &str = "fragments";
+/// An empty file that exists until the controller knows of the damage. A rebuilt index hides it.
+const DAMAGE_MARKER_NAME: &str = "unreported-damage";
 
 pub struct Recovered {
     pub log: SegmentLog,
@@ -29,14 +31,51 @@ pub async fn recover_store(
             result => return result,
         }
     }
-    platform.disk.remove_store(INDEX_NAME)?;
-    Ok(Recovered { has_damage: true, ..replay_log(platform, segment_size).await? })
+    let disk = &*platform.disk;
+    // On a full disk, the marker can need the space of the index.
+    if disk.open_file(DAMAGE_MARKER_NAME).is_ok() {
+        disk.sync_directory().await?;
+    }
+    disk.remove_store(INDEX_NAME)?;
+    disk.open_file(DAMAGE_MARKER_NAME)?;
+    replay_log(platform, segment_size).await
+}
+
+/// Blocks on the disk.
+pub async fn clear_damage_marker(disk: &dyn Disk) -> Result<()> {
+    if has_damage_marker(disk)? {
+        disk.remove_file(DAMAGE_MARKER_NAME)?;
+    }
+    Ok(disk.sync_directory().await?)
+}
+
+fn has_damage_marker(disk: &dyn Disk) -> Result<bool> {
+    Ok(disk.list_files()?.iter().any(|name| name == DAMAGE_MARKER_NAME))
+}
+
+/// Fails with `Corrupt` if a segment with live records is shorter than was written. Blocks on the disk.
+pub fn check_segment_lengths(segments: &Segments, index: &Index) -> Result<()> {
+    let usages = index.lock_summary().segments.clone();
+    for (number, usage) in usages {
+        let length = segments.get_file_length(number);
+        // Compaction removes or reuses a file only after its last live record is gone.
+        if index.lock_summary().segments.get(&number).is_some_and(|usage| usage.live_bytes > 0)
+            && let length = length?
+            && length < usage.written_bytes
+        {
+            return Err(Error::Corrupt(format!(
+                "log segment {number} has {length} bytes, but {} were written",
+                usage.written_bytes
+            )));
+        }
+    }
+    Ok(())
 }
 
 async fn replay_log(platform: &NodePlatform, segment_size: u64) -> Result<Recovered> {
     let index = Index::load(platform.disk.open_store(INDEX_NAME).map_err(convert_store_error)?)?;
     let start = index.lock_summary().cursors.applied;
-    let mut has_damage = false;
+    let mut has_damage = has_damage_marker(&*platform.disk)?;
     let apply_event = |event| {
         let position = match event {
             LogEvent::Record { position, payload } => match Record::decode(&payload) {
@@ -53,13 +92,16 @@ async fn replay_log(platform: &NodePlatform, segment_size: u64) -> Result<Recove
         }
         // This includes the gaps that compaction leaves between segments.
         tracing::debug!(?position, "skipping damaged or missing log records");
-        has_damage = true;
+        if !std::mem::replace(&mut has_damage, true) {
+            platform.disk.open_file(DAMAGE_MARKER_NAME)?;
+        }
         Ok(())
     };
     let options = LogOptions { name: LOG_NAME, version: 1, segment_size };
     let (runtime, disk) = (platform.runtime.clone(), platform.disk.clone());
     let log = SegmentLog::open(runtime, disk, options, start, apply_event).await?;
     reconcile_segments(&log, &index)?;
+    check_segment_lengths(log.get_segments(), &index)?;
     Ok(Recovered { log, index, has_damage })
 }
 

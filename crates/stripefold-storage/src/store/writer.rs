@@ -4,13 +4,14 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use stripefold_disk::SegmentLog;
-use stripefold_platform::Runtime;
+use stripefold_platform::{Disk, Runtime, Worker};
 use stripefold_protocol::{Errno, Error, Result};
 use tokio::sync::{mpsc, oneshot};
 
 use super::index::Index;
 use super::record::Record;
 use super::space::{Space, SpaceLimits};
+use super::watchdog::{Watchdog, write_probe};
 
 /// Limits the time that a write waits for the batch before it.
 const MAX_BATCH_BYTES: u64 = 8 << 20;
@@ -31,6 +32,8 @@ pub struct Batch {
     pub space: Space,
     /// Starts a new segment before the records are written.
     pub should_start_segment: bool,
+    /// Syncs a file if there are no records.
+    pub should_probe_disk: bool,
     records: Vec<Record>,
     buffers: Vec<Vec<Bytes>>,
     length: u64,
@@ -59,6 +62,8 @@ pub fn measure_parts(parts: &[Bytes]) -> u64 {
 
 pub struct Writer {
     pub runtime: Runtime,
+    pub disk: Arc<dyn Disk>,
+    pub watchdog: Arc<Watchdog>,
     pub log: SegmentLog,
     pub index: Arc<Index>,
     pub limits: SpaceLimits,
@@ -72,6 +77,8 @@ impl Writer {
     /// Returns when the store is dropped.
     pub async fn run(mut self) {
         let sync_count = metrics::counter!("stripefold_storage_commits_total");
+        let runtime = self.runtime.clone();
+        let mut probe_worker = Worker::new(&runtime, "probe the disk");
         loop {
             let (client, background) = tokio::select! {
                 biased;
@@ -81,17 +88,26 @@ impl Writer {
                 else => return,
             };
             let mut replies = Vec::new();
-            let result = match self.plan_batch(client, background, &mut replies) {
-                Ok(batch) => self.commit_batch(batch).await,
-                Err(error) => Err(error),
-            };
+            let batch = self.plan_batch(client, background, &mut replies);
+            let (has_records, should_probe_disk) = (batch.as_ref())
+                .map_or((false, false), |batch| {
+                    (!batch.records.is_empty(), batch.should_probe_disk)
+                });
+            let result = async { self.commit_batch(batch?).await }.await;
             if let Err(error) = self.log.check_failure() {
                 self.runtime.exit_process(&error.to_string());
             }
             self.runtime.run_woken_tasks(|| {
                 replies.into_iter().for_each(|reply| drop(reply.send(result.clone())));
             });
-            sync_count.increment(1);
+            if has_records || result.is_err() {
+                self.watchdog.record_sync(&result);
+                sync_count.increment(1);
+            } else if should_probe_disk {
+                let result = write_probe(&*self.disk).await;
+                self.watchdog.record_sync(&result);
+                probe_worker.record_result(result);
+            }
         }
     }
 
@@ -110,7 +126,14 @@ impl Writer {
             }
         };
         let (records, buffers) = (Vec::new(), Vec::new());
-        let mut batch = Batch { space, should_start_segment: false, records, buffers, length: 0 };
+        let mut batch = Batch {
+            space,
+            should_start_segment: false,
+            should_probe_disk: false,
+            records,
+            buffers,
+            length: 0,
+        };
         let mut run_plan =
             |submission: Submission, batch: &mut Batch| match (submission.plan)(&self.index, batch)
             {

@@ -1,0 +1,9 @@
+# A scrub could take two intervals to reach a fragment
+
+Found by an independent test of storage nodes, run by a model. A cycle fixes its end at its start, so a fragment written just afterwards
+was last in the next cycle.
+
+A cycle now takes half of `scrub_interval`. Extending its end would not suffice: deletions can move a fragment from the start of one
+cycle to the end of the next. Cost: the scrub reads twice as fast, at most at the rate that the pacer allows under client load.
+
+Test: `scrub_verifies_a_new_fragment_within_one_interval`.

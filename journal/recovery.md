@@ -9,7 +9,7 @@ A group that lost all its disks lost the file system. Cold copies of data direct
 | What a backup holds | The raw keys of each shard | A snapshot of the root: limited to 2 million inodes, and without quotas, other snapshots and inode numbers |
 | Consistency | Pause all executors for one round of requests | Markers on the messages between shards: they miss causality through clients |
 | Retention | A reference that is taken when the last other one goes | A hold per stripe costs a write per stripe and backup. A filter in the collector turns garbage back into data while it is being deleted, and rebuild skips garbage |
-| Repair | Offline, on a copy in memory, recomputing all derived state | Online steps for each kind of damage: each races with clients. The price is memory in proportion to the namespace |
+| Repair | Offline, on a copy, recomputing all derived state | Online steps for each kind of damage: each races with clients |
 
 ## Wrong guesses
 
@@ -33,4 +33,4 @@ One run of a debug build with 3 metadata and 6 storage nodes on one machine at l
 | `repair` | 9.3 s | 422 MiB |
 
 A client that rewrote one file in a loop had a maximum latency of 19 ms during the backup, and of 10 to 18 ms in the other seconds.
-The repair's memory rules out billions of inodes; it needs sorted runs on disk for that.
+The repair's memory ruled out billions of inodes, so its copy is now [in temporary files](recovery-memory.md).

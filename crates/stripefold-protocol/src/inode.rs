@@ -163,6 +163,13 @@ impl Extent {
         self.offset + self.data.get_length()
     }
 
+    pub fn find_stripe(&self) -> Option<Stripe> {
+        match self.data {
+            ExtentData::Stripe { stripe, .. } => Some(stripe),
+            ExtentData::Inline(_) => None,
+        }
+    }
+
     /// The part of this extent within the file range `start..end`, if any.
     pub fn intersect(&self, start: u64, end: u64) -> Option<Self> {
         let (start, end) = (start.max(self.offset), end.min(self.get_end()));

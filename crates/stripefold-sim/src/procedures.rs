@@ -146,7 +146,7 @@ impl SavedState {
                 erase_metadata_disks(&lost_nodes);
                 let options =
                     RecoveryOptions { should_ignore_unreachable: true, ..Default::default() };
-                restore_backup(admin, Cursor::new(file), options)
+                restore_backup(admin, &Default::default(), Cursor::new(file), options)
                     .await
                     .expect("[recovery] restore");
             }
@@ -163,7 +163,7 @@ impl SavedState {
             tracing::info!(finding);
             Ok(())
         };
-        repair_shards(admin, log_finding).await.expect("[recovery] repair");
+        repair_shards(admin, &Default::default(), log_finding).await.expect("[recovery] repair");
         for id in list_backups(admin).await.expect("[recovery] list").into_keys() {
             release_backup(admin, id).await.expect("[recovery] release");
         }

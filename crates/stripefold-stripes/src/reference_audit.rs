@@ -3,198 +3,302 @@
 //!
 //! The scan is no snapshot. In a cluster that is in use, only an error that repeats is real.
 
-use std::collections::{BTreeMap, BTreeSet};
 use std::fmt::Debug;
 use std::sync::Arc;
 
+use futures::{StreamExt, TryStreamExt, stream};
+use parking_lot::Mutex;
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
 use stripefold_protocol::image::{ImageId, InodeBatch, PinId, ReferenceRow, ScanReferences};
-use stripefold_protocol::{Error, Extent, ExtentData, InodeId, Result, ShardId, Stripe, StripeId};
+use stripefold_protocol::{Error, Extent, InodeId, Result, ShardId, Stripe, StripeId};
 use stripefold_rpc::ClusterClient;
+use stripefold_scratch::{Scratch, ScratchMap};
 
 use crate::{ImageReader, PackStore};
 
-#[derive(Debug, Default)]
+const MAX_CONCURRENT_SCAN_COUNT: usize = 32;
+
+#[derive(Debug)]
 pub struct ReferenceAudit {
-    pub errors: BTreeSet<String>,
+    pub errors: ScratchMap<String>,
     /// A listing would materialize them.
-    pub lazy_directories: BTreeSet<InodeId>,
+    pub lazy_directories: ScratchMap<InodeId>,
     /// The names that files have in lazy directories.
-    pub pending_link_counts: BTreeMap<InodeId, u32>,
-    pub holds: BTreeMap<(StripeId, ImageId), Stripe>,
-    pub images: BTreeMap<ImageId, Vec<Extent>>,
-    pub attachments: BTreeMap<PinId, ImageId>,
-    pins: BTreeSet<(ImageId, PinId)>,
-    copies: BTreeMap<ImageId, InodeId>,
-    changing_images: BTreeSet<ImageId>,
-    used_attachments: BTreeSet<PinId>,
+    pub pending_link_counts: ScratchMap<InodeId, u32>,
+    pub holds: ScratchMap<(ImageId, StripeId), Stripe>,
+    pub images: ScratchMap<ImageId, Vec<Extent>>,
+    attachments: ScratchMap<PinId, ImageId>,
+    attached_images: ScratchMap<ImageId>,
+    pins: ScratchMap<(ImageId, PinId)>,
+    copies: ScratchMap<ImageId, InodeId>,
+    changing_images: ScratchMap<ImageId>,
 }
 
-/// For each key, the stored count and the sum of its references.
-struct Counts<K>(BTreeMap<K, (Option<u64>, u64)>);
-
-impl<K: Ord + Debug> Counts<K> {
-    fn get_count(&mut self, key: K) -> &mut (Option<u64>, u64) {
-        self.0.entry(key).or_default()
-    }
-
-    fn list_errors(&self) -> impl Iterator<Item = String> {
-        let wrong_counts = self.0.iter().filter(|(_, (stored, actual))| *stored != Some(*actual));
-        wrong_counts.map(|(key, (stored, actual))| match stored {
-            Some(stored) => format!("{key:?} has reference count {stored}, expected {actual}"),
-            None => format!("{key:?} has no valid reference count, expected {actual}"),
-        })
-    }
+#[derive(Serialize, Deserialize)]
+enum Count {
+    Stored(Option<u64>),
+    Reference(u32),
 }
 
-pub async fn audit_references(cluster: &ClusterClient) -> Result<ReferenceAudit> {
-    let mut audit = ReferenceAudit::default();
-    let shards = (0..cluster.get_map().shard_count).map(ShardId);
-    for shard in shards.clone() {
-        scan_rows(cluster, shard, false, |row| audit.add_image_row(row)).await?;
-    }
-    for shard in shards {
-        audit.check_files(cluster, shard).await?;
-    }
-    audit.check_pins();
+type Counts<K> = ScratchMap<(K, u64), Count>;
+
+struct FileReferences {
+    stripes: Counts<StripeId>,
+    batches: Counts<InodeBatch>,
+    /// The attachment of each materialized inode.
+    attachments: ScratchMap<InodeId, PinId>,
+    /// Those whose stripes belong to another shard.
+    remote_extents: ScratchMap<(InodeId, StripeId)>,
+}
+
+pub async fn audit_references(
+    cluster: &ClusterClient,
+    scratch: &Scratch,
+) -> Result<ReferenceAudit> {
+    let mut audit = ReferenceAudit::read_images(cluster, scratch).await?;
+    let files = FileReferences {
+        stripes: scratch.create_map(),
+        batches: scratch.create_map(),
+        attachments: scratch.create_map(),
+        remote_extents: scratch.create_map(),
+    };
+    let mut files = scan_shards(cluster, true, files, FileReferences::add_row).await?;
+    audit.check_files(&mut files, scratch)?;
+    audit.check_pins(&files.batches)?;
     let reader = ImageReader::new(cluster.clone(), Arc::new(PackStore::new(cluster.clone())));
-    for image in audit.attachments.values().copied().collect::<BTreeSet<_>>() {
-        if let Err(error) = audit.check_content(&reader, image).await {
-            audit.errors.insert(format!("image {image} is damaged: {error}"));
+    for image in audit.attached_images.iterate_keys() {
+        let image = image?;
+        if let Err(error) = audit.check_content(&reader, image).await? {
+            audit.errors.insert(&format!("image {image} is damaged: {error}"), &())?;
         }
     }
-    Ok(audit)
+    audit.errors.flush().map(|()| audit)
 }
 
-async fn scan_rows(
+async fn scan_shards<T>(
     cluster: &ClusterClient,
-    shard: ShardId,
     is_for_files: bool,
-    mut visit_row: impl FnMut(ReferenceRow),
-) -> Result<()> {
-    let mut next = Some(Default::default());
-    while let Some(start) = next {
-        let deadline = cluster.get_runtime().now() + cluster.get_settings().request_timeout;
-        let request = ScanReferences { shard, is_for_files, start };
-        let page = cluster.call_leader(shard, &request, deadline).await?.value;
-        page.rows.into_iter().for_each(&mut visit_row);
-        next = page.next;
+    state: T,
+    add_row: fn(&mut T, ShardId, ReferenceRow) -> Result<()>,
+) -> Result<T> {
+    let state = Mutex::new(state);
+    let scan_shard = |shard| {
+        let state = &state;
+        async move {
+            let mut next = Some(Default::default());
+            while let Some(start) = next {
+                let deadline = cluster.get_runtime().now() + cluster.get_settings().request_timeout;
+                let request = ScanReferences { shard, is_for_files, start };
+                let page = cluster.call_leader(shard, &request, deadline).await?.value;
+                page.rows.into_iter().try_for_each(|row| add_row(&mut state.lock(), shard, row))?;
+                next = page.next;
+            }
+            Ok::<_, Error>(())
+        }
+    };
+    let scans = stream::iter(0..cluster.get_map().shard_count).map(ShardId).map(scan_shard);
+    scans.buffer_unordered(MAX_CONCURRENT_SCAN_COUNT).try_collect::<()>().await?;
+    Ok(state.into_inner())
+}
+
+impl FileReferences {
+    fn add_row(&mut self, shard: ShardId, row: ReferenceRow) -> Result<()> {
+        match row {
+            ReferenceRow::InodeBatch(id, count) => self.batches.append(id, &Count::Stored(count)),
+            ReferenceRow::StripeCount(id, count) => self.stripes.append(id, &Count::Stored(count)),
+            ReferenceRow::MaterializedInode { inode, batch, .. } => {
+                self.attachments.insert(&inode, &batch.attachment)?;
+                self.batches.append(batch, &Count::Reference(1))
+            }
+            ReferenceRow::Extent { stripe, length, .. } if stripe.shard == shard => {
+                self.stripes.append(stripe, &Count::Reference(length))
+            }
+            ReferenceRow::Extent { inode, stripe, .. } => {
+                self.remote_extents.insert(&(inode, stripe), &())
+            }
+            _ => Ok(()),
+        }
     }
-    Ok(())
 }
 
 impl ReferenceAudit {
-    fn add_image_row(&mut self, row: ReferenceRow) {
+    /// Checks nothing.
+    pub async fn read_images(cluster: &ClusterClient, scratch: &Scratch) -> Result<Self> {
+        let audit = Self {
+            errors: scratch.create_map(),
+            lazy_directories: scratch.create_map(),
+            pending_link_counts: scratch.create_map(),
+            holds: scratch.create_map(),
+            images: scratch.create_map(),
+            attachments: scratch.create_map(),
+            attached_images: scratch.create_map(),
+            pins: scratch.create_map(),
+            copies: scratch.create_map(),
+            changing_images: scratch.create_map(),
+        };
+        let mut audit = scan_shards(cluster, false, audit, Self::add_image_row).await?;
+        audit.lazy_directories.flush()?;
+        audit.pending_link_counts.flush()?;
+        audit.holds.flush()?;
+        audit.images.flush()?;
+        audit.attachments.flush()?;
+        audit.attached_images.flush()?;
+        audit.pins.flush()?;
+        audit.copies.flush()?;
+        audit.changing_images.flush().map(|()| audit)
+    }
+
+    fn add_image_row(&mut self, _: ShardId, row: ReferenceRow) -> Result<()> {
         match row {
-            ReferenceRow::Image { image, extents } => _ = self.images.insert(image, extents),
-            ReferenceRow::ChangingImage(image) => _ = self.changing_images.insert(image),
-            ReferenceRow::Pin(image, pin) => _ = self.pins.insert((image, pin)),
-            ReferenceRow::Attachment(image, pin) => _ = self.attachments.insert(pin, image),
-            ReferenceRow::Hold(image, stripe) => _ = self.holds.insert((stripe.id, image), stripe),
-            ReferenceRow::Copy(holder, inode) => _ = self.copies.insert(holder, inode),
-            ReferenceRow::LazyDirectory(id) => _ = self.lazy_directories.insert(id),
-            ReferenceRow::PendingLinks(id, count) => _ = self.pending_link_counts.insert(id, count),
-            _ => {}
+            ReferenceRow::Image { image, extents } => self.images.insert(&image, &extents),
+            ReferenceRow::ChangingImage(image) => self.changing_images.insert(&image, &()),
+            ReferenceRow::Pin(image, pin) => self.pins.insert(&(image, pin), &()),
+            ReferenceRow::Attachment(image, pin) => {
+                self.attached_images.insert(&image, &())?;
+                self.attachments.insert(&pin, &image)
+            }
+            ReferenceRow::Hold(image, stripe) => self.holds.insert(&(image, stripe.id), &stripe),
+            ReferenceRow::Copy(holder, inode) => self.copies.insert(&holder, &inode),
+            ReferenceRow::LazyDirectory(id) => self.lazy_directories.insert(&id, &()),
+            ReferenceRow::PendingLinks(id, count) => self.pending_link_counts.insert(&id, &count),
+            _ => Ok(()),
         }
     }
 
-    async fn check_files(&mut self, cluster: &ClusterClient, shard: ShardId) -> Result<()> {
-        let mut stripes = Counts::<StripeId>(BTreeMap::new());
-        let mut batches = Counts::<InodeBatch>(BTreeMap::new());
-        for stripe in self.holds.values().filter(|stripe| stripe.id.shard == shard) {
-            stripes.get_count(stripe.id).1 += u64::from(stripe.length);
+    fn check_files(&mut self, files: &mut FileReferences, scratch: &Scratch) -> Result<()> {
+        let mut copied_stripes = scratch.create_map();
+        for row in self.holds.iterate_rows() {
+            let ((holder, id), stripe) = row?;
+            files.stripes.append(id, &Count::Reference(stripe.length))?;
+            if let Some(inode) = self.copies.get(&holder)? {
+                copied_stripes.insert(&(inode, id), &())?;
+            } else if !self.images.contains_key(&holder)? {
+                self.report_unused(holder, format!("deleted image {holder} still holds stripes"))?;
+            }
         }
-        let copied_stripes: BTreeSet<_> = (self.holds.keys())
-            .filter_map(|(stripe, holder)| Some((*self.copies.get(holder)?, *stripe)))
-            .collect();
-        // The attachments of the last inode, and of those whose extents follow later.
-        let (mut last_inode, mut long_inodes) = (None, BTreeMap::new());
-        let visit_row = |row| match row {
-            ReferenceRow::InodeBatch(batch, count) => batches.get_count(batch).0 = count,
-            ReferenceRow::StripeCount(stripe, count) => stripes.get_count(stripe).0 = count,
-            ReferenceRow::MaterializedInode { inode, batch, has_extent_keys } => {
-                batches.get_count(batch).1 += 1;
-                last_inode = Some((inode, batch.attachment));
-                long_inodes.extend(last_inode.filter(|_| has_extent_keys));
+        copied_stripes.flush()?;
+        files.attachments.flush()?;
+        files.remote_extents.flush()?;
+        for key in files.remote_extents.iterate_keys() {
+            let key @ (inode, stripe) = key?;
+            if let Some(pin) = files.attachments.get(&inode)?
+                && let Some(image) = self.attachments.get(&pin)?
+                && self.holds.contains_key(&(image, stripe))?
+            {
+                continue;
             }
-            ReferenceRow::Extent { stripe, length, .. } if stripe.shard == shard => {
-                stripes.get_count(stripe).1 += u64::from(length);
+            if !copied_stripes.contains_key(&key)? {
+                self.report_error(format!("nothing holds stripe {stripe} for inode {inode}"))?;
             }
-            ReferenceRow::Extent { inode, stripe, .. }
-                if copied_stripes.contains(&(inode, stripe)) => {}
-            ReferenceRow::Extent { inode, stripe, .. } => {
-                let last_pin = last_inode.filter(|(id, _)| *id == inode).map(|(_, pin)| pin);
-                let pin = last_pin.or_else(|| long_inodes.get(&inode).copied());
-                let image = pin.and_then(|pin| self.attachments.get(&pin));
-                if image.is_none_or(|image| !self.holds.contains_key(&(stripe, *image))) {
-                    self.errors.insert(format!("nothing holds stripe {stripe} for inode {inode}"));
+        }
+        self.check_counts(&mut files.stripes)?;
+        self.check_counts(&mut files.batches)
+    }
+
+    fn check_counts<K>(&mut self, counts: &mut Counts<K>) -> Result<()>
+    where
+        K: Copy + Debug + PartialEq + Serialize + DeserializeOwned,
+    {
+        counts.flush()?;
+        counts.visit_groups(|key, counts| {
+            let (mut stored, mut actual) = (None, 0);
+            for count in counts {
+                match count {
+                    Count::Stored(count) => stored = count,
+                    Count::Reference(count) => actual += u64::from(count),
                 }
             }
-            _ => {}
-        };
-        scan_rows(cluster, shard, true, visit_row).await?;
-        self.used_attachments.extend(batches.0.keys().map(|batch| batch.attachment));
-        self.errors.extend(stripes.list_errors().chain(batches.list_errors()));
+            let description = match stored {
+                Some(stored) if stored == actual => return Ok(()),
+                Some(stored) => format!("reference count {stored}"),
+                None => "no valid reference count".into(),
+            };
+            self.report_error(format!("{key:?} has {description}, expected {actual}"))
+        })
+    }
+
+    fn check_pins(&mut self, batches: &Counts<InodeBatch>) -> Result<()> {
+        for key in batches.iterate_keys() {
+            let pin = key?.0.attachment;
+            if !self.attachments.contains_key(&pin)? {
+                self.report_error(format!("{pin:?} has no attachment"))?;
+            }
+        }
+        for row in self.attachments.iterate_rows() {
+            let (pin, image) = row?;
+            if !self.pins.contains_key(&(image, pin))? {
+                self.report_error(format!("image {image} lacks the pin of attachment {pin:?}"))?;
+            }
+            if !batches.contains_prefix(&pin)? {
+                let error = format!("attachment {pin:?} of image {image} has no inodes");
+                self.report_unused(image, error)?;
+            }
+        }
+        for key in self.pins.iterate_keys() {
+            let (image, pin) = key?;
+            if self.attachments.get(&pin)? != Some(image) {
+                let error = format!("image {image} has {pin:?} without an attachment");
+                self.report_unused(image, error)?;
+            }
+        }
+        for image in self.images.iterate_keys() {
+            let image = image?;
+            if !self.pins.contains_prefix(&image)? {
+                let error = format!("image {image} has no pin and is not being deleted");
+                self.report_unused(image, error)?;
+            }
+        }
         Ok(())
     }
 
-    fn check_pins(&mut self) {
-        let mut check = |is_valid: bool, describe_error: &dyn Fn() -> String| {
-            self.errors.extend((!is_valid).then(describe_error));
-        };
-        let is_changing = |image| self.changing_images.contains(image);
-        for pin in &self.used_attachments {
-            check(self.attachments.contains_key(pin), &|| format!("{pin:?} has no attachment"));
-        }
-        for (pin, image) in &self.attachments {
-            let is_pinned = self.pins.contains(&(*image, *pin));
-            check(is_pinned, &|| format!("image {image} lacks the pin of attachment {pin:?}"));
-            let is_used = self.used_attachments.contains(pin) || is_changing(image);
-            check(is_used, &|| format!("attachment {pin:?} of image {image} has no inodes"));
-        }
-        for (image, pin) in &self.pins {
-            let is_used = self.attachments.get(pin) == Some(image) || is_changing(image);
-            check(is_used, &|| format!("image {image} has {pin:?} without an attachment"));
-        }
-        let pinned_images: BTreeSet<_> = self.pins.iter().map(|(image, _)| image).collect();
-        for image in self.images.keys() {
-            let is_used = pinned_images.contains(image) || is_changing(image);
-            check(is_used, &|| format!("image {image} has no pin and is not being deleted"));
-        }
-        for (_, image) in self.holds.keys() {
-            let is_used = self.images.contains_key(image)
-                || self.copies.contains_key(image)
-                || is_changing(image);
-            check(is_used, &|| format!("deleted image {image} still holds stripes"));
-        }
+    fn report_error(&mut self, error: String) -> Result<()> {
+        self.errors.insert(&error, &())
     }
 
-    /// Fails unless the image is readable and holds every stripe that it refers to.
-    async fn check_content(&self, reader: &ImageReader, image: ImageId) -> Result<()> {
-        let check_extent = |extent: &Extent| match extent.data {
-            ExtentData::Stripe { stripe, .. } if !self.holds.contains_key(&(stripe.id, image)) => {
-                Err(Error::Corrupt(format!("it does not hold stripe {}", stripe.id)))
-            }
-            _ => Ok(()),
+    /// A record without a user is no error while its image is changing.
+    fn report_unused(&mut self, image: ImageId, error: String) -> Result<()> {
+        if self.changing_images.contains_key(&image)? { Ok(()) } else { self.report_error(error) }
+    }
+
+    /// The inner result is an error unless the image is readable and holds every stripe that it
+    /// refers to.
+    async fn check_content(&self, reader: &ImageReader, image: ImageId) -> Result<Result<()>> {
+        let Some(extents) = self.images.get(&image)? else {
+            return Ok(Err(Error::Corrupt("it is deleted".into())));
         };
-        let extents = self.images.get(&image).ok_or(Error::Corrupt("it is deleted".into()))?;
-        visit_image_extents(reader, image, extents, check_extent).await
+        let mut hold_result = Ok(());
+        let check_stripe = |Stripe { id, .. }| {
+            if hold_result.is_ok() && !self.holds.contains_key(&(image, id))? {
+                hold_result = Err(Error::Corrupt(format!("it does not hold stripe {id}")));
+            }
+            Ok(())
+        };
+        let read_result = visit_image_stripes(reader, image, &extents, check_stripe).await?;
+        Ok(hold_result.and(read_result))
     }
 }
 
-/// Visits `extents`, which are the content of `image`, and then the extents of its files.
-pub async fn visit_image_extents(
+/// Visits the stripes of `extents`, which are the content of `image`, and then those of its files.
+/// The outer error is that of `visit_stripe`, and the inner one that of reading the image.
+pub async fn visit_image_stripes(
     reader: &ImageReader,
     image: ImageId,
     extents: &[Extent],
-    mut visit_extent: impl FnMut(&Extent) -> Result<()>,
-) -> Result<()> {
+    mut visit_stripe: impl FnMut(Stripe) -> Result<()>,
+) -> Result<Result<()>> {
+    let mut visit_extent = |extent: &Extent| extent.find_stripe().map_or(Ok(()), &mut visit_stripe);
     extents.iter().try_for_each(&mut visit_extent)?;
     let (mut position, length) = (0, extents.last().map_or(0, Extent::get_end));
     while position < length {
-        for (range, record) in reader.read_records(image, position..length, usize::MAX).await? {
+        let records = match reader.read_records(image, position..length, usize::MAX).await {
+            Ok(records) => records,
+            Err(error) => return Ok(Err(error)),
+        };
+        for (range, record) in records {
             record.get_extents().iter().try_for_each(&mut visit_extent)?;
             position = range.end;
         }
     }
-    Ok(())
+    Ok(Ok(()))
 }

@@ -4,6 +4,7 @@ use std::cell::RefCell;
 use std::collections::BTreeSet;
 
 use futures::future::join_all;
+use serde::{Deserialize, Serialize};
 use stripefold_erasure::{Decoder, FragmentBlocks};
 use stripefold_protocol::storage::ReadFragment;
 use stripefold_protocol::timing::Tunable;
@@ -25,6 +26,17 @@ pub enum FragmentState {
     Missing,
 }
 
+/// Ordered from best to worst.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum StripeHealth {
+    Intact,
+    /// Readable, but with a fragment that is missing, corrupt or unreachable.
+    Degraded,
+    Unavailable,
+    /// Unreadable even if every unreachable node returns.
+    Lost,
+}
+
 pub struct FragmentReport {
     pub slot: usize,
     /// The slot's holder or, if only that has the fragment, a previous holder.
@@ -40,6 +52,19 @@ pub struct StripeReport {
 }
 
 impl StripeReport {
+    pub fn get_health(&self) -> StripeHealth {
+        match self.missing_source_count {
+            0 if self.count_fragments(FragmentState::Ok) == self.fragments.len() => {
+                StripeHealth::Intact
+            }
+            0 => StripeHealth::Degraded,
+            count if count <= self.count_fragments(FragmentState::Unreachable) => {
+                StripeHealth::Unavailable
+            }
+            _ => StripeHealth::Lost,
+        }
+    }
+
     pub fn count_fragments(&self, state: FragmentState) -> usize {
         self.fragments.iter().filter(|fragment| fragment.state == state).count()
     }

@@ -72,9 +72,7 @@ impl DaemonOptions {
         // gains CPU time from them (journal/allocator.md).
         rustix::thread::disable_transparent_huge_pages(role != "metadata")
             .context("cannot configure huge pages")?;
-        let maximum = getrlimit(Resource::Nofile).maximum;
-        setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum })
-            .context("cannot raise the limit of open files")?;
+        raise_open_file_limit()?;
         let default_thread_count =
             std::thread::available_parallelism()?.get().clamp(2, MAX_DEFAULT_THREAD_COUNT);
         let tokio = tokio::runtime::Builder::new_multi_thread()
@@ -131,4 +129,10 @@ pub async fn serve_until_signal() -> Result<()> {
     }
     tracing::info!("stopping after a signal");
     Ok(())
+}
+
+pub fn raise_open_file_limit() -> Result<()> {
+    let maximum = getrlimit(Resource::Nofile).maximum;
+    setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum })
+        .context("cannot raise the limit of open files")
 }

@@ -17,6 +17,7 @@ pub use stripefold_controller::recovery::{RecoveryOptions, RecoveryStep};
 use stripefold_protocol::controller::GetClusterStatus;
 use stripefold_protocol::{RaftGroupId, Request, Result, ShardId};
 use stripefold_rpc::ClusterClient;
+use tokio::sync::Semaphore;
 
 pub use self::advice::advise_recovery;
 pub use self::backup::{create_backup, list_backups, release_backup};
@@ -29,6 +30,20 @@ pub use crate::state::{BackupStatus, BackupSummary};
 
 /// A shard that does not answer within this time counts as leaderless.
 const LEADER_TIMEOUT: Duration = Duration::from_secs(3);
+/// Each keeps a page of keys in memory.
+const MAX_CONCURRENT_SHARD_COUNT: usize = 32;
+
+/// Returns the results in the order of `tasks`.
+async fn run_for_shards<T>(
+    tasks: impl Iterator<Item = impl Future<Output = Result<T>>>,
+) -> Result<Vec<T>> {
+    let permits = Semaphore::new(MAX_CONCURRENT_SHARD_COUNT);
+    let tasks = tasks.map(async |task| {
+        let _permit = permits.acquire().await;
+        task.await
+    });
+    try_join_all(tasks).await
+}
 
 async fn call_leader<R: Request>(
     cluster: &ClusterClient,

@@ -1,17 +1,17 @@
 //! Stops all shards, repairs a copy of their state, and writes the differences.
 
-use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use futures::future::try_join_all;
-use stripefold_protocol::{Error, ExtentData, Membership, NodeKind, Result, ShardId};
+use itertools::Itertools;
+use stripefold_protocol::{Error, Membership, NodeKind, Result, ShardId};
 use stripefold_rpc::ClusterClient;
-use stripefold_stripes::{ImageReader, PackStore, visit_image_extents};
+use stripefold_scratch::Scratch;
+use stripefold_stripes::{ImageReader, PackStore, visit_image_stripes};
 
 use super::requests::RecoveryChange;
 use super::rewriter::Rewriter;
-use super::{list_shards, update_shards};
+use super::{list_shards, run_for_shards, update_shards};
 use crate::state::RewriteChange;
 use crate::state::repair::{Repair, ShardCopy};
 
@@ -24,40 +24,36 @@ const POLL_INTERVAL: Duration = Duration::from_millis(250);
 /// the first change.
 pub async fn repair_shards(
     cluster: &ClusterClient,
+    scratch: &Scratch,
     report_finding: impl FnMut(String) -> Result<()>,
 ) -> Result<()> {
     let shards = list_shards(cluster).await?;
     wait_for_operations(cluster, &shards).await?;
     let mut rewriters = Rewriter::begin_all(cluster, &shards, false).await?;
-    let mut repair = Repair::new(try_join_all(rewriters.iter_mut().map(copy_shard)).await?);
+    let copies = rewriters.iter_mut().map(|rewriter| copy_shard(rewriter, scratch));
+    let mut repair = Repair::new(scratch, run_for_shards(copies).await?);
     let reader = ImageReader::new(cluster.clone(), Arc::new(PackStore::new(cluster.clone())));
-    for (image, extents) in repair.list_attached_images()? {
-        let result = visit_image_extents(&reader, image, &extents, |extent| {
-            if let ExtentData::Stripe { stripe, .. } = extent.data {
-                repair.add_hold(image, stripe)?;
-            }
-            Ok(())
-        });
-        if let Err(error) = result.await {
+    for row in repair.list_attached_images()?.iterate_rows() {
+        let (image, extents) = row?;
+        let result =
+            visit_image_stripes(&reader, image, &extents, |stripe| repair.add_hold(image, stripe));
+        if let Err(error) = result.await? {
             check_storage_nodes(cluster)?;
             repair.findings.push(format!("unreadable: image {image} ({error})"));
         }
     }
-    let (findings, changes) = repair.compute_changes()?;
-    findings.into_iter().try_for_each(report_finding)?;
+    repair.compute_changes()?;
+    repair.report_findings(report_finding)?;
     // An entry that moves to another shard exists at all times, even if the repair is interrupted.
-    for is_deletion in [false, true] {
-        let writes = rewriters.iter_mut().zip(&changes).map(|(rewriter, changes)| {
-            rewriter.write_keys(
-                changes
-                    .iter()
-                    .filter(|(_, value)| value.is_none() == is_deletion)
-                    .cloned()
-                    .collect(),
-            )
-        });
-        try_join_all(writes).await?;
-    }
+    let writes = rewriters.iter_mut().map(async |rewriter| {
+        let pairs = repair.list_writes(rewriter.shard)?;
+        rewriter.write_keys(pairs.map_ok(|(key, value)| (key, Some(value)))).await
+    });
+    run_for_shards(writes).await?;
+    let deletions = rewriters.iter_mut().map(|rewriter| {
+        rewriter.write_keys(repair.list_deletions(rewriter.shard).map_ok(|key| (key, None)))
+    });
+    run_for_shards(deletions).await?;
     Rewriter::finish_all(rewriters, 0).await
 }
 
@@ -108,12 +104,12 @@ async fn wait_for_operations(cluster: &ClusterClient, shards: &[ShardId]) -> Res
     }
 }
 
-async fn copy_shard(rewriter: &mut Rewriter<'_>) -> Result<ShardCopy> {
-    let mut pairs = BTreeMap::new();
+async fn copy_shard(rewriter: &mut Rewriter<'_>, scratch: &Scratch) -> Result<ShardCopy> {
+    let mut writer = scratch.create_writer()?;
     while let Some(page) = rewriter.read_next_page().await? {
-        pairs.extend(page.pairs);
+        page.pairs.iter().try_for_each(|(key, value)| writer.append_row(key, value))?;
     }
-    Ok(ShardCopy::new(rewriter.index, pairs))
+    ShardCopy::new(rewriter.index, writer.into_map()?)
 }
 
 /// An image that a node's return makes readable can be the only record of its stripes (I10).

@@ -1,21 +1,23 @@
 //! Replaces the state of all shards with that of a backup.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 use std::io::{Read, Seek};
 
-use futures::future::{join_all, try_join_all};
+use futures::future::join_all;
 use futures::{StreamExt, TryStreamExt, stream};
 use stripefold_controller::recovery::{RecoveryOptions, install_backup_map, recover_groups};
 use stripefold_protocol::history::get_timeline;
 use stripefold_protocol::{Error, Result, ShardId, Stripe, StripeId};
 use stripefold_rpc::ClusterClient;
-use stripefold_stripes::{FragmentState, StripeChecker};
+use stripefold_scratch::{Scratch, ScratchMap};
+use stripefold_stripes::{StripeChecker, StripeHealth};
 
 use super::backup_file::{BackupFile, Manifest};
 use super::requests::{RecoveryState, UpdateRecovery};
 use super::rewriter::Rewriter;
 use super::{
-    LEADER_TIMEOUT, call_leader, list_backups, list_shards, release_backup, update_shards,
+    LEADER_TIMEOUT, call_leader, list_backups, list_shards, release_backup, run_for_shards,
+    update_shards,
 };
 use crate::state::{BackupStatus, is_replaced_by_restore, list_referenced_stripes};
 
@@ -25,18 +27,21 @@ const MAX_CONCURRENT_CHECK_COUNT: usize = 32;
 /// (I10). It can be repeated after a failure.
 pub async fn restore_backup(
     cluster: &ClusterClient,
+    scratch: &Scratch,
     mut file: impl Read + Seek,
     options: RecoveryOptions,
 ) -> Result<Manifest> {
     let cluster_id = cluster.get_config().cluster_id;
     let (mut reader, manifest) = BackupFile::open(&mut file, cluster_id)?;
-    let mut stripes = BTreeMap::new();
+    let mut stripes = scratch.create_map();
     while let Some((shard, page)) = reader.read_page()? {
         for (key, value) in page.pairs {
-            let referenced = list_referenced_stripes(shard, &key, &value)?;
-            stripes.extend(referenced.into_iter().map(|stripe| (stripe.id, stripe)));
+            for stripe in list_referenced_stripes(shard, &key, &value)? {
+                stripes.insert(&stripe.id, &stripe)?;
+            }
         }
     }
+    stripes.flush()?;
     file.rewind()?;
     let (mut reader, _) = BackupFile::open(file, cluster_id)?;
 
@@ -59,7 +64,7 @@ pub async fn restore_backup(
     })?;
     let retained_ids = list_retained_backups(&manifest, states)?;
     let mut rewriters = Rewriter::begin_all(cluster, &shards, true).await?;
-    try_join_all(rewriters.iter_mut().map(clear_shard)).await?;
+    run_for_shards(rewriters.iter_mut().map(clear_shard)).await?;
     let mut next_page = reader.read_page()?;
     while next_page.is_some() {
         let mut batches = vec![None; shards.len()];
@@ -69,16 +74,14 @@ pub async fn restore_backup(
             let batch = batches.get_mut(usize::from(shard.0)).ok_or_else(|| {
                 Error::Corrupt(format!("the backup has the unknown shard {shard}"))
             })?;
-            *batch = Some(page.pairs.into_iter().map(|(key, value)| (key, Some(value))).collect());
+            *batch = Some(page.pairs);
             next_page = reader.read_page()?;
         }
-        try_join_all(
-            rewriters
-                .iter_mut()
-                .zip(batches)
-                .map(|(rewriter, batch)| rewriter.write_keys(batch.unwrap_or_default())),
-        )
-        .await?;
+        let writes = rewriters.iter_mut().zip(batches).map(|(rewriter, batch)| {
+            rewriter
+                .write_keys(batch.into_iter().flatten().map(|(key, value)| Ok((key, Some(value)))))
+        });
+        run_for_shards(writes).await?;
     }
     let timelines = manifest.indexes.iter().map(|index| get_timeline(*index) + 1);
     Rewriter::finish_all(rewriters, timelines.fold(unused_timeline, u64::max)).await?;
@@ -106,20 +109,18 @@ async fn read_led_shards(cluster: &ClusterClient, manifest: &Manifest) -> Vec<Re
 /// Reads the first block of each fragment.
 async fn verify_stripes(
     cluster: &ClusterClient,
-    stripes: &BTreeMap<StripeId, Stripe>,
+    stripes: &ScratchMap<StripeId, Stripe>,
 ) -> Result<()> {
     let checker = StripeChecker::new(cluster, true);
-    let checks = stream::iter(stripes.values()).map(|stripe| checker.check_stripe(stripe));
+    let checks =
+        stream::iter(stripes.iterate_rows()).map(async |row| checker.check_stripe(&row?.1).await);
     let mut reports = checks.buffer_unordered(MAX_CONCURRENT_CHECK_COUNT);
     let (mut lost_count, mut unavailable_count) = (0, 0);
     while let Some(report) = reports.try_next().await? {
-        if report.missing_source_count > report.count_fragments(FragmentState::Unreachable) {
-            lost_count += 1;
-        } else if report.missing_source_count > 0 {
-            unavailable_count += 1;
-        }
+        lost_count += u64::from(report.get_health() == StripeHealth::Lost);
+        unavailable_count += u64::from(report.get_health() == StripeHealth::Unavailable);
     }
-    let stripe_count = stripes.len();
+    let stripe_count = stripes.count_rows();
     match (lost_count, unavailable_count) {
         (0, 0) => Ok(()),
         (0, _) => Err(Error::Unavailable(format!(
@@ -155,7 +156,7 @@ async fn clear_shard(rewriter: &mut Rewriter<'_>) -> Result<()> {
     while let Some(page) = rewriter.read_next_page().await? {
         let keys =
             page.pairs.into_iter().map(|(key, _)| key).filter(|key| is_replaced_by_restore(key));
-        rewriter.write_keys(keys.map(|key| (key, None)).collect()).await?;
+        rewriter.write_keys(keys.map(|key| Ok((key, None)))).await?;
     }
     Ok(())
 }

@@ -1,22 +1,27 @@
 //! Reads and writes the keys of a shard that executes no other command.
 
+use std::time::Duration;
+
+use bytes::Bytes;
 use futures::future::try_join_all;
 use stripefold_controller::recovery::restart_group;
-use stripefold_protocol::{Result, ShardId};
+use stripefold_protocol::{Request, Result, ShardId};
 use stripefold_rpc::ClusterClient;
 
-use super::call_leader;
 use super::requests::{ReadKeys, RecoveryChange, UpdateRecovery};
-use crate::state::{KEY_RANGE, KeyChanges, KeyPage, RewriteChange};
+use crate::state::{KEY_RANGE, KeyPage, RewriteChange};
 
 const MAX_WRITE_BYTES: usize = 512 << 10;
+/// A rewrite writes faster than a store compacts, so the store suspends its writes for longer than
+/// `request_timeout`. A restore that fails then would have to start again.
+const STALL_TIMEOUT: Duration = Duration::from_secs(600);
 
 pub struct Rewriter<'a> {
     cluster: &'a ClusterClient,
-    shard: ShardId,
+    pub shard: ShardId,
     id: u64,
     sequence: u64,
-    next_key: Option<bytes::Bytes>,
+    next_key: Option<Bytes>,
     /// At least the log index of the last change.
     pub index: u64,
 }
@@ -51,17 +56,21 @@ impl<'a> Rewriter<'a> {
 
     pub async fn read_next_page(&mut self) -> Result<Option<KeyPage>> {
         let Some(start) = self.next_key.take() else { return Ok(None) };
-        let page =
-            call_leader(self.cluster, self.shard, &ReadKeys { shard: self.shard, start }).await?;
+        let page = self.call_leader(&ReadKeys { shard: self.shard, start }).await?;
         self.next_key = page.next_key.clone();
         Ok(Some(page))
     }
 
-    pub async fn write_keys(&mut self, changes: KeyChanges) -> Result<()> {
-        let mut remaining = changes.into_iter().peekable();
+    /// A value of `None` deletes its key.
+    pub async fn write_keys(
+        &mut self,
+        changes: impl Iterator<Item = Result<(Bytes, Option<Bytes>)>>,
+    ) -> Result<()> {
+        let mut remaining = changes.peekable();
         while remaining.peek().is_some() {
             let (mut changes, mut byte_count) = (Vec::new(), 0);
-            while let Some((key, value)) = remaining.next_if(|_| byte_count < MAX_WRITE_BYTES) {
+            while let Some(change) = remaining.next_if(|_| byte_count < MAX_WRITE_BYTES) {
+                let (key, value) = change?;
                 byte_count += key.len() + value.as_ref().map_or(0, |value| value.len());
                 changes.push((key, value));
             }
@@ -71,12 +80,17 @@ impl<'a> Rewriter<'a> {
         Ok(())
     }
 
+    async fn call_leader<R: Request>(&self, request: &R) -> Result<R::Response> {
+        let deadline = self.cluster.get_runtime().now() + STALL_TIMEOUT;
+        self.cluster.call_leader(self.shard, request, deadline).await
+    }
+
     async fn send_change(&mut self, change: RewriteChange) -> Result<()> {
         let request = UpdateRecovery {
             shard: self.shard,
             change: Some(RecoveryChange::Rewrite(self.id, change)),
         };
-        self.index = call_leader(self.cluster, self.shard, &request).await?.index;
+        self.index = self.call_leader(&request).await?.index;
         Ok(())
     }
 }

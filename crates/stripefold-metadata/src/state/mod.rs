@@ -102,9 +102,7 @@ pub use self::packs::{FileRanges, PackCommit, PackSource};
 pub use self::prefetch::Prefetch;
 pub use self::queries::{Exposure, Reader};
 pub use self::removal::{MAX_FENCE_COUNT, RemovalCheck, WalkItem, WalkPage};
-pub use self::rewrite::{
-    KEY_RANGE, KeyChanges, KeyPage, Rewrite, RewriteChange, is_replaced_by_restore,
-};
+pub use self::rewrite::{KEY_RANGE, KeyPage, Rewrite, RewriteChange, is_replaced_by_restore};
 use self::sessions::Session;
 pub use self::snapshots::list_page;
 pub use self::splits::PartitionSummary;

@@ -6,9 +6,7 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
-use stripefold_protocol::{
-    Error, Extent, ExtentData, InodeId, Result, SessionId, Stripe, StripeId, encode,
-};
+use stripefold_protocol::{Error, Extent, InodeId, Result, SessionId, Stripe, StripeId, encode};
 
 use super::extents::VersionedExtent;
 use super::inodes::InodeRecord;
@@ -57,13 +55,6 @@ pub(super) fn build_members_key(pack: StripeId) -> Vec<u8> {
     build_key(Prefix::PackMembers, &[], &pack.to_bytes())
 }
 
-fn find_stripe(extent: &Extent) -> Option<Stripe> {
-    match extent.data {
-        ExtentData::Stripe { stripe, .. } => Some(stripe),
-        ExtentData::Inline(_) => None,
-    }
-}
-
 impl Reader<'_> {
     /// The extents that still refer to `pack`, except those of unlinked files.
     pub fn list_pack_extents(&self, pack: StripeId) -> Result<Vec<FileRanges>> {
@@ -76,7 +67,7 @@ impl Reader<'_> {
             };
             for (_, range) in members {
                 self.scan_extents(&record, range.start, range.end, |row| {
-                    if find_stripe(&row.extent).is_some_and(|stripe| stripe.id == pack) {
+                    if row.extent.find_stripe().is_some_and(|stripe| stripe.id == pack) {
                         file.extents.extend(row.extent.intersect(range.start, range.end));
                     }
                     true
@@ -109,7 +100,9 @@ impl Applier<'_> {
 
     pub(super) fn commit_pack(&mut self, pack: PackCommit) -> Result<()> {
         let mut changes = PackChanges::default();
-        for stripe in pack.files.iter().flat_map(|file| &file.extents).filter_map(find_stripe) {
+        for stripe in
+            pack.files.iter().flat_map(|file| &file.extents).filter_map(Extent::find_stripe)
+        {
             let StripeId { session, sequence, .. } = stripe.id;
             if !self.state.packers.values().any(|id| *id == session)
                 || self.state.recent_stripes.contains_key(&(session, sequence))
@@ -178,7 +171,7 @@ impl Applier<'_> {
             let Some(extent) = packed.intersect(start, end) else { continue };
             let version = rows.iter().map(|row| row.version).max().unwrap_or(index);
             let range = extent.offset..extent.get_end();
-            if let Some(stripe) = find_stripe(&extent) {
+            if let Some(stripe) = extent.find_stripe() {
                 let members = changes.members.entry(stripe.id).or_default();
                 members.push((record.inode.id, range.clone()));
             }

@@ -92,9 +92,10 @@ pub async fn check_reclamation(cluster: &SimulatedCluster) -> anyhow::Result<()>
         let root_count = u64::from(shard == InodeId::ROOT.get_shard());
         ensure!(counts == (root_count, 0, 0), "shard {shard} has {statistics:?}");
     }
-    let audit = stripefold_stripes::audit_references(cluster.get_admin()).await?;
+    let audit =
+        stripefold_stripes::audit_references(cluster.get_admin(), &Default::default()).await?;
     ensure!(audit.errors.is_empty() && audit.images.is_empty(), "images remain: {audit:?}");
-    ensure!(audit.lazy_directories.len() + audit.pending_link_counts.len() == 0, "{audit:?}");
+    ensure!(audit.lazy_directories.is_empty() && audit.pending_link_counts.is_empty(), "{audit:?}");
     for status in cluster.get_status().await?.nodes.iter().filter(|status| status.node.is_up) {
         let usage = status.usage;
         ensure!(

@@ -36,9 +36,10 @@ pub async fn check_packs(cluster: &SimulatedCluster) -> anyhow::Result<()> {
         }
     }
     // An image's packs are not compacted.
-    for (stripe, _) in stripefold_stripes::audit_references(cluster.get_admin()).await?.holds.keys()
-    {
-        packs.remove(stripe);
+    let audit =
+        stripefold_stripes::audit_references(cluster.get_admin(), &Default::default()).await?;
+    for key in audit.holds.iterate_keys() {
+        packs.remove(&key?.1);
     }
     for (id, (length, referenced_bytes)) in packs {
         ensure!(

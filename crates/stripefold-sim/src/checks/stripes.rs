@@ -38,7 +38,7 @@ async fn list_stripes(cluster: &SimulatedCluster) -> Result<BTreeMap<StripeId, S
 
 /// The check of `fsck`, for a cluster without load.
 pub async fn check_references(cluster: &SimulatedCluster) -> anyhow::Result<()> {
-    let errors = audit_references(cluster.get_admin()).await?.errors;
+    let errors = audit_references(cluster.get_admin(), &Default::default()).await?.errors;
     anyhow::ensure!(errors.is_empty(), "{errors:?}");
     Ok(())
 }

@@ -169,9 +169,11 @@ impl Operator {
             RecoveryStep::RestoreBackup(options) if !self.backups.is_empty() => {
                 let index = if self.should_make_mistake() { 0 } else { self.backups.len() - 1 };
                 let file = Cursor::new(self.backups[index].clone());
-                self.run_command(restore_backup(admin, file, *options)).await;
+                self.run_command(restore_backup(admin, &Default::default(), file, *options)).await;
             }
-            RecoveryStep::RepairShards => self.run_command(repair_shards(admin, |_| Ok(()))).await,
+            RecoveryStep::RepairShards => {
+                self.run_command(repair_shards(admin, &Default::default(), |_| Ok(()))).await
+            }
             RecoveryStep::Wait => {}
             _ => return false,
         }
@@ -214,7 +216,13 @@ impl Operator {
             return tracing::info!(?result, "cancelled the repair");
         }
         let options = RecoveryOptions { should_ignore_unreachable: true, ..Default::default() };
-        let result = restore_backup(admin, Cursor::new(world.choose_item(&files)), options).await;
+        let result = restore_backup(
+            admin,
+            &Default::default(),
+            Cursor::new(world.choose_item(&files)),
+            options,
+        )
+        .await;
         let error =
             result.map(drop).expect_err("[recovery] a released or truncated backup was restored");
         tracing::info!(%error, "the wrong file was refused");

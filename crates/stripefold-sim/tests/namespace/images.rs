@@ -190,7 +190,8 @@ fn image_of_a_dead_writer_is_reclaimed() {
         let writer = scenario.a.client.begin_image(ShardId(2)).await.unwrap();
         create_model(&[("/f", 1)], 9000).write_image(&writer, 1 << 20).await.unwrap();
         scenario.sleep(5 * RETENTION).await;
-        assert_eq!(audit_references(scenario.cluster.get_admin()).await.unwrap().holds.len(), 2);
+        let audit = audit_references(scenario.cluster.get_admin(), &Default::default()).await;
+        assert_eq!(audit.unwrap().holds.count_rows(), 2);
         scenario.a.machine.kill();
         scenario.wait_for_reclamation().await;
     });

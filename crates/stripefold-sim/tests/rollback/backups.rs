@@ -20,9 +20,14 @@ impl Fixture {
     }
 
     pub async fn restore_backup(&self, file: &[u8]) -> Result<()> {
-        restore_backup(self.cluster.get_admin(), Cursor::new(file), Default::default())
-            .await
-            .map(drop)
+        restore_backup(
+            self.cluster.get_admin(),
+            &Default::default(),
+            Cursor::new(file),
+            Default::default(),
+        )
+        .await
+        .map(drop)
     }
 
     pub async fn check_clean_repair(&self) {
@@ -30,7 +35,8 @@ impl Fixture {
     }
 
     async fn repair_shards(&self) -> Result<()> {
-        repair_shards(self.cluster.get_admin(), |finding| panic!("{finding}")).await
+        repair_shards(self.cluster.get_admin(), &Default::default(), |finding| panic!("{finding}"))
+            .await
     }
 
     async fn delete_files(&self, numbers: std::ops::Range<u64>) {
@@ -87,7 +93,9 @@ fn backup_under_load_holds_one_instant_and_survives_the_loss_of_all_metadata_dis
         let options = RecoveryOptions { should_accept_data_loss: true, ..Default::default() };
         recover_groups(&admin, options).await.unwrap();
         assert!(fixture.repair_shards().await.is_err(), "the shards are empty");
-        restore_backup(&admin, Cursor::new(file), Default::default()).await.unwrap();
+        restore_backup(&admin, &Default::default(), Cursor::new(file), Default::default())
+            .await
+            .unwrap();
         fixture.check_clean_repair().await;
         let (mount, mut numbers) = (fixture.start_mount().await.unwrap(), Vec::new());
         for number in 0..60 {
@@ -232,7 +240,7 @@ fn interrupted_or_mistaken_restore_can_be_replaced_until_the_repair() {
         fixture.world.sleep(2 * fixture.cluster.get_settings().scrub_interval).await;
 
         let file = ShrinkingFile(Cursor::new(new_file.clone()));
-        restore_backup(admin, file, Default::default()).await.unwrap_err();
+        restore_backup(admin, &Default::default(), file, Default::default()).await.unwrap_err();
         assert!(
             fixture
                 .repair_shards()
@@ -299,4 +307,37 @@ async fn check_replicas(cluster: &SimulatedCluster) -> anyhow::Result<()> {
     let warnings = cluster.get_status().await?.warnings;
     anyhow::ensure!(!warnings.concat().contains("too few metadata nodes"), "{warnings:?}");
     Ok(())
+}
+
+#[test]
+fn repair_without_scratch_space_changes_nothing_and_can_be_repeated() {
+    run_scenario(async |fixture| {
+        let (admin, runtime) = (fixture.cluster.get_admin(), fixture.world.get_runtime());
+        // The copy of a smaller shard stays in memory.
+        for _ in 0..200 {
+            let name = [(); 12].map(|()| runtime.generate_u64().to_string()).concat();
+            fixture.writer.make_directory(fixture.directories[0], name).await.unwrap();
+        }
+        fixture.restore_backup(&fixture.create_backup().await.1).await.unwrap();
+        // The directory is removed at the end of the statement.
+        let scratch =
+            stripefold_scratch::Scratch::open(tempfile::tempdir().unwrap().path()).unwrap();
+        let error = repair_shards(admin, &scratch, |_| Ok(())).await.unwrap_err();
+        assert!(error.to_string().contains("scratch directory"), "{error}");
+        cancel_repair(admin).await.expect("no shard is partly rewritten");
+        fixture.check_clean_repair().await;
+        fixture.check_recovery(0..10).await;
+    });
+}
+
+#[test]
+fn rewrite_outlasts_a_disk_stall_that_exceeds_the_request_timeout() {
+    run_scenario(async |fixture| {
+        fixture.restore_backup(&fixture.create_backup().await.1).await.unwrap();
+        fixture.check_repair_is_required().await;
+        let duration = 3 * fixture.cluster.get_settings().request_timeout;
+        fixture.metadata.iter().for_each(|node| node.machine.get_disk().stall_syncs(duration));
+        fixture.check_clean_repair().await;
+        fixture.check_recovery(0..10).await;
+    });
 }

@@ -194,7 +194,7 @@ fn history_that_forked_unnoticed_is_kept_until_the_operator_decides() {
         );
         assert_eq!(fixture.list_node_ids()[0], intact_id);
         assert!(fixture.accept_rollback(false).await.unwrap() > 0);
-        repair_shards(fixture.cluster.get_admin(), |_| Ok(())).await.unwrap();
+        repair_shards(fixture.cluster.get_admin(), &Default::default(), |_| Ok(())).await.unwrap();
         fixture.cluster.wait_until_healthy(RECOVERY_TIMEOUT).await;
         let mount = fixture.start_mount().await.unwrap();
         for number in 0..10 {

@@ -52,7 +52,7 @@ impl Fixture {
     }
 
     async fn repair_and_mount(&self) -> SimulatedMount {
-        repair_shards(self.cluster.get_admin(), |_| Ok(())).await.unwrap();
+        repair_shards(self.cluster.get_admin(), &Default::default(), |_| Ok(())).await.unwrap();
         self.start_mount().await.unwrap()
     }
 }

@@ -35,6 +35,8 @@ pub enum BackupCommand {
         discard_later_changes: bool,
         #[command(flatten)]
         losses: LossArguments,
+        #[command(flatten)]
+        scratch: super::ScratchArguments,
     },
 }
 
@@ -83,12 +85,13 @@ impl BackupCommand {
                 release_backup(cluster, id).await?;
                 print_line!("Released backup {id:016x}");
             }
-            Self::Restore { file, losses, .. } => {
+            Self::Restore { file, losses, scratch, .. } => {
                 let describe_failure = || format!("cannot restore {}", file.display());
                 let input = File::open(&file).with_context(describe_failure)?;
-                let manifest = restore_backup(cluster, input, losses.into())
-                    .await
-                    .with_context(describe_failure)?;
+                let manifest =
+                    restore_backup(cluster, &scratch.open_directory()?, input, losses.into())
+                        .await
+                        .with_context(describe_failure)?;
                 print_line!(
                     "Restored backup {:016x} of {}",
                     manifest.id,

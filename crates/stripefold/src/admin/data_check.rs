@@ -1,59 +1,271 @@
-//! The part of `fsck` that reads stripes.
+//! The part of `fsck` that reads stripes, each once, and names the files that they make unreadable.
 
 use std::cell::{Cell, RefCell};
-use std::collections::{BTreeMap, BTreeSet};
-use std::rc::Rc;
+use std::collections::BTreeMap;
+use std::io::Write;
+use std::ops::Range;
+use std::sync::Arc;
 
-use stripefold_protocol::{Result, Stripe, StripeId};
-use tokio::sync::OnceCell;
+use futures::{StreamExt, TryStreamExt, stream};
+use indicatif::ProgressBar;
+use itertools::Itertools;
+use stripefold_protocol::image::{
+    FindLazyDirectory, ImageEntry, ImageId, ImageRecord, ImageTarget,
+};
+use stripefold_protocol::{Errno, Error, Extent, Inode, InodeId, Result, Stripe, StripeId};
+use stripefold_scratch::{Scratch, ScratchMap};
+use stripefold_stripes::{ImageReader, PackStore, ReferenceAudit, StripeHealth};
 
-use super::reader::{ClusterReader, FragmentState};
+use super::link_check::{LinkChecker, join_path};
+use super::reader::{CONCURRENT_REQUEST_COUNT, ClusterReader};
+use super::restart_progress_bar;
 
-/// Ordered from best to worst.
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-pub enum StripeHealth {
-    Intact,
-    /// Readable, but with a fragment that is missing, corrupt or unreachable.
-    Degraded,
-    Unavailable,
-    /// Unreadable even if every unreachable node returns.
-    Lost,
-}
+/// The bytes of a file by the health of their stripes.
+type FileDamage = BTreeMap<StripeHealth, u64>;
+/// By stripe, inode and offset. Each extent is followed by the size of its file.
+type Extents = ScratchMap<(StripeId, InodeId, u64), (Extent, u64)>;
 
 pub struct DataCheck<'a> {
     reader: &'a ClusterReader<'a>,
-    /// Packs and the stripes of images, which many files share, are read once.
-    shared_stripes: RefCell<BTreeMap<StripeId, Rc<OnceCell<StripeHealth>>>>,
-    pub stripe_count: Cell<u64>,
-    pub degraded_stripes: RefCell<BTreeSet<StripeId>>,
+    scratch: &'a Scratch,
+    image_reader: ImageReader,
+    extents: RefCell<Extents>,
+    healths: RefCell<ScratchMap<StripeId, StripeHealth>>,
+    /// Those that were still referenced after they had been read.
+    degraded_stripes: RefCell<ScratchMap<StripeId>>,
+    unreadable_images: RefCell<ScratchMap<ImageId>>,
+    progress: &'a ProgressBar,
+    pub unreadable_file_count: Cell<u64>,
 }
 
 impl<'a> DataCheck<'a> {
-    pub fn new(reader: &'a ClusterReader<'a>) -> Self {
-        let (shared_stripes, stripe_count, degraded_stripes) = Default::default();
-        Self { reader, shared_stripes, stripe_count, degraded_stripes }
+    pub fn new(
+        reader: &'a ClusterReader<'a>,
+        scratch: &'a Scratch,
+        progress: &'a ProgressBar,
+    ) -> Self {
+        let store = Arc::new(PackStore::new(reader.cluster.clone()));
+        Self {
+            reader,
+            scratch,
+            image_reader: ImageReader::new(reader.cluster.clone(), store),
+            extents: scratch.create_map().into(),
+            healths: scratch.create_map().into(),
+            degraded_stripes: scratch.create_map().into(),
+            unreadable_images: scratch.create_map().into(),
+            progress,
+            unreadable_file_count: Cell::new(0),
+        }
     }
 
-    pub async fn check_stripe(&self, stripe: &Stripe, is_held: bool) -> Result<StripeHealth> {
-        let cell = match is_held || stripe.id.is_pack() {
-            true => self.shared_stripes.borrow_mut().entry(stripe.id).or_default().clone(),
-            false => self.shared_stripes.borrow().get(&stripe.id).cloned().unwrap_or_default(),
+    /// The numbers of all stripes and of the degraded ones.
+    pub fn count_stripes(&self) -> Result<(u64, u64)> {
+        let mut degraded_stripes = self.degraded_stripes.borrow_mut();
+        degraded_stripes.flush()?;
+        Ok((self.healths.borrow().count_rows(), degraded_stripes.count_rows()))
+    }
+
+    pub fn is_readable(&self) -> bool {
+        self.unreadable_file_count.get() == 0 && self.unreadable_images.borrow().is_empty()
+    }
+
+    /// Finds the images whose lazy directories the walk has to read.
+    pub async fn check_held_stripes(
+        &self,
+        holds: &ScratchMap<(ImageId, StripeId), Stripe>,
+    ) -> Result<()> {
+        let mut by_stripe = self.scratch.create_map();
+        for row in holds.iterate_rows() {
+            let ((image, id), stripe) = row?;
+            by_stripe.insert(&(id, image), &stripe)?;
+        }
+        by_stripe.flush()?;
+        let stripes = by_stripe.iterate_rows().map_ok(|(_, stripe)| stripe);
+        if self.read_stripes(stripes, by_stripe.count_rows()).await? == StripeHealth::Intact {
+            return Ok(());
+        }
+        // An image can have been deleted meanwhile.
+        let holds = ReferenceAudit::read_images(self.reader.cluster, self.scratch).await?.holds;
+        let mut unreadable_images = self.unreadable_images.borrow_mut();
+        for key in by_stripe.iterate_keys() {
+            let (stripe, image) = key?;
+            match self.find_damage(stripe)? {
+                None => {}
+                Some(_) if !holds.contains_key(&(image, stripe))? => {}
+                Some(StripeHealth::Degraded) => {
+                    self.degraded_stripes.borrow_mut().insert(&stripe, &())?
+                }
+                Some(_) => {
+                    unreadable_images.insert(&image, &())?;
+                    self.print_finding(format!("unreadable: stripe {stripe} of image {image}"))?;
+                }
+            }
+        }
+        unreadable_images.flush()
+    }
+
+    /// Names the damaged files and directories below the lazy `directory`, and materializes nothing.
+    pub async fn check_lazy_tree(&self, path: &str, directory: InodeId) -> Result<()> {
+        let (cluster, request) = (self.reader.cluster, FindLazyDirectory { directory });
+        if self.unreadable_images.borrow().is_empty() || !cluster.get_map().is_version_active(3) {
+            return Ok(());
+        }
+        let lazy = match super::call_leader(cluster, directory.get_shard(), &request).await?.value {
+            Some(lazy) if self.unreadable_images.borrow().contains_key(&lazy.image)? => lazy,
+            _ => return Ok(()),
         };
-        cell.get_or_try_init(|| self.read_stripe(stripe)).await.copied()
+        // The path of each directory, the start of its unread records, and all its records.
+        let mut pending = vec![(path.to_owned(), lazy.range.start, lazy.range)];
+        while let Some((path, start, range)) = pending.pop() {
+            let Ok((entries, end)) = self.read_image_page(lazy.image, start..range.end).await
+            else {
+                self.report_unreadable_directory(&path)?;
+                continue;
+            };
+            pending.extend((end < range.end).then(|| (path.clone(), end, range.clone())));
+            for entry in entries {
+                let (path, mut damage) = (join_path(&path, &entry.name), FileDamage::new());
+                for extent in &entry.inode.extents {
+                    if let Some(stripe) = extent.find_stripe()
+                        && let Some(health) = self.find_damage(stripe.id)?
+                    {
+                        *damage.entry(health).or_default() += extent.data.get_length();
+                    }
+                }
+                self.report_damage(&path, entry.inode.size, &damage)?;
+                match entry.target {
+                    ImageTarget::Directory(child) if child.range.end <= range.start => {
+                        pending.push((path, child.range.start, child.range))
+                    }
+                    _ => {}
+                }
+            }
+        }
+        Ok(())
     }
 
-    async fn read_stripe(&self, stripe: &Stripe) -> Result<StripeHealth> {
-        self.stripe_count.update(|count| count + 1);
-        let report = self.reader.check_stripe(stripe).await?;
-        Ok(match report.missing_source_count {
-            0 if report.count_fragments(FragmentState::Ok) == report.fragments.len() => {
-                StripeHealth::Intact
+    /// Returns the first entries in `range`, and the end of their records.
+    async fn read_image_page(
+        &self,
+        image: ImageId,
+        mut range: Range<u64>,
+    ) -> Result<(Vec<ImageEntry>, u64)> {
+        let mut position = range.start;
+        while position < range.end {
+            let records =
+                self.image_reader.read_records(image, position..range.end, usize::MAX).await?;
+            position = records.last().map_or(range.end, |(last, _)| last.end);
+            // Further extents of the last entry can follow.
+            let last_entry = records.iter().rfind(|(_, row)| matches!(row, ImageRecord::Entry(_)));
+            if let Some((last, _)) = last_entry
+                && last.start > range.start
+                && position < range.end
+            {
+                range.end = last.start;
             }
-            0 => StripeHealth::Degraded,
-            count if count <= report.count_fragments(FragmentState::Unreachable) => {
-                StripeHealth::Unavailable
+        }
+        Ok((self.image_reader.read_entries(image, range.clone()).await?, range.end))
+    }
+
+    /// Its stripes are read by [`Self::check_files`].
+    pub async fn add_file(&self, inode: &Inode) -> Result<()> {
+        let add_extent = |extent: &Extent| {
+            let Some(stripe) = extent.find_stripe() else { return Ok(()) };
+            let key = (stripe.id, inode.id, extent.offset);
+            self.extents.borrow_mut().insert(&key, &(extent.clone(), inode.size))
+        };
+        let add_page = async |extents: &[Extent]| extents.iter().try_for_each(add_extent);
+        match self.reader.visit_extents(inode, add_page).await {
+            Err(Error::Posix(Errno::Stale)) => Ok(()),
+            result => result,
+        }
+    }
+
+    pub async fn check_files(&self, links: &LinkChecker) -> Result<()> {
+        let mut extents = self.extents.replace(self.scratch.create_map());
+        extents.flush()?;
+        let stripes = extents.iterate_rows().filter_map_ok(|(_, (extent, _))| extent.find_stripe());
+        if self.read_stripes(stripes, extents.count_rows()).await? != StripeHealth::Intact {
+            self.report_damaged_files(&extents, links).await?;
+        }
+        Ok(())
+    }
+
+    async fn report_damaged_files(&self, extents: &Extents, links: &LinkChecker) -> Result<()> {
+        let checks = stream::iter(extents.iterate_rows()).map(async |row| {
+            let ((stripe, inode, _), (extent, size)) = row?;
+            let Some(health) = self.find_damage(stripe)? else { return Ok(None) };
+            // The stripe can have become garbage since the extent map was read.
+            let is_referenced = match self.reader.is_stripe_referenced(inode, &extent).await {
+                Err(Error::Posix(Errno::Stale)) => false,
+                result => result?,
+            };
+            let part = (health, extent.data.get_length(), size);
+            Ok::<_, Error>(is_referenced.then_some((stripe, inode, part)))
+        });
+        let mut checks = checks.buffer_unordered(CONCURRENT_REQUEST_COUNT);
+        let mut unreadable_parts = self.scratch.create_map();
+        while let Some(finding) = checks.try_next().await? {
+            match finding {
+                None => {}
+                Some((stripe, _, (StripeHealth::Degraded, ..))) => {
+                    self.degraded_stripes.borrow_mut().insert(&stripe, &())?
+                }
+                Some((_, inode, part)) => unreadable_parts.append(inode, &part)?,
             }
-            _ => StripeHealth::Lost,
+        }
+        unreadable_parts.flush()?;
+        unreadable_parts.visit_groups(|inode, parts| {
+            let (mut damage, mut file_size) = (FileDamage::new(), 0);
+            for (health, length, size) in parts {
+                *damage.entry(health).or_default() += length;
+                file_size = size;
+            }
+            self.report_damage(&links.find_path(inode)?.unwrap_or_default(), file_size, &damage)
         })
+    }
+
+    /// `stripes` are `row_count` stripes in ascending order. Returns the worst health among them.
+    async fn read_stripes(
+        &self,
+        stripes: impl Iterator<Item = Result<Stripe>>,
+        row_count: u64,
+    ) -> Result<StripeHealth> {
+        restart_progress_bar(self.progress, "references to stripes", row_count);
+        let reads = stream::iter(self.progress.wrap_iter(stripes).dedup()).map(async |stripe| {
+            let stripe = stripe?;
+            if let Some(health) = self.healths.borrow().get(&stripe.id)? {
+                return Ok(health);
+            }
+            let health = self.reader.check_stripe(&stripe).await?.get_health();
+            self.healths.borrow_mut().insert(&stripe.id, &health).map(|()| health)
+        });
+        let healths = reads.buffer_unordered(CONCURRENT_REQUEST_COUNT);
+        let worst_health =
+            healths.try_fold(StripeHealth::Intact, async |worst, next| Ok(worst.max(next))).await?;
+        self.healths.borrow_mut().flush().map(|()| worst_health)
+    }
+
+    fn find_damage(&self, stripe: StripeId) -> Result<Option<StripeHealth>> {
+        Ok(self.healths.borrow().get(&stripe)?.filter(|health| *health != StripeHealth::Intact))
+    }
+
+    pub fn report_unreadable_directory(&self, path: &str) -> Result<()> {
+        self.unreadable_file_count.update(|count| count + 1);
+        self.print_finding(format!("unreadable: directory \"{path}\", whose image is damaged"))
+    }
+
+    fn report_damage(&self, path: &str, size: u64, damage: &FileDamage) -> Result<()> {
+        let unreadable_parts = damage.range(StripeHealth::Unavailable..);
+        let is_unreadable = unreadable_parts.clone().next().is_some();
+        self.unreadable_file_count.update(|count| count + u64::from(is_unreadable));
+        unreadable_parts.rev().try_for_each(|(health, length)| {
+            let label = if *health == StripeHealth::Lost { "lost" } else { "unavailable" };
+            self.print_finding(format!("{label}: {length} of {size} bytes of \"{path}\""))
+        })
+    }
+
+    fn print_finding(&self, finding: String) -> Result<()> {
+        Ok(self.progress.suspend(|| writeln!(std::io::stdout(), "{finding}"))?)
     }
 }

@@ -1,79 +1,118 @@
 //! The namespace rules of `fsck`: entries, parents and link counts must agree.
 
-use std::collections::{BTreeMap, BTreeSet};
-
-use roaring::RoaringTreemap;
-use stripefold_protocol::{Entry, FileKind, Inode, InodeId};
+use itertools::Itertools;
+use stripefold_protocol::{Entry, FileKind, Inode, InodeId, Name, Result};
+use stripefold_scratch::{Scratch, ScratchMap};
 
 /// Receives every entry that is reachable from the root, and then every inode.
-#[derive(Default)]
 pub struct LinkChecker {
-    /// About one bit per inode, since a shard numbers its inodes consecutively.
-    named_inodes: RoaringTreemap,
-    /// For inodes with several names, the number of names after the first. It starts with their
-    /// names in lazy directories.
-    pub extra_name_counts: BTreeMap<InodeId, u32>,
+    /// Maps each inode and each of its directories and names to its kind.
+    names: ScratchMap<(InodeId, (InodeId, Name)), FileKind>,
+    /// Escaped, and empty for the root.
+    pub directory_paths: ScratchMap<InodeId, String>,
+    checked_directories: ScratchMap<InodeId>,
+    /// The numbers of names in lazy directories.
+    pending_counts: ScratchMap<InodeId, u32>,
     /// Each names the version of its inode, so it repeats only while that inode is unchanged.
-    pub errors: BTreeSet<String>,
+    pub errors: ScratchMap<String>,
 }
 
 impl LinkChecker {
-    /// Returns the inode if this is its first name.
+    pub fn new(
+        scratch: &Scratch,
+        pending_counts: ScratchMap<InodeId, u32>,
+        errors: ScratchMap<String>,
+    ) -> Self {
+        Self {
+            names: scratch.create_map(),
+            directory_paths: scratch.create_map(),
+            checked_directories: scratch.create_map(),
+            pending_counts,
+            errors,
+        }
+    }
+
     pub fn check_entry(
         &mut self,
         path: &str,
-        directory: InodeId,
+        (directory, name): (InodeId, Name),
         entry: Entry,
-        inode: Option<Inode>,
-    ) -> Option<Inode> {
+        inode: Option<&Inode>,
+    ) -> Result<()> {
         let Some(inode) = inode else {
-            self.errors.insert(format!("\"{path}\" refers to missing inode {}", entry.inode));
-            return None;
+            let error = format!("\"{path}\" refers to missing inode {}", entry.inode);
+            return self.errors.insert(&error, &());
         };
         if inode.kind != entry.kind {
-            self.report(&inode, format!("is {:?}, but \"{path}\" is {:?}", inode.kind, entry.kind));
+            self.report_error(
+                inode,
+                format!("is {:?}, but \"{path}\" is {:?}", inode.kind, entry.kind),
+            )?;
         }
         if inode.kind == FileKind::Directory && inode.parent != directory {
-            self.report(
-                &inode,
+            self.report_error(
+                inode,
                 format!("at \"{path}\" has parent {}, expected {directory}", inode.parent),
-            );
+            )?;
         }
-        if self.named_inodes.insert(inode.id.0) {
-            return Some(inode);
-        }
-        *self.extra_name_counts.entry(inode.id).or_default() += 1;
-        None
+        self.names.insert(&(inode.id, (directory, name)), &inode.kind)
     }
 
-    pub fn check_directory(&mut self, path: &str, inode: &Inode, subdirectory_count: u32) {
+    pub fn check_directory(
+        &mut self,
+        path: &str,
+        inode: &Inode,
+        subdirectory_count: u32,
+    ) -> Result<()> {
         // The link count of a split directory follows its partitions with a delay.
         if inode.partitions.is_empty() && inode.link_count != 2 + subdirectory_count {
             let counts =
                 format!("link count {} and {subdirectory_count} subdirectories", inode.link_count);
-            self.report(inode, format!("at \"{path}/\" has {counts}"));
+            self.report_error(inode, format!("at \"{path}/\" has {counts}"))?;
         }
+        self.checked_directories.insert(&inode.id, &())
     }
 
-    pub fn check_inode(&mut self, inode: &Inode) {
-        let name_count = u32::from(self.named_inodes.contains(inode.id.0))
-            + self.extra_name_counts.get(&inode.id).unwrap_or(&0);
+    /// Returns the numbers of directories and of other inodes.
+    pub fn finish_entries(&mut self) -> Result<(u64, u64)> {
+        self.names.flush()?;
+        self.checked_directories.flush()?;
+        let files = self.names.iterate_rows().filter_ok(|(_, kind)| *kind != FileKind::Directory);
+        let file_count =
+            files.map_ok(|((id, _), _)| id).process_results(|ids| ids.dedup().count())?;
+        Ok((self.checked_directories.count_rows(), file_count as u64))
+    }
+
+    pub fn check_inode(&mut self, inode: &Inode) -> Result<()> {
+        let pending_count = self.pending_counts.get(&inode.id)?.unwrap_or(0);
+        let name_count =
+            self.names.iterate_prefix(&inode.id).fold_ok(pending_count, |count, _| count + 1)?;
         let expected_count = match inode.kind {
             _ if inode.id == InodeId::ROOT => 0,
             FileKind::Directory => inode.link_count.min(1),
             _ => inode.link_count,
         };
-        if name_count != expected_count {
-            self.report(
-                inode,
-                format!("has {name_count} reachable names, expected {expected_count}"),
-            );
+        if name_count == expected_count {
+            return Ok(());
         }
+        let problem = format!("has {name_count} reachable names, expected {expected_count}");
+        self.report_error(inode, problem)
     }
 
-    fn report(&mut self, inode: &Inode, problem: String) {
-        self.errors.insert(format!("inode {} (version {}) {problem}", inode.id, inode.version));
+    pub fn find_path(&self, inode: InodeId) -> Result<Option<String>> {
+        let Some(row) = self.names.iterate_prefix(&inode).next() else { return Ok(None) };
+        let ((_, (directory, name)), _) = row?;
+        Ok(self.directory_paths.get(&directory)?.map(|path| join_path(&path, &name)))
     }
+
+    fn report_error(&mut self, inode: &Inode, problem: String) -> Result<()> {
+        let error = format!("inode {} (version {}) {problem}", inode.id, inode.version);
+        self.errors.insert(&error, &())
+    }
+}
+
+pub fn join_path(directory_path: &str, name: &Name) -> String {
+    format!("{directory_path}/{}", name.as_bytes().escape_ascii())
 }
 
 #[cfg(test)]
@@ -131,21 +170,53 @@ mod tests {
             (Some(create_inode(Directory, 2)), vec![(InodeId(9), Directory)], Some("has parent")),
             (Some(create_inode(Directory, 3)), vec![(root, Directory)], Some("0 subdirectories")),
         ] {
-            let mut checker = LinkChecker::default();
-            for (directory, kind) in names {
-                let entry = Entry { inode: InodeId(2), kind };
-                let first = checker.check_entry("/a", directory, entry, inode.clone());
-                if let Some(inode) = first.filter(|inode| inode.kind == Directory) {
-                    checker.check_directory("/a", &inode, 0);
+            let scratch = Scratch::default();
+            let mut checker =
+                LinkChecker::new(&scratch, scratch.create_map(), scratch.create_map());
+            for ((directory, kind), name) in names.into_iter().zip([b"a", b"b"]) {
+                let (location, entry) =
+                    ((directory, Name::new(name).unwrap()), Entry { inode: InodeId(2), kind });
+                checker.check_entry("/a", location, entry, inode.as_ref()).unwrap();
+                if let Some(inode) = inode.as_ref().filter(|inode| inode.kind == Directory) {
+                    checker.check_directory("/a", inode, 0).unwrap();
                 }
             }
-            inode.iter().for_each(|inode| checker.check_inode(inode));
-            let errors = checker.errors;
+            checker.finish_entries().unwrap();
+            inode.iter().for_each(|inode| checker.check_inode(inode).unwrap());
+            checker.errors.flush().unwrap();
+            let errors = Vec::from_iter(checker.errors.iterate_keys().map(Result::unwrap));
             assert_eq!(errors.len(), expected_error.iter().count(), "{errors:?}");
             assert!(
                 errors.iter().zip(expected_error).all(|(error, text)| error.contains(text)),
                 "{errors:?}"
             );
         }
+    }
+
+    #[test]
+    fn memory_does_not_grow_with_the_file_count() {
+        let [small, large] = [20_000, 100_000].map(|file_count| {
+            let scratch = Scratch::default().with_buffer_bytes(100 << 10);
+            // The ids are sparse, and each file lacks one of its names.
+            let inodes = (1..=file_count).map(|index| Inode {
+                id: InodeId(index << 16),
+                ..create_inode(FileKind::Regular, 2)
+            });
+            let check_files = || {
+                let mut checker =
+                    LinkChecker::new(&scratch, scratch.create_map(), scratch.create_map());
+                for inode in inodes.clone() {
+                    let name = Name::new(inode.id.to_string().as_bytes()).unwrap();
+                    let entry = Entry { inode: inode.id, kind: inode.kind };
+                    checker.check_entry("/a", (InodeId::ROOT, name), entry, Some(&inode)).unwrap();
+                }
+                assert_eq!(checker.finish_entries(), Ok((0, file_count)));
+                inodes.for_each(|inode| checker.check_inode(&inode).unwrap());
+                checker.errors.flush().unwrap();
+                assert_eq!(checker.errors.count_rows(), file_count);
+            };
+            allocation_counter::measure(check_files).bytes_max
+        });
+        assert!(large < small + (200 << 10), "the peak rose from {small} to {large} bytes");
     }
 }

@@ -10,6 +10,7 @@ mod fsck;
 mod inspect;
 mod link_check;
 mod reader;
+mod tree_walk;
 mod usage_check;
 
 use std::collections::BTreeSet;
@@ -26,6 +27,7 @@ use stripefold_metadata::recovery::{accept_rollback, cancel_repair, repair_shard
 use stripefold_protocol::controller::{Administer, GetClusterStatus, TrustReplica};
 use stripefold_protocol::{Membership, Node, NodeId, RaftGroupId, Request, Role};
 use stripefold_rpc::ClusterClient;
+use stripefold_scratch::Scratch;
 
 use crate::config::ClusterOptions;
 use crate::status::fetch_status;
@@ -39,6 +41,21 @@ pub struct AdminArguments {
     cluster: ClusterOptions,
     #[command(subcommand)]
     command: AdminCommand,
+}
+
+#[derive(clap::Args)]
+pub struct ScratchArguments {
+    /// Local directory for temporary files, whose size grows with the number of files
+    #[arg(long = "scratch-dir", value_name = "DIR", env = "TMPDIR", default_value = "/var/tmp")]
+    scratch_directory: PathBuf,
+}
+
+impl ScratchArguments {
+    fn open_directory(&self) -> Result<Scratch> {
+        // A repair keeps a file open for each shard.
+        crate::daemon::raise_open_file_limit()?;
+        Scratch::open(&self.scratch_directory).context("cannot use --scratch-dir")
+    }
 }
 
 #[derive(clap::Subcommand)]
@@ -64,6 +81,8 @@ enum AdminCommand {
         /// Resume the shards after a repair that has failed before its first change
         #[arg(long)]
         cancel: bool,
+        #[command(flatten)]
+        scratch: ScratchArguments,
     },
     #[command(flatten)]
     Online(OnlineCommand),
@@ -79,6 +98,8 @@ enum OnlineCommand {
         /// Read only the first block of each fragment
         #[arg(long)]
         quick: bool,
+        #[command(flatten)]
+        scratch: ScratchArguments,
     },
     /// Show a file's extents and where its fragments are
     Inspect {
@@ -165,7 +186,7 @@ impl AdminArguments {
             AdminCommand::Backup(command) => self
                 .cluster
                 .run_with_client(Role::ADMIN, async |cluster| command.run(&cluster).await),
-            AdminCommand::Repair { cancel } => {
+            AdminCommand::Repair { cancel, scratch } => {
                 self.cluster.run_with_client(Role::ADMIN, async |cluster| {
                     if cancel {
                         return Ok(cancel_repair(&cluster).await?);
@@ -175,7 +196,7 @@ impl AdminArguments {
                         finding_count += 1;
                         Ok(writeln!(std::io::stdout(), "{finding}")?)
                     };
-                    repair_shards(&cluster, print_finding)
+                    repair_shards(&cluster, &scratch.open_directory()?, print_finding)
                         .await
                         .context("cannot repair the shards")?;
                     print_line!("Repaired with {finding_count} findings");
@@ -201,8 +222,9 @@ impl OnlineCommand {
             async |change| call_leader(cluster, RaftGroupId::CONTROLLER, &change).await;
         match self {
             Self::Client(command) => command.run(cluster, options).await?,
-            Self::Fsck { quick } => {
-                fsck::check_cluster(&ClusterReader::new(cluster, quick)).await?
+            Self::Fsck { quick, scratch } => {
+                fsck::check_cluster(&ClusterReader::new(cluster, quick), &scratch.open_directory()?)
+                    .await?
             }
             Self::Inspect { path } => {
                 inspect::inspect_path(&ClusterReader::new(cluster, false), &path).await?
@@ -292,6 +314,12 @@ async fn call_leader<R: Request>(
 fn create_progress_bar(unit: &'static str, length: u64) -> ProgressBar {
     let style = ProgressStyle::with_template("{wide_bar} {pos}/{len} {msg}, {eta} remaining");
     ProgressBar::new(length).with_style(style.expect("the template is valid")).with_message(unit)
+}
+
+fn restart_progress_bar(progress: &ProgressBar, unit: &'static str, length: u64) {
+    progress.reset();
+    progress.set_message(unit);
+    progress.set_length(length);
 }
 
 fn find_node<'a>(nodes: impl Iterator<Item = &'a Node>, name_or_id: &str) -> Result<NodeId> {

@@ -3,10 +3,11 @@
 use stripefold_protocol::metadata::{GetExtents, GetInodes};
 use stripefold_protocol::{Error, Extent, ExtentData, Inode, InodeId, Result, Stripe};
 use stripefold_rpc::ClusterClient;
-pub use stripefold_stripes::FragmentState;
 use stripefold_stripes::{StripeChecker, StripeReport};
 
 use super::call_leader;
+
+pub const CONCURRENT_REQUEST_COUNT: usize = 32;
 
 pub struct ClusterReader<'a> {
     pub cluster: &'a ClusterClient,

@@ -24,7 +24,6 @@ pub async fn is_usage_counted(cluster: &ClusterClient) -> Result<bool> {
 pub struct UsageCheck {
     directory: InodeId,
     expected: TreeUsage,
-    subdirectories: Vec<InodeId>,
     /// Part of the error, which so repeats only while the entries are unchanged.
     version_sum: u64,
 }
@@ -34,23 +33,28 @@ impl UsageCheck {
         Self {
             directory: directory.id,
             expected: TreeUsage::from_inode(directory),
-            subdirectories: Vec::new(),
             version_sum: directory.version,
         }
     }
 
     pub fn add_entry(&mut self, inode: &Inode) {
         self.version_sum = self.version_sum.wrapping_add(inode.version);
-        match inode.kind {
-            FileKind::Directory => self.subdirectories.push(inode.id),
-            _ => self.expected += TreeUsage::from_inode(inode),
+        if inode.kind != FileKind::Directory {
+            self.expected += TreeUsage::from_inode(inode);
         }
     }
 
-    pub async fn find_error(self, cluster: &ClusterClient, path: &str) -> Result<Option<String>> {
-        let expected = self.expected + sum_usages(cluster, self.subdirectories).await?;
+    pub async fn add_subdirectories(
+        &mut self,
+        cluster: &ClusterClient,
+        ids: Vec<InodeId>,
+    ) -> Result<()> {
+        sum_usages(cluster, ids).await.map(|usage| self.expected += usage)
+    }
+
+    pub async fn find_error(&self, cluster: &ClusterClient, path: &str) -> Result<Option<String>> {
         let actual = sum_usages(cluster, vec![self.directory]).await?;
-        let versions = self.version_sum;
+        let (versions, expected) = (self.version_sum, self.expected);
         Ok((actual != expected).then(|| {
             format!("\"{path}/\" (version sum {versions}) has {actual:?}, expected {expected:?}")
         }))

@@ -1,251 +1,274 @@
-//! Writes the entries, partitions and link counts that follow from the remaining names.
+//! Writes the partitions and link counts that follow from the remaining names.
 
-use std::collections::{BTreeMap, BTreeSet};
-
+use itertools::Itertools;
 use stripefold_protocol::image::{PinId, is_image_id};
 use stripefold_protocol::metadata::{LeaseKey, Snapshot};
-use stripefold_protocol::{FileKind, InodeId, Result, ShardId, decode, get_entry_shard};
+use stripefold_protocol::{FileKind, InodeId, Result, ShardId, decode};
+use stripefold_scratch::ScratchMap;
 
 use super::Repair;
-use super::names::Namespace;
+use super::findings::Subject;
+use super::names::{Names, is_removed};
 use crate::state::attached_trees::build_change_key;
 use crate::state::attachments::Attachment;
 use crate::state::directories::{EntryRecord, Partition, PartitionStatus, is_directory};
 use crate::state::inodes::InodeRecord;
-use crate::state::keys::{Prefix, build_entry_key, build_partition_key, parse_key};
+use crate::state::keys::{Prefix, build_inode_key, build_key, build_partition_key, parse_key};
 use crate::state::materialization::{PendingLinks, build_source_key};
 use crate::state::usage::Account;
 use crate::state::{GarbageQueue, ImageSource, PartitionSummary};
 
-/// The numbers of entries and of subdirectories in each partition.
-type EntryCounts = BTreeMap<(InodeId, ShardId), (u64, u32)>;
-
 impl Repair {
     pub(super) fn repair_namespace(&mut self) -> Result<()> {
-        let mut namespace = self.read_namespace()?;
-        self.resolve_lazy_directories(&mut namespace)?;
-        self.attach_orphans(&mut namespace)?;
-        let lazy_counts = self.count_lazy_entries()?;
-        let counts = self.write_entries(&namespace, lazy_counts)?;
-        self.write_inodes(&mut namespace, &counts)?;
-        for row in self.list_records::<Snapshot>(Prefix::Snapshots) {
-            let (shard, key, snapshot) = row?;
-            let location = (snapshot.directory, snapshot.get_entry_name()?);
-            if !namespace.entries.contains_key(&location) {
-                self.get_shard(shard)?
-                    .delete_key([&[Prefix::SnapshotPathIds as u8], &key[1..]].concat());
-                self.get_shard(shard)?.delete_key(key);
-                namespace.findings.push(("lost", location, "the snapshot has no directory"));
+        self.count_lazy_entries()?;
+        let names = self.merge_entries()?;
+        self.remove_invalid_names(&names)?;
+        let pending_counts = self.resolve_lazy_directories()?;
+        let (mut orphans, mut directories) = (self.scratch.create_map(), self.scratch.create_map());
+        for row in self.copies.list_records::<InodeRecord>(Prefix::Inode) {
+            let record = row?.2;
+            let (id, kind) = (record.inode.id, record.inode.kind);
+            let pending_count = pending_counts.get(&id)?.unwrap_or(0);
+            let needs_name = record.inode.link_count > 0 && pending_count == 0;
+            let has_name = if kind == FileKind::Directory {
+                directories.insert(&id, &record)?;
+                id == InodeId::ROOT || self.find_location(id)?.is_some()
+            } else {
+                self.repair_file(record, &names, pending_count)? > 0
+            };
+            if needs_name && !has_name {
+                orphans.insert(&id, &kind)?;
             }
         }
-        for (label, location, explanation) in &namespace.findings {
-            self.findings
-                .push(format!("{label}: \"{}\" ({explanation})", namespace.format_path(location)));
+        drop(names);
+        orphans.flush()?;
+        if !orphans.is_empty() {
+            let record = self.attach_orphans(&orphans)?;
+            directories.insert(&record.inode.id, &record)?;
+        }
+        directories.flush()?;
+        self.copies.flush_changes()?;
+        self.copies.delete_prefix(Prefix::Partition)?;
+        directories.iterate_rows().try_for_each(|row| self.repair_directory(row?.1))?;
+        self.copies.flush_changes()?;
+        self.convert_snapshots_to_clones(&orphans)?;
+        self.remove_lost_snapshots()
+    }
+
+    /// Leaves in the counts of each lazy partition the entries that are only in its image.
+    fn count_lazy_entries(&mut self) -> Result<()> {
+        for row in self.copies.list_records::<Partition>(Prefix::Partition) {
+            let (shard, key, mut partition) = row?;
+            if partition.is_lazy {
+                let counts = self.count_entries(shard, InodeId(parse_key::<1>(&key)?.0[0]))?;
+                partition.entry_count = partition.entry_count.saturating_sub(counts.0);
+                partition.subdirectory_count =
+                    partition.subdirectory_count.saturating_sub(counts.1);
+                self.copies.put_record(shard, key, &partition)?;
+            }
         }
         Ok(())
     }
 
-    /// Counts the names in lazy directories. One whose image is gone keeps its materialized entries.
-    fn resolve_lazy_directories(&mut self, namespace: &mut Namespace) -> Result<()> {
-        let (images, mut intact_attachments) =
-            (self.list_attached_images()?, BTreeSet::<PinId>::new());
-        for row in self.list_records::<Attachment>(Prefix::Attachments) {
+    /// The numbers of stored entries and subdirectories.
+    fn count_entries(&self, shard: ShardId, directory: InodeId) -> Result<(u64, u32)> {
+        let [start, end] =
+            [0, u64::MAX].map(|hash| build_key(Prefix::Entry, &[directory.0, hash], &[]));
+        let mut rows = self.copies.iterate_range(shard, &start..&end);
+        rows.fold_ok((0, 0), |counts, (_, _, EntryRecord { entry, .. })| {
+            (counts.0 + u64::from(entry.is_some()), counts.1 + u32::from(is_directory(entry)))
+        })
+    }
+
+    /// Returns the number of each file's names in lazy directories. A directory whose image is gone
+    /// keeps its materialized entries.
+    fn resolve_lazy_directories(&mut self) -> Result<ScratchMap<InodeId, u32>> {
+        let images = self.list_attached_images()?;
+        let mut intact_attachments = self.scratch.create_map::<PinId, ()>();
+        for row in self.copies.list_records::<Attachment>(Prefix::Attachments) {
             let (_, key, attachment) = row?;
-            if images.contains_key(&attachment.image) {
-                intact_attachments.insert(decode(&key[1..])?);
+            if images.contains_key(&attachment.image)? {
+                intact_attachments.insert(&decode(&key[1..])?, &())?;
             }
         }
-        for row in self.list_records::<ImageSource>(Prefix::ImageSources) {
+        intact_attachments.flush()?;
+        for row in self.copies.list_records::<ImageSource>(Prefix::ImageSources) {
             let (shard, key, source) = row?;
-            if !intact_attachments.contains(&source.attachment) {
-                let links = namespace.inodes.get(&InodeId(parse_key::<1>(&key)?.0[0]));
-                let location = links
-                    .and_then(|links| links.names.first())
-                    .filter(|_| source.position < source.directory.range.end);
-                namespace.findings.extend(
-                    location
-                        .map(|location| ("incomplete", location.clone(), "its image is missing")),
-                );
-                self.get_shard(shard)?.delete_key(key);
+            if !intact_attachments.contains_key(&source.attachment)? {
+                let id = InodeId(parse_key::<1>(&key)?.0[0]);
+                if source.position < source.directory.range.end
+                    && let Some(location) = self.find_location(id)?
+                {
+                    let subject = Subject::LazyDirectory(id);
+                    self.add_finding(subject, "incomplete", location, "its image is missing")?;
+                }
+                self.copies.delete_key(shard, key)?;
             }
         }
-        for row in self.list_records::<PendingLinks>(Prefix::PendingLinks) {
+        let mut pending_counts = self.scratch.create_map();
+        for row in self.copies.list_records::<PendingLinks>(Prefix::PendingLinks) {
             let (shard, key, pending) = row?;
             let (attachment, _): (PinId, u64) = decode(&key[1..])?;
-            match namespace.inodes.get_mut(&pending.entry.inode) {
-                Some(links) if intact_attachments.contains(&attachment) => {
-                    links.pending_count = pending.remaining_count
-                }
-                _ => self.get_shard(shard)?.delete_key(key),
+            if intact_attachments.contains_key(&attachment)?
+                && self.copies.find_inode(pending.entry.inode)?.is_some()
+            {
+                pending_counts.insert(&pending.entry.inode, &pending.remaining_count)?;
+            } else {
+                self.copies.delete_key(shard, key)?;
             }
+        }
+        pending_counts.flush().map(|()| pending_counts)
+    }
+
+    /// Returns the number of its stored names. The link count of an orphan includes its new name.
+    fn repair_file(
+        &mut self,
+        mut record: InodeRecord,
+        names: &Names,
+        pending_count: u32,
+    ) -> Result<u32> {
+        let (id, is_removed) = (record.inode.id, is_removed(&record));
+        let list_locations = || {
+            names.iterate_prefix(&id).filter_map_ok(move |((_, _, location), row)| {
+                (!is_removed && !row.is_directory_removed).then_some(location)
+            })
+        };
+        let name_count = list_locations().process_results(|locations| locations.count())? as u32;
+        let previous_links @ (previous_count, _) = (record.inode.link_count, record.inode.parent);
+        let link_count = (name_count + pending_count).max(previous_count.min(1));
+        if link_count > previous_count.max(1) {
+            for location in list_locations() {
+                let explanation = "a rename or unlink of the file is lost";
+                self.add_finding(Subject::File(id), "linked", location?, explanation)?;
+            }
+        }
+        if link_count != previous_count || link_count == 0 || record.unnamed_index.is_some() {
+            record.inode.link_count = link_count;
+            record.unnamed_index.take_if(|_| link_count > 0);
+            self.write_inode(record, previous_links)?;
+        }
+        Ok(name_count)
+    }
+
+    fn repair_directory(&mut self, mut record: InodeRecord) -> Result<()> {
+        let previous_links = (record.inode.link_count, record.inode.parent);
+        record.account = Account::default();
+        if record.inode.link_count > 0 {
+            if let Some((parent, _)) = self.find_location(record.inode.id)? {
+                record.inode.parent = parent;
+            }
+            self.write_partitions(&mut record)?;
+        }
+        self.write_inode(record, previous_links)
+    }
+
+    /// `previous_links` is its previous link count and parent.
+    fn write_inode(
+        &mut self,
+        mut record: InodeRecord,
+        previous_links: (u32, InodeId),
+    ) -> Result<()> {
+        let (id, shard) = (record.inode.id, record.inode.id.get_shard());
+        // Clients must not read it from its image any more.
+        if is_image_id(id)
+            && previous_links != (record.inode.link_count, record.inode.parent)
+            && let Some(directory) = record.inode.get_lease_key().map(LeaseKey::get_directory)
+        {
+            self.copies.put_record(shard, build_change_key(directory.0), &directory.0)?;
+        }
+        if record.inode.link_count == 0 {
+            let index = self.copies.get_shard(shard)?.index;
+            record.unnamed_index = record.unnamed_index.map(|_| index);
+            let queue = GarbageQueue::UnlinkedInodes;
+            self.copies.enqueue_item(shard, queue, &id.0.to_be_bytes(), &id)?;
+        }
+        self.copies.put_record(shard, build_inode_key(id), &record)
+    }
+
+    fn write_partitions(&mut self, record: &mut InodeRecord) -> Result<()> {
+        let InodeRecord { inode, summaries, account, .. } = record;
+        let (is_split, key) = (!inode.partitions.is_empty(), build_partition_key(inode.id));
+        (inode.link_count, *summaries) = (2, Vec::new());
+        for shard in if is_split { inode.partitions.clone() } else { vec![inode.id.get_shard()] } {
+            let previous: Partition =
+                self.copies.find_record(shard, key.clone())?.unwrap_or_default();
+            let (entry_count, subdirectory_count) = self.count_entries(shard, inode.id)?;
+            let mut partition = Partition {
+                status: PartitionStatus::Open,
+                shards: inode.partitions.clone(),
+                entry_count,
+                subdirectory_count,
+                locked_entry_count: 0,
+                is_lazy: false,
+                ..previous
+            };
+            if previous.is_lazy
+                && let Some(ImageSource { lazy_usage, .. }) =
+                    self.copies.find_record(shard, build_source_key(inode.id))?
+            {
+                *account = Account::new(lazy_usage);
+                partition.is_lazy = true;
+                partition.entry_count += previous.entry_count;
+                partition.subdirectory_count += previous.subdirectory_count;
+            }
+            inode.link_count += partition.subdirectory_count;
+            summaries.extend(is_split.then(|| PartitionSummary::new(shard, &partition)));
+            self.copies.put_record(shard, key.clone(), &partition)?;
         }
         Ok(())
     }
 
     /// Only its registry can delete a snapshot, so those among `orphans` become writable.
-    pub(super) fn convert_snapshots_to_clones(&mut self, orphans: &[InodeId]) -> Result<()> {
-        let mut pins = BTreeSet::new();
-        for id in orphans {
-            let record = self.find_inode(*id)?.filter(|record| record.inode.is_read_only);
-            pins.extend(record.and_then(|record| record.batch).map(|batch| batch.attachment));
+    fn convert_snapshots_to_clones(
+        &mut self,
+        orphans: &ScratchMap<InodeId, FileKind>,
+    ) -> Result<()> {
+        let mut pins = self.scratch.create_map();
+        for row in orphans.iterate_rows() {
+            let record = self.copies.find_inode(row?.0)?.filter(|record| record.inode.is_read_only);
+            if let Some(batch) = record.and_then(|record| record.batch) {
+                pins.insert(&batch.attachment, &())?;
+            }
         }
-        for row in self.list_records::<Attachment>(Prefix::Attachments) {
+        pins.flush()?;
+        if pins.is_empty() {
+            return Ok(());
+        }
+        for row in self.copies.list_records::<Attachment>(Prefix::Attachments) {
             let (shard, key, mut attachment) = row?;
-            attachment.options.is_read_only &= !pins.contains(&decode(&key[1..])?);
-            self.get_shard(shard)?.put_record(key, &attachment);
+            attachment.options.is_read_only &= !pins.contains_key(&decode(&key[1..])?)?;
+            self.copies.put_record(shard, key, &attachment)?;
         }
-        for row in self.list_records::<InodeRecord>(Prefix::Inode) {
+        for row in self.copies.list_records::<InodeRecord>(Prefix::Inode) {
             let (shard, key, mut record) = row?;
-            if record.batch.is_none_or(|batch| !pins.contains(&batch.attachment)) {
+            if !record.batch.map_or(Ok(false), |batch| pins.contains_key(&batch.attachment))? {
                 continue;
             }
             record.inode.is_read_only = false;
-            let (copy, id) = (self.get_shard(shard)?, record.inode.id);
-            copy.put_record(key, &record);
-            if let Some(partition) = copy.find_record::<Partition>(&build_partition_key(id))? {
+            self.copies.put_record(shard, key, &record)?;
+            let key = build_partition_key(record.inode.id);
+            if let Some(partition) = self.copies.find_record::<Partition>(shard, key.clone())? {
                 if !partition.is_lazy {
-                    copy.delete_key(build_source_key(id));
+                    self.copies.delete_key(shard, build_source_key(record.inode.id))?;
                 }
-                copy.put_record(
-                    build_partition_key(id),
-                    &Partition { is_read_only: false, ..partition },
-                );
+                let partition = Partition { is_read_only: false, ..partition };
+                self.copies.put_record(shard, key, &partition)?;
             }
         }
         Ok(())
     }
 
-    /// The entries that are only in images. Call it while the stored entries are unchanged.
-    fn count_lazy_entries(&mut self) -> Result<EntryCounts> {
-        let mut counts = EntryCounts::new();
-        for row in self.list_records::<ImageSource>(Prefix::ImageSources) {
-            let (shard, key, _) = row?;
-            let directory = InodeId(parse_key::<1>(&key)?.0[0]);
-            let partition = self.get_shard(shard)?.find_record(&build_partition_key(directory))?;
-            if let Some(Partition { is_lazy: true, entry_count, subdirectory_count, .. }) =
-                partition
-            {
-                counts.insert((directory, shard), (entry_count, subdirectory_count));
+    fn remove_lost_snapshots(&mut self) -> Result<()> {
+        for row in self.copies.list_records::<Snapshot>(Prefix::Snapshots) {
+            let (shard, key, snapshot) = row?;
+            let location = (snapshot.directory, snapshot.get_entry_name()?);
+            if !self.has_entry(&location)? {
+                let path_key = [&[Prefix::SnapshotPathIds as u8], &key[1..]].concat();
+                self.copies.delete_key(shard, path_key)?;
+                self.copies.delete_key(shard, key)?;
+                let explanation = "the snapshot has no directory";
+                self.add_finding(Subject::Snapshot, "lost", location, explanation)?;
             }
-        }
-        for row in self.list_records::<EntryRecord>(Prefix::Entry) {
-            let (shard, key, EntryRecord { entry, .. }) = row?;
-            let directory = InodeId(parse_key::<1>(&key)?.0[0]);
-            if let Some((entry_count, subdirectory_count)) = counts.get_mut(&(directory, shard)) {
-                *entry_count = entry_count.saturating_sub(entry.is_some().into());
-                *subdirectory_count = subdirectory_count.saturating_sub(is_directory(entry).into());
-            }
-        }
-        Ok(counts)
-    }
-
-    /// Puts each entry, unlocked, into the shard that its directory's inode selects, and counts it.
-    fn write_entries(
-        &mut self,
-        namespace: &Namespace,
-        mut counts: EntryCounts,
-    ) -> Result<EntryCounts> {
-        let mut stale_keys = Vec::from_iter(
-            self.shards.iter().map(|copy| BTreeSet::from_iter(copy.list_keys(Prefix::Entry))),
-        );
-        let mut partitions = (InodeId::default(), Vec::new());
-        for ((directory, name), entry) in &namespace.entries {
-            if partitions.0 != *directory {
-                partitions = (
-                    *directory,
-                    self.find_inode(*directory)?
-                        .map(|record| record.inode.partitions)
-                        .unwrap_or_default(),
-                );
-            }
-            let (shard, key) = (
-                get_entry_shard(*directory, &partitions.1, name),
-                build_entry_key(*directory, name),
-            );
-            let copy = self.get_shard(shard)?;
-            stale_keys[usize::from(shard.0)].remove(&key[..]);
-            let index = copy.find_record::<EntryRecord>(&key)?.unwrap_or_default().index;
-            copy.put_record(key, &EntryRecord { entry: Some(*entry), is_locked: false, index });
-            let (entry_count, subdirectory_count) = counts.entry((*directory, shard)).or_default();
-            *entry_count += 1;
-            *subdirectory_count += u32::from(entry.kind == FileKind::Directory);
-        }
-        for (copy, keys) in self.shards.iter_mut().zip(stale_keys) {
-            keys.into_iter().for_each(|key| copy.delete_key(key));
-        }
-        Ok(counts)
-    }
-
-    fn write_inodes(&mut self, namespace: &mut Namespace, counts: &EntryCounts) -> Result<()> {
-        let mut partitions = BTreeMap::new();
-        for row in self.list_records::<Partition>(Prefix::Partition) {
-            let (shard, key, partition) = row?;
-            partitions.insert((InodeId(parse_key::<1>(&key)?.0[0]), shard), partition);
-            self.get_shard(shard)?.delete_key(key);
-        }
-        for row in self.list_records::<InodeRecord>(Prefix::Inode) {
-            let (shard, key, mut record) = row?;
-            let id = record.inode.id;
-            let links = &namespace.inodes[&id];
-            let previous_links = (record.inode.link_count, record.inode.parent);
-            record.account = Account::default();
-            if links.kind != FileKind::Directory {
-                let link_count = links.names.len() as u32 + links.pending_count;
-                if link_count > record.inode.link_count.max(1) {
-                    namespace.findings.extend(links.names.iter().map(|location| {
-                        ("linked", location.clone(), "a rename or unlink of the file is lost")
-                    }));
-                }
-                record.inode.link_count = link_count;
-                record.unnamed_index.take_if(|_| link_count > 0);
-            } else if record.inode.link_count > 0 {
-                record.inode.parent =
-                    links.names.first().map_or(links.parent, |(parent, _)| *parent);
-                self.write_partitions(&mut record, &mut partitions, counts)?;
-            }
-            let copy = self.get_shard(shard)?;
-            // Clients must not read it from its image any more.
-            if is_image_id(id)
-                && previous_links != (record.inode.link_count, record.inode.parent)
-                && let Some(directory) = record.inode.get_lease_key().map(LeaseKey::get_directory)
-            {
-                copy.put_record(build_change_key(directory.0), &directory.0);
-            }
-            if record.inode.link_count == 0 {
-                record.unnamed_index = record.unnamed_index.map(|_| copy.index);
-                copy.enqueue_item(GarbageQueue::UnlinkedInodes, &id.0.to_be_bytes(), &id);
-            }
-            copy.put_record(key, &record);
-        }
-        Ok(())
-    }
-
-    fn write_partitions(
-        &mut self,
-        record: &mut InodeRecord,
-        previous_partitions: &mut BTreeMap<(InodeId, ShardId), Partition>,
-        counts: &EntryCounts,
-    ) -> Result<()> {
-        let InodeRecord { inode, summaries, account, .. } = record;
-        let is_split = !inode.partitions.is_empty();
-        (inode.link_count, *summaries) = (2, Vec::new());
-        for shard in if is_split { inode.partitions.clone() } else { vec![inode.id.get_shard()] } {
-            let mut partition = Partition {
-                status: PartitionStatus::Open,
-                shards: inode.partitions.clone(),
-                locked_entry_count: 0,
-                ..previous_partitions.remove(&(inode.id, shard)).unwrap_or_default()
-            };
-            let copy = self.get_shard(shard)?;
-            match copy.find_record::<ImageSource>(&build_source_key(inode.id))? {
-                Some(source) if partition.is_lazy => *account = Account::new(source.lazy_usage),
-                _ => partition.is_lazy = false,
-            }
-            (partition.entry_count, partition.subdirectory_count) =
-                counts.get(&(inode.id, shard)).copied().unwrap_or_default();
-            inode.link_count += partition.subdirectory_count;
-            summaries.extend(is_split.then(|| PartitionSummary::new(shard, &partition)));
-            copy.put_record(build_partition_key(inode.id), &partition);
         }
         Ok(())
     }

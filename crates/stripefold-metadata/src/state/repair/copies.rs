@@ -1,0 +1,221 @@
+//! Copies of all shards in temporary files, and the changes that a repair makes to them.
+
+use std::ops::Range;
+
+use bytes::Bytes;
+use itertools::{EitherOrBoth, Itertools};
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+use stripefold_protocol::{Error, InodeId, Result, ShardId, decode, encode};
+use stripefold_scratch::{Scratch, ScratchMap};
+
+use crate::state::inodes::InodeRecord;
+use crate::state::keys::{Prefix, build_inode_key, build_prefix_end};
+use crate::state::{GarbageQueue, Header};
+
+const QUEUE_PREFIXES: &[Prefix] = &[
+    Prefix::UnlinkedInodes,
+    Prefix::RetainedStripes,
+    Prefix::DeletableStripes,
+    Prefix::HiddenExtents,
+    Prefix::SparsePacks,
+    Prefix::UnusedImages,
+    Prefix::ReleasedHolds,
+];
+const HEADER_KEY: &[u8] = &[Prefix::Header as u8];
+
+pub struct ShardCopy {
+    /// At least the log index of the copied state.
+    pub(super) index: u64,
+    pub(super) header: Header,
+    pairs: ScratchMap<Bytes, Bytes>,
+}
+
+impl ShardCopy {
+    pub fn new(index: u64, pairs: ScratchMap<Bytes, Bytes>) -> Result<Self> {
+        let header = pairs.get(&HEADER_KEY.into())?.map(|value| decode(&value)).transpose()?;
+        Ok(Self { index, header: header.unwrap_or_default(), pairs })
+    }
+}
+
+pub struct KeyVersions {
+    pub key: Bytes,
+    pub original: Option<Bytes>,
+    pub current: Option<Bytes>,
+}
+
+/// Reads see only the changes before the last [`flush_changes`](Self::flush_changes).
+pub struct ShardCopies {
+    /// Indexed by shard.
+    shards: Vec<ShardCopy>,
+    changes: ScratchMap<(ShardId, Bytes), Option<Bytes>>,
+}
+
+impl ShardCopies {
+    pub fn new(scratch: &Scratch, shards: Vec<ShardCopy>) -> Self {
+        Self { shards, changes: scratch.create_map() }
+    }
+
+    pub fn list_shards(&self) -> impl Iterator<Item = ShardId> + use<> {
+        (0..self.shards.len() as u16).map(ShardId)
+    }
+
+    pub fn get_shard(&self, shard: ShardId) -> Result<&ShardCopy> {
+        self.shards.get(usize::from(shard.0)).ok_or_else(|| {
+            Error::Invalid(format!("a record refers to shard {shard}, which the cluster map lacks"))
+        })
+    }
+
+    pub fn get_header(&mut self, shard: ShardId) -> Result<&mut Header> {
+        self.get_shard(shard)?;
+        Ok(&mut self.shards[usize::from(shard.0)].header)
+    }
+
+    pub fn iterate_versions(
+        &self,
+        shard: ShardId,
+        range: Range<&[u8]>,
+    ) -> Result<impl Iterator<Item = Result<KeyVersions>> + use<>> {
+        let [start, end] = [range.start, range.end].map(Bytes::copy_from_slice);
+        let originals = self.get_shard(shard)?.pairs.iterate_range(start.clone()..end.clone());
+        let changes = self.changes.iterate_range((shard, start)..(shard, end));
+        let rows = originals.merge_join_by(changes, |original, change| {
+            let original_key = original.as_ref().ok().map(|(key, _)| key);
+            original_key.cmp(&change.as_ref().ok().map(|((_, key), _)| key))
+        });
+        Ok(rows.map(|row| {
+            let (original, ((_, key), current)) = match row {
+                EitherOrBoth::Left(original) => {
+                    let (key, value) = original.map(|(key, value)| (key, Some(value)))?;
+                    return Ok(KeyVersions { key, original: value.clone(), current: value });
+                }
+                EitherOrBoth::Right(change) => (None, change?),
+                EitherOrBoth::Both(original, change) => (Some(original?.1), change?),
+            };
+            Ok(KeyVersions { key, original, current })
+        }))
+    }
+
+    pub fn iterate_range<T: DeserializeOwned>(
+        &self,
+        shard: ShardId,
+        range: Range<&[u8]>,
+    ) -> impl Iterator<Item = Result<(ShardId, Bytes, T)>> + use<T> {
+        let rows = [self.iterate_versions(shard, range)].into_iter().flatten_ok();
+        let decode_row = move |row: Result<Result<KeyVersions>>| {
+            let KeyVersions { key, current, .. } = row??;
+            current.map(|value| Ok((shard, key, decode(&value)?))).transpose()
+        };
+        rows.filter_map(move |row| decode_row(row).transpose())
+    }
+
+    /// The records with `prefix` of each shard.
+    pub fn list_tables<T: DeserializeOwned>(
+        &self,
+        prefix: Prefix,
+    ) -> Vec<impl Iterator<Item = Result<(ShardId, Bytes, T)>> + use<T>> {
+        let (start, end) = ([prefix as u8], build_prefix_end(prefix));
+        self.list_shards().map(|shard| self.iterate_range(shard, &start..&end)).collect()
+    }
+
+    pub fn list_records<T: DeserializeOwned>(
+        &self,
+        prefix: Prefix,
+    ) -> impl Iterator<Item = Result<(ShardId, Bytes, T)>> + use<T> {
+        self.list_tables(prefix).into_iter().flatten()
+    }
+
+    fn list_keys(
+        &self,
+        shard: ShardId,
+        prefix: Prefix,
+    ) -> Result<impl Iterator<Item = Result<Bytes>> + use<>> {
+        let rows = self.iterate_versions(shard, &[prefix as u8]..&build_prefix_end(prefix))?;
+        Ok(rows.filter_map_ok(|row| row.current.map(|_| row.key)))
+    }
+
+    pub fn count_keys(&self, shard: ShardId, prefix: Prefix) -> Result<u64> {
+        self.list_keys(shard, prefix)?.process_results(|keys| keys.count() as u64)
+    }
+
+    pub fn find_value(&self, shard: ShardId, key: impl Into<Bytes>) -> Result<Option<Bytes>> {
+        let key = (shard, key.into());
+        self.changes.get(&key)?.map_or_else(|| self.get_shard(shard)?.pairs.get(&key.1), Ok)
+    }
+
+    pub fn find_record<T: DeserializeOwned>(
+        &self,
+        shard: ShardId,
+        key: impl Into<Bytes>,
+    ) -> Result<Option<T>> {
+        self.find_value(shard, key)?.map(|value| decode(&value)).transpose()
+    }
+
+    pub fn find_inode(&self, id: InodeId) -> Result<Option<InodeRecord>> {
+        self.find_record(id.get_shard(), build_inode_key(id))
+    }
+
+    pub fn put_record(
+        &mut self,
+        shard: ShardId,
+        key: impl Into<Bytes>,
+        record: &impl Serialize,
+    ) -> Result<()> {
+        self.set_value(shard, key.into(), Some(encode(record).into()))
+    }
+
+    pub fn delete_key(&mut self, shard: ShardId, key: impl Into<Bytes>) -> Result<()> {
+        self.set_value(shard, key.into(), None)
+    }
+
+    /// In all shards.
+    pub fn delete_prefix(&mut self, prefix: Prefix) -> Result<()> {
+        self.list_shards().try_for_each(|shard| {
+            self.list_keys(shard, prefix)?.try_for_each(|key| self.delete_key(shard, key?))
+        })
+    }
+
+    pub fn set_value(&mut self, shard: ShardId, key: Bytes, value: Option<Bytes>) -> Result<()> {
+        self.get_shard(shard)?;
+        self.changes.insert(&(shard, key), &value)
+    }
+
+    pub fn enqueue_item(
+        &mut self,
+        shard: ShardId,
+        queue: GarbageQueue,
+        suffix: &[u8],
+        item: &impl Serialize,
+    ) -> Result<()> {
+        self.put_record(shard, queue.build_key(self.get_shard(shard)?.index, suffix), item)
+    }
+
+    /// The original keys that are deleted.
+    pub fn list_deletions(&self, shard: ShardId) -> impl Iterator<Item = Result<Bytes>> {
+        let find_deletion = move |((_, key), value): (_, Option<Bytes>)| {
+            Ok((value.is_none() && self.get_shard(shard)?.pairs.contains_key(&key)?).then_some(key))
+        };
+        let changes = self.changes.iterate_prefix(&shard);
+        changes.filter_map(move |change| change.and_then(find_deletion).transpose())
+    }
+
+    pub fn flush_changes(&mut self) -> Result<()> {
+        self.changes.flush()
+    }
+
+    /// The last change.
+    pub fn write_headers(&mut self) -> Result<()> {
+        self.flush_changes()?;
+        for shard in self.list_shards() {
+            let count_keys = |prefix: &Prefix| self.count_keys(shard, *prefix);
+            let header = Header {
+                inode_count: count_keys(&Prefix::Inode)?,
+                stripe_count: count_keys(&Prefix::Stripe)?,
+                garbage_count: QUEUE_PREFIXES.iter().map(count_keys).sum::<Result<_>>()?,
+                ..std::mem::take(self.get_header(shard)?)
+            };
+            self.put_record(shard, HEADER_KEY, &header)?;
+        }
+        self.flush_changes()
+    }
+}

@@ -1,0 +1,52 @@
+//! What a repair reports about names. Their paths are known only at its end.
+
+use serde::{Deserialize, Serialize};
+use stripefold_protocol::{InodeId, Result};
+
+use super::Repair;
+use super::names::Location;
+use crate::state::MAX_DIRECTORY_DEPTH;
+
+/// Findings are reported in the order of their subjects, and then of their locations.
+#[derive(Serialize, Deserialize)]
+pub enum Subject {
+    Entry,
+    Directory(InodeId),
+    LazyDirectory(InodeId),
+    Orphan(InodeId),
+    File(InodeId),
+    Snapshot,
+}
+
+impl Repair {
+    pub(super) fn add_finding(
+        &mut self,
+        subject: Subject,
+        label: &str,
+        location: Location,
+        explanation: &str,
+    ) -> Result<()> {
+        self.name_findings.insert(&(subject, location), &(label.into(), explanation.into()))
+    }
+
+    pub fn report_findings(&self, mut report: impl FnMut(String) -> Result<()>) -> Result<()> {
+        self.findings.iter().cloned().try_for_each(&mut report)?;
+        self.name_findings.iterate_rows().try_for_each(|row| {
+            let ((_, location), (label, explanation)) = row?;
+            report(format!("{label}: \"{}\" ({explanation})", self.format_path(location)?))
+        })
+    }
+
+    fn format_path(&self, (mut top, name): Location) -> Result<String> {
+        let mut names = vec![name];
+        while names.len() < MAX_DIRECTORY_DEPTH
+            && let Some((parent, name)) = self.find_location(top)?
+        {
+            names.push(name);
+            top = parent;
+        }
+        let start = (top != InodeId::ROOT).then(|| format!("<removed directory {top}>"));
+        let names = names.iter().rev().map(|name| format!("/{}", name.as_bytes().escape_ascii()));
+        Ok(start.into_iter().chain(names).collect())
+    }
+}

@@ -1,0 +1,213 @@
+//! The part of `fsck` that lists every directory that is reachable from the root.
+
+use std::cell::RefCell;
+
+use anyhow::{Context, Result};
+use futures::stream::FuturesUnordered;
+use futures::{StreamExt, TryStreamExt, stream};
+use indicatif::ProgressBar;
+use stripefold_protocol::metadata::{DirectoryPosition, FoundEntry, ReadDirectory};
+use stripefold_protocol::{CacheId, Errno, Error, FileKind, Inode, InodeId, Name, ShardId};
+use stripefold_scratch::{Scratch, ScratchMap};
+
+use super::call_leader;
+use super::data_check::DataCheck;
+use super::link_check::{LinkChecker, join_path};
+use super::reader::{CONCURRENT_REQUEST_COUNT, ClusterReader};
+use super::usage_check::UsageCheck;
+
+const CONCURRENT_DIRECTORY_COUNT: usize = 16;
+
+/// An escaped path, which is empty for the root, and its inode.
+type Directory = (String, Inode);
+type Directories = ScratchMap<InodeId, Directory>;
+
+struct Listing {
+    directory: Directory,
+    /// Below the directory at which the walk has started.
+    depth: usize,
+    is_split: bool,
+    /// Those with unread entries.
+    shards: Vec<ShardId>,
+    start: DirectoryPosition,
+    subdirectory_count: u32,
+    usage: UsageCheck,
+}
+
+impl Listing {
+    fn new((path, inode): Directory, depth: usize) -> Self {
+        let is_split = !inode.partitions.is_empty();
+        Self {
+            depth,
+            is_split,
+            shards: if is_split { inode.partitions.clone() } else { vec![inode.id.get_shard()] },
+            start: DirectoryPosition::AtHash(0),
+            subdirectory_count: 0,
+            usage: UsageCheck::new(&inode),
+            directory: (path, inode),
+        }
+    }
+}
+
+pub struct TreeWalk<'a> {
+    pub reader: &'a ClusterReader<'a>,
+    pub scratch: &'a Scratch,
+    pub data: Option<&'a DataCheck<'a>>,
+    pub should_check_usage: bool,
+    pub progress: &'a ProgressBar,
+    pub links: &'a RefCell<LinkChecker>,
+    pub lazy_directories: ScratchMap<InodeId>,
+}
+
+impl TreeWalk<'_> {
+    /// A walk enters a directory only from its recorded parent, and so ends without a set of the
+    /// visited directories. The others, unless it has listed them, are the roots of another walk.
+    pub async fn walk_tree(self) -> Result<()> {
+        let root =
+            self.reader.get_inode(InodeId::ROOT).await?.context("the root inode is missing")?;
+        let mut candidates = self.scratch.create_map();
+        candidates.insert(&InodeId::ROOT, &(String::new(), root))?;
+        candidates.flush()?;
+        while !candidates.is_empty() {
+            candidates = self.walk_subtrees(&candidates).await?;
+            candidates.flush()?;
+            self.links.borrow_mut().directory_paths.flush()?;
+        }
+        Ok(())
+    }
+
+    /// Returns the directories that are not in their recorded parents.
+    async fn walk_subtrees(&self, roots: &Directories) -> Result<Directories> {
+        let was_listed = |id| self.links.borrow().directory_paths.contains_key(&id);
+        let (mut remaining_roots, mut skipped) = (roots.iterate_rows(), self.scratch.create_map());
+        // By depth. The deepest ones continue first, so each level holds a bounded number of pages.
+        let (mut pending, mut running) = (Vec::<Vec<Listing>>::new(), FuturesUnordered::new());
+        loop {
+            while running.len() < CONCURRENT_DIRECTORY_COUNT {
+                let mut listing = match pending.iter_mut().rev().find_map(Vec::pop) {
+                    Some(listing) => listing,
+                    None => match remaining_roots.next().transpose()? {
+                        Some((id, _)) if was_listed(id)? => continue,
+                        Some((_, root)) => self.start_listing(root, 0)?,
+                        None => break,
+                    },
+                };
+                running.push(async move {
+                    self.check_page(&mut listing).await.map(|directories| (listing, directories))
+                });
+            }
+            let Some((listing, subdirectories)) = running.try_next().await? else {
+                return Ok(skipped);
+            };
+            let depth = listing.depth;
+            pending.resize_with(pending.len().max(depth + 2), Vec::new);
+            for subdirectory in subdirectories {
+                let Inode { id, parent, .. } = subdirectory.1;
+                if parent != listing.directory.1.id {
+                    skipped.insert(&id, &subdirectory)?;
+                } else if !roots.contains_key(&id)? && !was_listed(id)? {
+                    pending[depth + 1].push(self.start_listing(subdirectory, depth + 1)?);
+                }
+            }
+            pending[depth].extend(Some(listing).filter(|listing| !listing.shards.is_empty()));
+            while pending.pop_if(|level| level.is_empty()).is_some() {}
+        }
+    }
+
+    fn start_listing(&self, directory: Directory, depth: usize) -> Result<Listing> {
+        self.links.borrow_mut().directory_paths.insert(&directory.1.id, &directory.0)?;
+        Ok(Listing::new(directory, depth))
+    }
+
+    /// Returns the page's subdirectories.
+    async fn check_page(&self, listing: &mut Listing) -> Result<Vec<Directory>> {
+        let Some(entries) = self.read_page(listing).await? else {
+            listing.shards.clear();
+            return Ok(Vec::new());
+        };
+        let (cluster, mut subdirectories) = (self.reader.cluster, Vec::new());
+        let checks = stream::iter(entries).map(|entry| self.check_entry(&listing.directory, entry));
+        let mut checks = checks.buffer_unordered(CONCURRENT_REQUEST_COUNT);
+        while let Some(child) = checks.try_next().await? {
+            child.iter().for_each(|(_, inode)| listing.usage.add_entry(inode));
+            subdirectories.extend(child.filter(|(_, inode)| inode.kind == FileKind::Directory));
+        }
+        listing.subdirectory_count += subdirectories.len() as u32;
+        if self.should_check_usage {
+            let ids = subdirectories.iter().map(|(_, inode)| inode.id);
+            listing.usage.add_subdirectories(cluster, ids.collect()).await?;
+        }
+        if listing.shards.is_empty() {
+            let (path, inode) = &listing.directory;
+            self.links.borrow_mut().check_directory(path, inode, listing.subdirectory_count)?;
+            if self.should_check_usage
+                && let Some(error) = listing.usage.find_error(cluster, path).await?
+            {
+                self.links.borrow_mut().errors.insert(&error, &())?;
+            }
+        }
+        Ok(subdirectories)
+    }
+
+    /// Returns `None` for a lazy or unreadable directory.
+    async fn read_page(&self, listing: &mut Listing) -> Result<Option<Vec<(Name, FoundEntry)>>> {
+        let (path, inode) = &listing.directory;
+        if self.lazy_directories.contains_key(&inode.id)? {
+            if let Some(data) = self.data {
+                data.check_lazy_tree(path, inode.id).await?;
+            }
+            return Ok(None);
+        }
+        let request = ReadDirectory {
+            cache: CacheId::default(),
+            shard: listing.shards[0],
+            directory: inode.id,
+            is_split: listing.is_split,
+            start: listing.start.clone(),
+            should_include_inodes: true,
+        };
+        match call_leader(self.reader.cluster, request.shard, &request).await.map(|page| page.value)
+        {
+            Ok(page) => {
+                if let Some((name, _)) = page.entries.last() {
+                    listing.start = DirectoryPosition::After(name.clone());
+                }
+                if page.is_last {
+                    listing.shards.remove(0);
+                }
+                return Ok(Some(page.entries));
+            }
+            // Partitions own ascending hash ranges, so `start` remains valid in all of them.
+            Err(Error::DirectorySplit { partitions, .. }) if !listing.is_split => {
+                (listing.shards, listing.is_split) = (partitions, true);
+            }
+            Err(Error::Posix(Errno::NotFound | Errno::Stale)) => listing.shards.clear(),
+            Err(Error::Unavailable(_)) if inode.is_from_image => {
+                self.data.map(|data| data.report_unreadable_directory(path)).transpose()?;
+                return Ok(None);
+            }
+            Err(error) => return Err(error).with_context(|| format!("cannot list \"{path}/\"")),
+        }
+        Ok(Some(Vec::new()))
+    }
+
+    /// Returns the entry's path and inode, unless that is missing.
+    async fn check_entry(
+        &self,
+        (directory_path, directory): &Directory,
+        (name, FoundEntry { entry, inode, .. }): (Name, FoundEntry),
+    ) -> Result<Option<(String, Inode)>> {
+        let path = join_path(directory_path, &name);
+        let inode = match inode {
+            Some(inode) => Some(inode),
+            None => self.reader.get_inode(entry.inode).await?,
+        };
+        self.links.borrow_mut().check_entry(&path, (directory.id, name), entry, inode.as_ref())?;
+        let Some(inode) = inode else { return Ok(None) };
+        self.progress.inc(1);
+        if let Some(data) = self.data.filter(|_| inode.kind == FileKind::Regular) {
+            data.add_file(&inode).await.with_context(|| format!("cannot check \"{path}\""))?;
+        }
+        Ok(Some((path, inode)))
+    }
+}

@@ -1,14 +1,15 @@
 //! Reads and verifies each fragment of a stripe, without a session or a cache.
 
 use std::cell::RefCell;
-use std::collections::BTreeSet;
+use std::collections::BTreeMap;
 
 use futures::future::join_all;
 use serde::{Deserialize, Serialize};
 use stripefold_erasure::{Decoder, FragmentBlocks};
-use stripefold_protocol::storage::ReadFragment;
+use stripefold_platform::Instant;
+use stripefold_protocol::storage::{ProbeStorage, ReadFragment};
 use stripefold_protocol::timing::Tunable;
-use stripefold_protocol::{Error, NodeId, Result, Stripe};
+use stripefold_protocol::{Error, Membership, Node, NodeId, Result, Stripe};
 use stripefold_rpc::ClusterClient;
 use tokio::sync::Semaphore;
 
@@ -16,18 +17,21 @@ const MAX_CONCURRENT_STRIPE_COUNT: usize = 32;
 const FRAGMENT_TIMEOUT: Tunable = Tunable::from_secs(10);
 const RETRY_DELAY: Tunable = Tunable::from_millis(100);
 const MAX_ATTEMPT_COUNT: usize = 3;
+const SKIP_DURATION: Tunable = Tunable::from_secs(1);
 
 /// Ordered from best to worst.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum FragmentState {
     Ok,
+    /// The node does not answer, or another identity answers at its address.
     Unreachable,
     Corrupt,
+    /// The node says so itself, or is removed.
     Missing,
 }
 
 /// Ordered from best to worst.
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum StripeHealth {
     Intact,
     /// Readable, but with a fragment that is missing, corrupt or unreachable.
@@ -75,14 +79,19 @@ pub struct StripeChecker<'a> {
     /// Reads only the first block of each fragment.
     is_quick: bool,
     stripe_permits: Semaphore,
-    /// Not asked again, so that a silent node costs its timeout only once.
-    unreachable_nodes: RefCell<BTreeSet<NodeId>>,
+    /// For each node that has failed, the time of the next request. Only that one waits for it.
+    retry_times: RefCell<BTreeMap<NodeId, Instant>>,
 }
 
 impl<'a> StripeChecker<'a> {
     pub fn new(cluster: &'a ClusterClient, is_quick: bool) -> Self {
         let stripe_permits = Semaphore::new(MAX_CONCURRENT_STRIPE_COUNT);
-        Self { cluster, is_quick, stripe_permits, unreachable_nodes: RefCell::default() }
+        Self { cluster, is_quick, stripe_permits, retry_times: RefCell::default() }
+    }
+
+    /// Makes the next checks ask every node again.
+    pub fn clear_failures(&self) {
+        self.retry_times.borrow_mut().clear();
     }
 
     pub async fn check_stripe(&self, stripe: &Stripe) -> Result<StripeReport> {
@@ -134,34 +143,42 @@ impl<'a> StripeChecker<'a> {
         }
     }
 
-    async fn read_fragment(&self, node: NodeId, request: &ReadFragment) -> Result<FragmentBlocks> {
-        let map = self.cluster.get_map();
-        let address = &map.nodes.get(&node).ok_or(Error::WrongNode)?.address;
-        for _ in 0..MAX_ATTEMPT_COUNT {
-            if self.unreachable_nodes.borrow().contains(&node) {
-                break;
+    async fn read_fragment(&self, id: NodeId, request: &ReadFragment) -> Result<FragmentBlocks> {
+        let (map, runtime) = (self.cluster.get_map(), self.cluster.get_runtime());
+        let node = map.nodes.get(&id).ok_or(Error::WrongNode)?;
+        if node.membership == Membership::Removed {
+            return Err(Error::FragmentNotFound);
+        }
+        if let Some(retry_time) = self.retry_times.borrow_mut().get_mut(&id) {
+            if runtime.now() < *retry_time {
+                return Err(Error::Timeout);
             }
-            let rpc = self.cluster.get_rpc();
-            match rpc
-                .call_with_payload(address, request, Vec::new(), FRAGMENT_TIMEOUT.get_value())
-                .await
-            {
-                Err(Error::Timeout) => break,
-                Err(error) if error.is_transient() => {
-                    self.cluster.get_runtime().sleep(RETRY_DELAY.get_value()).await
-                }
+            *retry_time = runtime.now() + FRAGMENT_TIMEOUT.get_value();
+        }
+        for _ in 0..MAX_ATTEMPT_COUNT {
+            match self.call_node(node, request).await {
+                Err(Error::Timeout | Error::WrongNode) => break,
+                Err(error) if error.is_transient() => runtime.sleep(RETRY_DELAY.get_value()).await,
                 result => {
-                    let (stripe, blocks) = (&request.stripe, 0..request.block_count);
-                    return FragmentBlocks::parse(
-                        stripe,
-                        request.fragment_index,
-                        blocks,
-                        result?.1,
-                    );
+                    self.retry_times.borrow_mut().remove(&id);
+                    return result;
                 }
             }
         }
-        self.unreachable_nodes.borrow_mut().insert(node);
+        self.retry_times.borrow_mut().insert(id, runtime.now() + SKIP_DURATION.get_value());
         Err(Error::Timeout)
+    }
+
+    async fn call_node(&self, node: &Node, request: &ReadFragment) -> Result<FragmentBlocks> {
+        let (rpc, timeout) = (self.cluster.get_rpc(), FRAGMENT_TIMEOUT.get_value());
+        let result = rpc.call_with_payload(&node.address, request, Vec::new(), timeout).await;
+        // A process on an empty mount point has the address, and none of the fragments.
+        if matches!(result, Err(Error::FragmentNotFound))
+            && rpc.call(&node.address, &ProbeStorage, timeout).await? != node.id
+        {
+            return Err(Error::WrongNode);
+        }
+        let (stripe, blocks) = (&request.stripe, 0..request.block_count);
+        FragmentBlocks::parse(stripe, request.fragment_index, blocks, result?.1)
     }
 }

@@ -10,7 +10,7 @@ use stripefold_raft::CapturedRange;
 use tokio::sync::OwnedMutexGuard;
 
 use super::Leader;
-use crate::recovery::requests::HashKeys;
+use crate::recovery::requests::{HashKeys, RecoveryDetails};
 use crate::recovery::routes::{hash_page, read_page};
 use crate::state::{BackupStatus, Command, KEY_RANGE, KeyPage};
 use crate::stripe_states::count_votes;
@@ -37,6 +37,22 @@ impl Leader {
         if let Err(error) = self.check_repaired() {
             tracing::error!("{error}");
         }
+    }
+
+    pub async fn get_recovery_details(&self) -> Result<RecoveryDetails> {
+        self.confirm_term().await?;
+        let (map, voters) = (self.cluster.get_map(), self.group.get_status().members.voters);
+        let mut missing_voters = map.list_target_replicas(self.shard.into());
+        missing_voters
+            .retain(|id| !voters.contains(id) && map.nodes.get(id).is_some_and(|node| node.is_up));
+        self.read(|reader| {
+            Ok(RecoveryDetails {
+                missing_voters,
+                is_usage_counted: reader.state.usage.is_idle(),
+                garbage_count: reader.count_garbage(),
+                backup_shard_counts: reader.list_backup_shard_counts()?,
+            })
+        })
     }
 
     /// The captured state stays current until the guard is dropped or the term ends.

@@ -9,8 +9,8 @@ use stripefold_protocol::{Address, Error, Result, ShardId};
 use stripefold_rpc::ClusterClient;
 
 use super::backup_file::{BackupFile, Manifest};
-use super::requests::{CaptureShard, ReadCapturedKeys, RecoveryChange, ResumeShard};
-use super::{list_shards, update_shards};
+use super::requests::{CaptureShard, ReadCapturedKeys, RecoveryChange, RecoveryState, ResumeShard};
+use super::{fetch_details, list_shards, update_shards};
 use crate::state::{BackupChange, BackupStatus, BackupSummary, KEY_RANGE};
 
 const MAX_CAPTURE_COUNT: usize = 10;
@@ -20,6 +20,8 @@ const RENEWAL_INTERVAL: Duration = Duration::from_secs(10);
 /// Writes the state of all shards at one instant to `file`, whose `flush` must make it durable. Its
 /// stripes stay until [`release_backup`].
 pub async fn create_backup(cluster: &ClusterClient, file: impl Write) -> Result<Manifest> {
+    let states = update_shards(cluster, &list_shards(cluster).await?, None).await?;
+    check_backup_permitted(states.iter().any(|state| state.needs_repair))?;
     let id = cluster.get_runtime().generate_u64();
     let result = write_backup(cluster, id, file).await;
     if result.is_err()
@@ -28,6 +30,16 @@ pub async fn create_backup(cluster: &ClusterClient, file: impl Write) -> Result<
         tracing::warn!(%error, "cannot release the failed backup {id:016x}");
     }
     result
+}
+
+/// A backup of rolled-back shards would be the newest one, although an older one can have more data.
+pub(super) fn check_backup_permitted(needs_repair: bool) -> Result<()> {
+    if needs_repair {
+        return Err(Error::Invalid(
+            "the shards were rolled back or restored; run `stripefold admin repair` first".into(),
+        ));
+    }
+    Ok(())
 }
 
 async fn write_backup(
@@ -57,6 +69,9 @@ async fn write_backup(
     let states = change_backup(&shards, BackupChange::Seal).await?;
     // The map must have each placement group and protocol version that the captures use.
     list_shards(cluster).await?;
+    if cluster.get_map().is_version_active(4) {
+        change_backup(&shards, BackupChange::SetShardCount(shards.len() as u16)).await?;
+    }
     let times = states.iter().filter_map(|state| Some(state.backups.get(&id)?.time));
     let manifest = Manifest {
         id,
@@ -131,11 +146,27 @@ async fn capture_shards(
 
 /// Each backup has the most advanced status that a shard reports.
 pub async fn list_backups(cluster: &ClusterClient) -> Result<BTreeMap<u64, BackupSummary>> {
-    let states = update_shards(cluster, &list_shards(cluster).await?, None).await?;
-    let mut backups = Vec::from_iter(states.iter().flat_map(|state| state.backups.clone()));
-    for (id, backup) in &mut backups {
-        if backup.status == BackupStatus::Sealed && !states[0].backups.contains_key(id) {
-            backup.status = BackupStatus::Releasing;
+    let shards = list_shards(cluster).await?;
+    let (states, mut shard_counts) =
+        (update_shards(cluster, &shards, None).await?, BTreeMap::new());
+    if cluster.get_map().is_version_active(4) {
+        let details = fetch_details(cluster, &shards).await?.into_iter();
+        shard_counts.extend(details.flat_map(|details| details.backup_shard_counts));
+    }
+    let mut backups = Vec::new();
+    for (shard_index, state) in states.iter().enumerate() {
+        for (id, mut backup) in state.backups.clone() {
+            // Shards are only appended. Until its repair, a shard deletes nothing that it has lost.
+            let shard_count =
+                shard_counts.get(&id).map_or(shard_index, |count| usize::from(*count));
+            let has_dropped =
+                |state: &RecoveryState| !state.needs_repair && !state.backups.contains_key(&id);
+            if backup.status == BackupStatus::Sealed
+                && states.iter().take(shard_count).any(has_dropped)
+            {
+                backup.status = BackupStatus::Releasing;
+            }
+            backups.push((id, backup));
         }
     }
     backups.sort_by_key(|(_, backup)| (backup.status, backup.time));

@@ -9,6 +9,7 @@ mod restore;
 mod rewriter;
 mod rollback;
 pub(crate) mod routes;
+mod staging;
 
 use std::time::Duration;
 
@@ -23,8 +24,10 @@ pub use self::advice::advise_recovery;
 pub use self::backup::{create_backup, list_backups, release_backup};
 pub use self::backup_file::Manifest;
 pub use self::repair::{cancel_repair, repair_shards};
-use self::requests::{RecoveryChange, RecoveryState, UpdateRecovery};
-pub use self::restore::restore_backup;
+use self::requests::{
+    GetRecoveryDetails, RecoveryChange, RecoveryDetails, RecoveryState, UpdateRecovery,
+};
+pub use self::restore::{RestoreResult, restore_backup};
 pub use self::rollback::accept_rollback;
 pub use crate::state::{BackupStatus, BackupSummary};
 
@@ -60,6 +63,15 @@ async fn list_shards(cluster: &ClusterClient) -> Result<Vec<ShardId>> {
     Ok((0..cluster.wait_for_map_version(status.map_version).await.shard_count)
         .map(ShardId)
         .collect())
+}
+
+/// Needs protocol version 4.
+async fn fetch_details(
+    cluster: &ClusterClient,
+    shards: &[ShardId],
+) -> Result<Vec<RecoveryDetails>> {
+    let fetch = async |&shard| call_leader(cluster, shard, &GetRecoveryDetails { shard }).await;
+    try_join_all(shards.iter().map(fetch)).await
 }
 
 async fn update_shards(

@@ -1,23 +1,32 @@
 //! Stops all shards, repairs a copy of their state, and writes the differences.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
+use bytes::Bytes;
+use futures::future::{join_all, try_join_all};
 use itertools::Itertools;
-use stripefold_protocol::{Error, Membership, NodeKind, Result, ShardId};
+use stripefold_protocol::history::DescribeReplicas;
+use stripefold_protocol::image::ImageId;
+use stripefold_protocol::{Error, Extent, Result, ShardId};
 use stripefold_rpc::ClusterClient;
 use stripefold_scratch::Scratch;
-use stripefold_stripes::{ImageReader, PackStore, visit_image_stripes};
+use stripefold_stripes::{
+    ImageReader, PackStore, StripeChecker, StripeHealth, visit_image_stripes,
+};
 
-use super::requests::RecoveryChange;
+use super::requests::{RecoveryChange, RecoveryState};
 use super::rewriter::Rewriter;
-use super::{list_shards, run_for_shards, update_shards};
+use super::staging::{commit_staged_changes, resolve_staged_changes, stage_change};
+use super::{LEADER_TIMEOUT, fetch_details, list_shards, run_for_shards, update_shards};
 use crate::state::RewriteChange;
-use crate::state::repair::{Repair, ShardCopy};
+use crate::state::repair::{KeyWrite, Repair, ShardCopy};
 
-/// An operation that has not ended by then waits for a step that a rollback has lost.
+/// An operation that makes no progress for this long waits for a step that a rollback has lost.
 const OPERATION_TIMEOUT: Duration = Duration::from_secs(20);
 const POLL_INTERVAL: Duration = Duration::from_millis(250);
+const WARNING_INTERVAL: Duration = Duration::from_secs(30);
 
 /// Makes the shards consistent with each other, and lets them delete garbage again. It ends all
 /// mounts, and can be repeated after a failure. Each loss and each moved name is reported before
@@ -28,8 +37,10 @@ pub async fn repair_shards(
     report_finding: impl FnMut(String) -> Result<()>,
 ) -> Result<()> {
     let shards = list_shards(cluster).await?;
-    wait_for_operations(cluster, &shards).await?;
+    let states = wait_for_operations(cluster, &shards).await?;
+    let was_interrupted = states[0].rewrite.is_some_and(|rewrite| rewrite.has_changes);
     let mut rewriters = Rewriter::begin_all(cluster, &shards, false).await?;
+    resolve_staged_changes(&mut rewriters, was_interrupted).await?;
     let copies = rewriters.iter_mut().map(|rewriter| copy_shard(rewriter, scratch));
     let mut repair = Repair::new(scratch, run_for_shards(copies).await?);
     let reader = ImageReader::new(cluster.clone(), Arc::new(PackStore::new(cluster.clone())));
@@ -38,23 +49,84 @@ pub async fn repair_shards(
         let result =
             visit_image_stripes(&reader, image, &extents, |stripe| repair.add_hold(image, stripe));
         if let Err(error) = result.await? {
-            check_storage_nodes(cluster)?;
+            check_image_lost(cluster, image, &extents, &error).await?;
             repair.findings.push(format!("unreadable: image {image} ({error})"));
         }
     }
     repair.compute_changes()?;
     repair.report_findings(report_finding)?;
-    // An entry that moves to another shard exists at all times, even if the repair is interrupted.
+    let is_version_4_active = cluster.get_map().is_version_active(4);
+    write_changes(&mut rewriters, &repair, is_version_4_active).await?;
+    if !is_version_4_active {
+        let finish = |sequence| RewriteChange::Finish { sequence };
+        return Rewriter::finish_all(&mut rewriters, 0, finish).await;
+    }
+    commit_staged_changes(&mut rewriters).await?;
+    let finish = |sequence| RewriteChange::FinishWrites { sequence };
+    Rewriter::finish_all(&mut rewriters, 0, finish).await?;
+    wait_for_replicas_and_usage(cluster, &shards).await?;
+    let resumptions = (rewriters.iter_mut())
+        .map(|rewriter| rewriter.send_change(RewriteChange::Resume { index: rewriter.index }));
+    try_join_all(resumptions).await.map(drop)
+}
+
+async fn write_changes(
+    rewriters: &mut [Rewriter<'_>],
+    repair: &Repair,
+    should_stage: bool,
+) -> Result<()> {
+    let create_change =
+        |key: Bytes, value, is_independent: bool| match should_stage && !is_independent {
+            true => stage_change(&key, value),
+            false => (key, value),
+        };
+    // Even without staging, an entry that moves to another shard exists at all times.
     let writes = rewriters.iter_mut().map(async |rewriter| {
-        let pairs = repair.list_writes(rewriter.shard)?;
-        rewriter.write_keys(pairs.map_ok(|(key, value)| (key, Some(value)))).await
+        let writes = repair.list_writes(rewriter.shard)?;
+        let changes = writes.map_ok(|KeyWrite { key, value, is_independent }| {
+            create_change(key, Some(value), is_independent)
+        });
+        rewriter.write_keys(changes).await
     });
     run_for_shards(writes).await?;
     let deletions = rewriters.iter_mut().map(|rewriter| {
-        rewriter.write_keys(repair.list_deletions(rewriter.shard).map_ok(|key| (key, None)))
+        let keys = repair.list_deletions(rewriter.shard);
+        rewriter.write_keys(keys.map_ok(|key| create_change(key, None, false)))
     });
-    run_for_shards(deletions).await?;
-    Rewriter::finish_all(rewriters, 0).await
+    run_for_shards(deletions).await.map(drop)
+}
+
+/// A new timeline starts with one voter, and no quota is enforced until the usage is counted. Both
+/// take a time that grows with the shards, so there is no timeout.
+async fn wait_for_replicas_and_usage(cluster: &ClusterClient, shards: &[ShardId]) -> Result<()> {
+    let runtime = cluster.get_runtime();
+    let (mut warning_time, mut was_ready) = (runtime.now() + WARNING_INTERVAL, false);
+    loop {
+        let (details, map) = (fetch_details(cluster, shards).await?, cluster.get_map());
+        let ids = BTreeSet::from_iter(details.iter().flat_map(|details| &details.missing_voters));
+        // The map has no node as down while most nodes are silent.
+        let probes = ids.into_iter().filter_map(|id| map.nodes.get(id)).map(async |node| {
+            let report =
+                cluster.get_rpc().call(&node.address, &DescribeReplicas, LEADER_TIMEOUT).await;
+            report.is_ok_and(|report| report.node == node.id).then_some(&node.name)
+        });
+        let names = Vec::from_iter(join_all(probes).await.into_iter().flatten());
+        let counting_shard_count =
+            details.iter().filter(|details| !details.is_usage_counted).count();
+        let is_ready = names.is_empty() && counting_shard_count == 0;
+        // A shard can receive usage from another one after its own answer.
+        if std::mem::replace(&mut was_ready, is_ready) && is_ready {
+            return Ok(());
+        }
+        if runtime.now() >= warning_time {
+            warning_time = runtime.now() + WARNING_INTERVAL;
+            tracing::warn!(
+                "waiting until {counting_shard_count} shards have counted their usage, and until the \
+                 nodes {names:?} have their replicas or are stopped"
+            );
+        }
+        runtime.sleep(POLL_INTERVAL).await;
+    }
 }
 
 /// Resumes the shards after a repair that has failed before its first change.
@@ -79,9 +151,12 @@ pub async fn cancel_repair(cluster: &ClusterClient) -> Result<()> {
     Ok(())
 }
 
-async fn wait_for_operations(cluster: &ClusterClient, shards: &[ShardId]) -> Result<()> {
+async fn wait_for_operations(
+    cluster: &ClusterClient,
+    shards: &[ShardId],
+) -> Result<Vec<RecoveryState>> {
     let runtime = cluster.get_runtime();
-    let deadline = runtime.now() + OPERATION_TIMEOUT;
+    let (mut deadline, mut max_garbage_count) = (runtime.now() + OPERATION_TIMEOUT, 0);
     loop {
         let states = update_shards(cluster, shards, None).await?;
         if states.iter().any(|state| state.rewrite.is_some_and(|rewrite| rewrite.is_restore)) {
@@ -98,7 +173,15 @@ async fn wait_for_operations(cluster: &ClusterClient, shards: &[ShardId]) -> Res
                 .iter()
                 .all(|state| state.pending_operation_count == 0 || state.rewrite.is_some())
         {
-            return Ok(());
+            return Ok(states);
+        }
+        // The deletion of a large tree takes longer than any fixed timeout.
+        if cluster.get_map().is_version_active(4) {
+            let details = fetch_details(cluster, shards).await?;
+            let garbage_count = details.iter().map(|details| details.garbage_count).sum();
+            if garbage_count > max_garbage_count {
+                (deadline, max_garbage_count) = (runtime.now() + OPERATION_TIMEOUT, garbage_count);
+            }
         }
         runtime.sleep(POLL_INTERVAL).await;
     }
@@ -112,15 +195,28 @@ async fn copy_shard(rewriter: &mut Rewriter<'_>, scratch: &Scratch) -> Result<Sh
     ShardCopy::new(rewriter.index, writer.into_map()?)
 }
 
-/// An image that a node's return makes readable can be the only record of its stripes (I10).
-fn check_storage_nodes(cluster: &ClusterClient) -> Result<()> {
-    let map = cluster.get_map();
-    let mut nodes = map.nodes.values().filter(|node| node.kind == NodeKind::Storage);
-    match nodes.find(|node| !node.is_up && node.membership != Membership::Removed) {
-        Some(node) => Err(Error::Unavailable(format!(
-            "an image is unreadable; start or remove storage node {:?} ({})",
-            node.name, node.id
-        ))),
-        None => Ok(()),
+/// Fails unless the image, whose read has failed with `error`, is unreadable for good. One that a
+/// node's return makes readable can be the only record of its stripes (I10).
+async fn check_image_lost(
+    cluster: &ClusterClient,
+    image: ImageId,
+    extents: &[Extent],
+    error: &Error,
+) -> Result<()> {
+    let (checker, mut healths) = (StripeChecker::new(cluster, false), BTreeSet::new());
+    for stripe in extents.iter().filter_map(Extent::find_stripe) {
+        healths.insert(checker.check_stripe(&stripe).await?.get_health());
     }
+    if healths.contains(&StripeHealth::Unavailable) {
+        return Err(Error::Unavailable(format!(
+            "image {image} is on storage nodes that do not answer; start them, or remove them with \
+             --accept-data-loss if they are lost for good"
+        )));
+    }
+    if healths.contains(&StripeHealth::Lost)
+        || matches!(error, Error::Corrupt(_) | Error::Invalid(_))
+    {
+        return Ok(());
+    }
+    Err(Error::Unavailable(format!("cannot read image {image} ({error}); repeat the repair")))
 }

@@ -84,3 +84,22 @@ pub struct GetBackupWatermark {
     pub shard: ShardId,
 }
 define_request!(1002, GetBackupWatermark => Option<Timestamp>, Role::ADMIN);
+
+/// Needs protocol version 4.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct GetRecoveryDetails {
+    pub shard: ShardId,
+}
+define_request!(3700, GetRecoveryDetails => RecoveryDetails, Role::ADMIN);
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct RecoveryDetails {
+    /// The live nodes that the map assigns to the shard, and that do not vote yet.
+    pub missing_voters: Vec<NodeId>,
+    /// The shard has counted its entries, and has delivered the result.
+    pub is_usage_counted: bool,
+    /// The items that wait for their deletion. Until a repair, it only rises.
+    pub garbage_count: u64,
+    /// The number of shards in each backup.
+    pub backup_shard_counts: BTreeMap<u64, u16>,
+}

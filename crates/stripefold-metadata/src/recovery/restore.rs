@@ -1,6 +1,6 @@
 //! Replaces the state of all shards with that of a backup.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::io::{Read, Seek};
 
 use futures::future::join_all;
@@ -10,18 +10,26 @@ use stripefold_protocol::history::get_timeline;
 use stripefold_protocol::{Error, Result, ShardId, Stripe, StripeId};
 use stripefold_rpc::ClusterClient;
 use stripefold_scratch::{Scratch, ScratchMap};
-use stripefold_stripes::{StripeChecker, StripeHealth};
+use stripefold_stripes::{FragmentState, StripeChecker, StripeHealth};
 
 use super::backup_file::{BackupFile, Manifest};
 use super::requests::{RecoveryState, UpdateRecovery};
 use super::rewriter::Rewriter;
 use super::{
-    LEADER_TIMEOUT, call_leader, list_backups, list_shards, release_backup, run_for_shards,
-    update_shards,
+    LEADER_TIMEOUT, call_leader, list_shards, release_backup, run_for_shards, update_shards,
 };
-use crate::state::{BackupStatus, is_replaced_by_restore, list_referenced_stripes};
+use crate::state::{
+    BackupRecords, BackupStatus, RewriteChange, is_replaced_by_restore, list_referenced_stripes,
+};
 
 const MAX_CONCURRENT_CHECK_COUNT: usize = 32;
+
+#[derive(Debug)]
+pub struct RestoreResult {
+    pub manifest: Manifest,
+    /// The older backups that the file lists, and that were released since.
+    pub released_ids: BTreeSet<u64>,
+}
 
 /// Changes no replica if `file` is damaged, its backup is released or its stripes are unreadable
 /// (I10). It can be repeated after a failure.
@@ -30,23 +38,29 @@ pub async fn restore_backup(
     scratch: &Scratch,
     mut file: impl Read + Seek,
     options: RecoveryOptions,
-) -> Result<Manifest> {
+) -> Result<RestoreResult> {
     let cluster_id = cluster.get_config().cluster_id;
     let (mut reader, manifest) = BackupFile::open(&mut file, cluster_id)?;
-    let mut stripes = scratch.create_map();
+    let (mut stripes, mut backup_stripes) = (scratch.create_map(), scratch.create_map());
+    let mut backups = BTreeMap::<ShardId, BackupRecords>::new();
     while let Some((shard, page)) = reader.read_page()? {
+        let records = backups.entry(shard).or_default();
         for (key, value) in page.pairs {
+            if let Some((stripe, ids)) = records.add_record(&key, &value)? {
+                backup_stripes.insert(&stripe.id, &(stripe, ids))?;
+            }
             for stripe in list_referenced_stripes(shard, &key, &value)? {
                 stripes.insert(&stripe.id, &stripe)?;
             }
         }
     }
     stripes.flush()?;
+    backup_stripes.flush()?;
     file.rewind()?;
     let (mut reader, _) = BackupFile::open(file, cluster_id)?;
 
     let unused_timeline = install_backup_map(cluster, &manifest.map).await?;
-    list_retained_backups(&manifest, &read_led_shards(cluster, &manifest).await)?;
+    check_retention(&manifest, &read_led_shards(cluster, &manifest).await)?;
     // Empty, rolled-back and restored shards do not know that a backup was released.
     if !options.should_accept_data_loss {
         verify_stripes(cluster, &stripes).await?;
@@ -62,7 +76,14 @@ pub async fn restore_backup(
             shards.len()
         ))
     })?;
-    let retained_ids = list_retained_backups(&manifest, states)?;
+    check_retention(&manifest, states)?;
+    let mut released_ids = list_deleted_backups(cluster, &backup_stripes).await?;
+    for (shard, BackupRecords(records)) in &backups {
+        let state = states.get(usize::from(shard.0));
+        let is_released = |id: &&u64| state.is_some_and(|state| has_released(state, **id));
+        released_ids.extend(records.keys().filter(is_released));
+    }
+    released_ids.remove(&manifest.id);
     let mut rewriters = Rewriter::begin_all(cluster, &shards, true).await?;
     run_for_shards(rewriters.iter_mut().map(clear_shard)).await?;
     let mut next_page = reader.read_page()?;
@@ -84,14 +105,14 @@ pub async fn restore_backup(
         run_for_shards(writes).await?;
     }
     let timelines = manifest.indexes.iter().map(|index| get_timeline(*index) + 1);
-    Rewriter::finish_all(rewriters, timelines.fold(unused_timeline, u64::max)).await?;
+    let min_timeline = timelines.fold(unused_timeline, u64::max);
+    let finish = |sequence| RewriteChange::Finish { sequence };
+    Rewriter::finish_all(&mut rewriters, min_timeline, finish).await?;
 
-    for id in list_backups(cluster).await?.into_keys() {
-        if retained_ids.as_ref().is_some_and(|ids| !ids.contains(&id)) {
-            release_backup(cluster, id).await?;
-        }
+    for id in &released_ids {
+        release_backup(cluster, *id).await?;
     }
-    Ok(manifest)
+    Ok(RestoreResult { manifest, released_ids })
 }
 
 /// The states of the backup's shards that answer without a recovery.
@@ -135,21 +156,39 @@ async fn verify_stripes(
     }
 }
 
-/// Fails unless they include the manifest's. Returns `None` if every shard can have lost its list.
-fn list_retained_backups(
-    manifest: &Manifest,
-    states: &[RecoveryState],
-) -> Result<Option<BTreeSet<u64>>> {
-    let (id, mut retained_ids) = (manifest.id, None::<BTreeSet<_>>);
-    for state in states.iter().filter(|state| !state.needs_repair && state.shard_count > 0) {
-        if state.backups.get(&id).is_none_or(|backup| backup.status == BackupStatus::Releasing) {
-            return Err(Error::Invalid(format!(
-                "backup {id:016x} was released, so its file data can be deleted"
-            )));
-        }
-        retained_ids.get_or_insert_default().extend(state.backups.keys().copied());
+/// `state` is that of a shard which had backup `id`. Only an intact one knows of a release.
+fn has_released(state: &RecoveryState, id: u64) -> bool {
+    !state.needs_repair
+        && state.shard_count > 0
+        && state.backups.get(&id).is_none_or(|backup| backup.status == BackupStatus::Releasing)
+}
+
+fn check_retention(Manifest { id, .. }: &Manifest, states: &[RecoveryState]) -> Result<()> {
+    if states.iter().any(|state| has_released(state, *id)) {
+        return Err(Error::Invalid(format!(
+            "backup {id:016x} was released, so its file data can be deleted"
+        )));
     }
-    Ok(retained_ids)
+    Ok(())
+}
+
+/// Each of `stripes` has the backups that keep it. They were released if the storage nodes have
+/// deleted it. A stripe whose disks were lost leaves fragments on the others.
+async fn list_deleted_backups(
+    cluster: &ClusterClient,
+    stripes: &ScratchMap<StripeId, (Stripe, Vec<u64>)>,
+) -> Result<BTreeSet<u64>> {
+    let checker = StripeChecker::new(cluster, true);
+    let checks = stream::iter(stripes.iterate_rows()).map(async |row| {
+        let (_, (stripe, ids)) = row?;
+        let report = checker.check_stripe(&stripe).await?;
+        let missing_count = report.count_fragments(FragmentState::Missing);
+        let is_deleted = report.get_health() == StripeHealth::Lost
+            && missing_count + report.count_fragments(FragmentState::Unreachable)
+                == report.fragments.len();
+        Ok::<_, Error>(BTreeSet::from_iter(ids.into_iter().filter(|_| is_deleted)))
+    });
+    checks.buffer_unordered(MAX_CONCURRENT_CHECK_COUNT).try_concat().await
 }
 
 async fn clear_shard(rewriter: &mut Rewriter<'_>) -> Result<()> {

@@ -43,22 +43,30 @@ impl<'a> Rewriter<'a> {
     }
 
     /// No shard resumes before all leaders of the previous state have ended.
-    pub async fn finish_all(mut rewriters: Vec<Self>, min_timeline: u64) -> Result<()> {
+    pub async fn finish_all(
+        rewriters: &mut [Self],
+        min_timeline: u64,
+        create_change: fn(u64) -> RewriteChange,
+    ) -> Result<()> {
         try_join_all(rewriters.iter().map(|rewriter| {
             restart_group(rewriter.cluster, rewriter.shard.into(), rewriter.index, min_timeline)
         }))
         .await?;
-        let changes = rewriters.iter_mut().map(|rewriter| {
-            rewriter.send_change(RewriteChange::Finish { sequence: rewriter.sequence })
-        });
+        let changes = rewriters
+            .iter_mut()
+            .map(|rewriter| rewriter.send_change(create_change(rewriter.sequence)));
         try_join_all(changes).await.map(drop)
     }
 
     pub async fn read_next_page(&mut self) -> Result<Option<KeyPage>> {
         let Some(start) = self.next_key.take() else { return Ok(None) };
-        let page = self.call_leader(&ReadKeys { shard: self.shard, start }).await?;
+        let page = self.read_page(start).await?;
         self.next_key = page.next_key.clone();
         Ok(Some(page))
+    }
+
+    pub async fn read_page(&self, start: Bytes) -> Result<KeyPage> {
+        self.call_leader(&ReadKeys { shard: self.shard, start }).await
     }
 
     /// A value of `None` deletes its key.
@@ -85,7 +93,7 @@ impl<'a> Rewriter<'a> {
         self.cluster.call_leader(self.shard, request, deadline).await
     }
 
-    async fn send_change(&mut self, change: RewriteChange) -> Result<()> {
+    pub async fn send_change(&mut self, change: RewriteChange) -> Result<()> {
         let request = UpdateRecovery {
             shard: self.shard,
             change: Some(RecoveryChange::Rewrite(self.id, change)),

@@ -12,11 +12,12 @@ use stripefold_protocol::{Error, NodeId, Result, ShardId, encode};
 use stripefold_raft::CapturedRange;
 use tokio::sync::OwnedMutexGuard;
 
+use super::backup::check_backup_permitted;
 use super::requests::*;
 use crate::leader::Leader;
 use crate::node::Shards;
 use crate::routes::Routes;
-use crate::state::{Command, KEY_RANGE, KeyPage, Reader};
+use crate::state::{BackupChange, Command, KEY_RANGE, KeyPage, Reader};
 use crate::stripe_states::read_states;
 
 const MAX_PAUSE: Duration = Duration::from_secs(1);
@@ -52,6 +53,10 @@ pub fn add_recovery_routes(routes: &mut Routes<'_>) {
             leader.read(|reader| reader.get_backup_watermark())
         },
     );
+    routes.add(
+        |request: &GetRecoveryDetails| request.shard,
+        |leader, _, _| async move { leader.get_recovery_details().await },
+    );
     let shards = routes.shards.clone();
     routes.router.route(move |_, HashKeys { shard, min_index, start }| {
         let shards = shards.clone();
@@ -83,6 +88,9 @@ async fn update_recovery(
 ) -> Result<RecoveryState> {
     match change {
         Some(RecoveryChange::Backup(id, change)) => {
+            if let BackupChange::Begin | BackupChange::BeginUnconfirmed = change {
+                leader.read(|reader| check_backup_permitted(reader.state.needs_repair()))?;
+            }
             drop(leader.propose(Command::ChangeBackup(id, change)).await?)
         }
         Some(RecoveryChange::Rewrite(id, change)) => {

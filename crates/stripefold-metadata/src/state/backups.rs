@@ -6,13 +6,12 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use stripefold_protocol::{
-    Error, Extent, ExtentData, Result, SessionId, ShardId, Stripe, StripeId, Timestamp, decode,
-    encode,
+    Error, Extent, Result, SessionId, ShardId, Stripe, StripeId, Timestamp, decode, encode,
 };
 
 use super::extents::VersionedExtent;
 use super::inodes::InodeRecord;
-use super::keys::{Prefix, build_key};
+use super::keys::{Prefix, build_key, parse_key};
 use super::stripes::ReferenceChanges;
 use super::{Applier, GarbageQueue, Reader, ShardState};
 
@@ -59,6 +58,8 @@ pub enum BackupChange {
     Confirm,
     /// Like `Release`, if the backup is unconfirmed after its deadline.
     Expire,
+    /// Records the number of shards in the backup. Needs protocol version 4.
+    SetShardCount(u16),
 }
 
 impl Backup {
@@ -71,6 +72,33 @@ impl Backup {
 
 fn build_reference_key(backup: u64, stripe: StripeId) -> Vec<u8> {
     build_key(Prefix::BackupStripes, &[backup], &stripe.to_bytes())
+}
+
+fn build_shard_count_key(backup: u64) -> Vec<u8> {
+    build_key(Prefix::BackupShardCounts, &[backup], &[])
+}
+
+/// The backups that a shard's keys list. It receives the keys in ascending order.
+#[derive(Default)]
+pub struct BackupRecords(pub BTreeMap<u64, Backup>);
+
+impl BackupRecords {
+    /// Returns the stripe if the record is a backup's reference to one, with the backups that keep it.
+    pub fn add_record(&mut self, key: &[u8], value: &[u8]) -> Result<Option<(Stripe, Vec<u64>)>> {
+        if key.first() == Some(&(Prefix::Backups as u8)) {
+            self.0.insert(decode(&key[1..])?, decode(value)?);
+        }
+        if key.first() != Some(&(Prefix::BackupStripes as u8)) {
+            return Ok(None);
+        }
+        let (stripe, ([id], _)): (Stripe, _) = (decode(value)?, parse_key(key)?);
+        // A released backup passes its reference to an older one that can contain the stripe.
+        let last_index = self.0.get(&id).map_or(0, |backup| backup.begin_index);
+        let backups = (self.0.iter()).filter(|(_, backup)| {
+            backup.begin_index <= last_index && backup.can_contain(stripe.id)
+        });
+        Ok(Some((stripe, backups.map(|(id, _)| *id).collect())))
+    }
 }
 
 /// The stripes of `shard` that a file or an image uses through this record. A stripe of another
@@ -86,11 +114,8 @@ pub fn list_referenced_stripes(shard: ShardId, key: &[u8], value: &[u8]) -> Resu
     } else {
         Vec::new()
     };
-    let find_stripe = |extent: &Extent| match extent.data {
-        ExtentData::Stripe { stripe, .. } if stripe.id.shard == shard => Some(stripe),
-        _ => None,
-    };
-    Ok(extents.iter().filter_map(find_stripe).collect())
+    let stripes = extents.iter().filter_map(Extent::find_stripe);
+    Ok(stripes.filter(|stripe| stripe.id.shard == shard).collect())
 }
 
 impl ShardState {
@@ -129,6 +154,16 @@ impl Reader<'_> {
     /// The time of the last backup command or repair. The state is newer than each backup until then.
     pub fn get_backup_watermark(&self) -> Result<Option<Timestamp>> {
         self.store.get_record(WATERMARK_KEY)
+    }
+
+    /// Lacks the backups from before protocol version 4.
+    pub fn list_backup_shard_counts(&self) -> Result<BTreeMap<u64, u16>> {
+        let mut counts = BTreeMap::new();
+        for &id in self.state.backups.keys() {
+            let count = self.store.get_record::<u16>(&build_shard_count_key(id))?;
+            counts.extend(count.map(|count| (id, count)));
+        }
+        Ok(counts)
     }
 
     pub(super) fn has_backup_reference(&self, stripe: StripeId) -> Result<bool> {
@@ -187,6 +222,9 @@ impl Applier<'_> {
             (BackupChange::Renew, _) if self.state.backup_deadlines.contains_key(&id) => {
                 self.state.backup_deadlines.insert(self.store, id, deadline);
             }
+            (BackupChange::SetShardCount(count), Some(_)) => {
+                self.store.put(build_shard_count_key(id), encode(&count))
+            }
             (BackupChange::Confirm, _) => _ = self.state.backup_deadlines.remove(self.store, id),
             (BackupChange::Expire, _) if self.state.has_backup_expired(id, self.time) => {
                 self.change_backup_status(id, BackupChange::Release)?;
@@ -225,6 +263,7 @@ impl Applier<'_> {
                 if self.release_stripes(id, backup.begin_index)? < MAX_RELEASED_STRIPE_COUNT {
                     self.state.backups.remove(self.store, id);
                     self.state.backup_deadlines.remove(self.store, id);
+                    self.store.delete(build_shard_count_key(id));
                     return Ok(());
                 }
                 backup.summary.status = BackupStatus::Releasing;

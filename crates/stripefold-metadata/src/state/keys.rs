@@ -83,6 +83,8 @@ pub enum Prefix {
     Recovery = 182,
     BackupDeadlines = 200,
     BackupWatermark = 201,
+    BackupShardCounts = 183,
+    StagedChanges = 184,
 }
 
 pub fn build_key(prefix: Prefix, numbers: &[u64], suffix: &[u8]) -> Vec<u8> {

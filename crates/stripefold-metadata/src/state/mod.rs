@@ -84,7 +84,9 @@ use stripefold_protocol::{
 };
 use stripefold_raft::{CacheMisses, Executable, GroupStore, StateMachine, Upgrade};
 
-pub use self::backups::{BackupChange, BackupStatus, BackupSummary, list_referenced_stripes};
+pub use self::backups::{
+    BackupChange, BackupRecords, BackupStatus, BackupSummary, list_referenced_stripes,
+};
 pub use self::captures::{Capture, Captures};
 pub use self::command::*;
 pub use self::cycle_checks::MAX_DIRECTORY_DEPTH;

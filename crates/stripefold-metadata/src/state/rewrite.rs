@@ -8,7 +8,7 @@ use stripefold_platform::ScanVisitor;
 use stripefold_protocol::{Error, Result};
 
 use super::keys::Prefix;
-use super::{Applier, Command, Header, ShardState};
+use super::{Applier, Command, Header, Reader, ShardState};
 
 /// The keys outside belong to Raft.
 pub const KEY_RANGE: Range<&[u8]> = &[1]..&[u8::MAX];
@@ -60,6 +60,14 @@ pub enum RewriteChange {
         sequence: u64,
     },
     Cancel,
+    /// Like `Finish`, but the shard needs a repair until `Resume`. Both need protocol version 4.
+    FinishWrites {
+        sequence: u64,
+    },
+    /// `index` is a log index from the end of the rewrite on, and before any later rewrite.
+    Resume {
+        index: u64,
+    },
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -125,9 +133,16 @@ impl ShardState {
     }
 }
 
+impl Reader<'_> {
+    pub fn count_garbage(&self) -> u64 {
+        self.state.header.garbage_count
+    }
+}
+
 impl Applier<'_> {
     pub(super) fn change_rewrite(&mut self, id: u64, change: RewriteChange) -> Result<()> {
         let mut recovery = self.state.get_recovery();
+        let is_paused = matches!(change, RewriteChange::FinishWrites { .. });
         match (change, recovery.rewrite.filter(|rewrite| rewrite.id == id)) {
             (RewriteChange::Begin { .. }, Some(_)) => {}
             (RewriteChange::Begin { is_restore }, None)
@@ -151,25 +166,37 @@ impl Applier<'_> {
                         Some(Rewrite { next_sequence: sequence + 1, has_changes: true, ..rewrite });
                 }
             }
-            (RewriteChange::Finish { sequence }, Some(rewrite))
-                if sequence == rewrite.next_sequence =>
-            {
+            (
+                RewriteChange::Finish { sequence } | RewriteChange::FinishWrites { sequence },
+                Some(rewrite),
+            ) if sequence == rewrite.next_sequence => {
                 if self.state.timeline_start < rewrite.begin_index {
                     return Err(Error::Busy);
                 }
                 self.skip_inode_numbers();
                 self.retain_all_backups()?;
-                if !rewrite.is_restore {
+                recovery = Recovery { rewrite: None, repair_index: 0, finish_index: self.index };
+                if !rewrite.is_restore && !is_paused {
                     self.advance_backup_watermark()?;
+                    recovery.repair_index = self.index;
                 }
-                let repair_index = if rewrite.is_restore { 0 } else { self.index };
-                recovery = Recovery { rewrite: None, repair_index, finish_index: self.index };
+            }
+            (RewriteChange::Resume { index }, _)
+                if recovery.rewrite.is_none()
+                    && (self.state.timeline_start..=index).contains(&recovery.finish_index) =>
+            {
+                self.advance_backup_watermark()?;
+                recovery.repair_index = self.index;
             }
             (RewriteChange::Cancel, Some(rewrite)) if !rewrite.has_changes => {
                 recovery.rewrite = None
             }
-            (RewriteChange::Finish { .. } | RewriteChange::Cancel, _)
-                if recovery.rewrite.is_none() => {}
+            (
+                RewriteChange::Finish { .. }
+                | RewriteChange::FinishWrites { .. }
+                | RewriteChange::Cancel,
+                _,
+            ) if recovery.rewrite.is_none() => {}
             _ => {
                 let shard = self.state.id;
                 return Err(Error::Invalid(format!(

@@ -34,7 +34,7 @@ impl Fixture {
         self.repair_shards().await.unwrap();
     }
 
-    async fn repair_shards(&self) -> Result<()> {
+    pub async fn repair_shards(&self) -> Result<()> {
         repair_shards(self.cluster.get_admin(), &Default::default(), |finding| panic!("{finding}"))
             .await
     }
@@ -303,7 +303,7 @@ fn health_is_ok_only_once_a_repaired_shard_has_all_its_replicas() {
     });
 }
 
-async fn check_replicas(cluster: &SimulatedCluster) -> anyhow::Result<()> {
+pub async fn check_replicas(cluster: &SimulatedCluster) -> anyhow::Result<()> {
     let warnings = cluster.get_status().await?.warnings;
     anyhow::ensure!(!warnings.concat().contains("too few metadata nodes"), "{warnings:?}");
     Ok(())
@@ -339,5 +339,44 @@ fn rewrite_outlasts_a_disk_stall_that_exceeds_the_request_timeout() {
         fixture.metadata.iter().for_each(|node| node.machine.get_disk().stall_syncs(duration));
         fixture.check_clean_repair().await;
         fixture.check_recovery(0..10).await;
+    });
+}
+
+#[test]
+fn no_backup_is_created_before_the_repair() {
+    run_scenario(async |fixture| {
+        let (admin, (_, old_file)) = (fixture.cluster.get_admin(), fixture.create_backup().await);
+        fixture.write_files(&fixture.writer, 10..20).await;
+        let (_, new_file) = fixture.create_backup().await;
+        fixture.restore_backup(&old_file).await.unwrap();
+        let result = create_backup(admin, Vec::new()).await;
+        let mut operator = stripefold_sim::Operator::new(&fixture.cluster);
+        operator.backups.push(new_file);
+        operator.follow_advice().await;
+        fixture.check_recovery(0..20).await;
+        assert!(result.unwrap_err().to_string().contains("admin repair"));
+    });
+}
+
+#[test]
+fn restore_on_empty_disks_releases_again_the_backups_whose_stripes_are_deleted() {
+    run_scenario(async |fixture| {
+        let (admin, (oldest_id, _)) = (fixture.cluster.get_admin(), fixture.create_backup().await);
+        fixture.delete_files(0..5).await;
+        fixture.write_files(&fixture.writer, 10..20).await;
+        fixture.world.sleep(REFUSAL_DURATION).await;
+        // Only the second takes references to the stripes that both contain.
+        let released_ids = [fixture.create_backup().await.0, fixture.create_backup().await.0];
+        fixture.delete_files(10..20).await;
+        fixture.world.sleep(REFUSAL_DURATION).await;
+        let (newest_id, file) = fixture.create_backup().await;
+        for id in released_ids {
+            release_backup(admin, id).await.unwrap();
+        }
+        fixture.world.sleep(REFUSAL_DURATION).await;
+        erase_metadata_disks(&fixture.metadata);
+        fixture.restore_backup(&file).await.unwrap();
+        let ids = BTreeSet::from_iter(list_backups(admin).await.unwrap().into_keys());
+        assert_eq!(ids, [oldest_id, newest_id].into());
     });
 }

@@ -4,7 +4,9 @@ mod advice;
 mod backups;
 mod damage;
 mod old_disks;
+mod repair;
 mod single_shards;
+mod stripe_checks;
 
 use std::collections::BTreeSet;
 use std::time::Duration;

@@ -1,11 +1,12 @@
 //! Rollbacks of some shards, while the others keep their later changes.
 
 use stripefold_client::ImportRecord;
-use stripefold_metadata::recovery::repair_shards;
-use stripefold_protocol::FileKind;
+use stripefold_metadata::recovery::{BackupStatus, list_backups, repair_shards};
+use stripefold_protocol::controller::Administer;
 use stripefold_protocol::image::ImageInode;
 use stripefold_protocol::metadata::RenameMode;
-use stripefold_sim::describe_new_inode;
+use stripefold_protocol::{FileKind, ShardId};
+use stripefold_sim::{describe_new_inode, erase_metadata_disks};
 
 use crate::*;
 
@@ -43,12 +44,31 @@ impl Fixture {
 
     /// Returns a lazy directory with the subdirectory `imported`.
     async fn import_directory(&self) -> InodeId {
+        self.import_directories(["imported".into()]).await
+    }
+
+    /// Returns a lazy directory with these subdirectories.
+    pub async fn import_directories(&self, names: impl IntoIterator<Item = String>) -> InodeId {
         let inode = describe_new_inode(FileKind::Directory);
         let inode = inode.into_inode(InodeId::ROOT, InodeId::ROOT, 0, Default::default());
-        let inode = ImageInode::new(&inode, vec![], vec![]).into();
-        let records = vec![ImportRecord::Inode { path: "imported".into(), inode }];
+        let create_record = |name: String| {
+            let inode = ImageInode::new(&inode, vec![], vec![]).into();
+            ImportRecord::Inode { path: name.into(), inode }
+        };
         let location = create_location(self.directories[0], "tree");
+        let records = names.into_iter().map(create_record).collect();
         self.writer.import_tree(&location, records).await.unwrap()
+    }
+
+    /// Returns a directory whose shard survives a rollback of the shard of `inode`, and vice versa.
+    async fn create_independent_directory(&self, inode: InodeId) -> InodeId {
+        for index in 3..40 {
+            let id = self.writer.make_directory(InodeId::ROOT, index.to_string()).await.unwrap();
+            if (&self.list_replicas(id) & &self.list_replicas(inode)).len() < 2 {
+                return id;
+            }
+        }
+        panic!("all shards share a majority with the shard of {inode}");
     }
 
     async fn repair_and_mount(&self) -> SimulatedMount {
@@ -132,5 +152,86 @@ fn repair_recreates_no_directory_with_an_id_that_an_image_has_reserved() {
             .await;
         let subdirectory = mount.lookup(&location).await.unwrap().unwrap();
         assert!(mount.list_directory(subdirectory).await.unwrap().is_empty());
+    });
+}
+
+#[test]
+fn repair_that_is_interrupted_after_any_write_counts_a_lazy_directory_right() {
+    run_on_six_nodes(1000, async |fixture| {
+        let Fixture { cluster, writer, metadata, .. } = fixture;
+        let tree = fixture.import_directory().await;
+        let directory = fixture.create_independent_directory(tree).await;
+        let move_new_file = async {
+            let (old_name, new_name) =
+                [directory, tree].map(|id| create_location(id, "new")).into();
+            writer.write_file(&old_name, b"lost").await.unwrap();
+            writer.rename(&old_name, &new_name, RenameMode::Replace).await.unwrap();
+        };
+        fixture.roll_back_change(directory, move_new_file).await;
+        fixture.check_repair_is_required().await;
+
+        let count_syncs =
+            || metadata.iter().map(|node| node.machine.get_disk().get_sync_count()).sum::<u64>();
+        let (admin, scratch) = (cluster.get_admin(), Default::default());
+        for sync_count in 1..150 {
+            let sync_limit = count_syncs() + sync_count;
+            let mut repair = std::pin::pin!(repair_shards(admin, &scratch, |_| Ok(())));
+            let result = std::future::poll_fn(|context| match count_syncs() < sync_limit {
+                true => repair.as_mut().poll(context).map(Some),
+                false => std::task::Poll::Ready(None),
+            });
+            if result.await.is_some() {
+                break;
+            }
+        }
+        // It is refused if an earlier one has finished.
+        drop(repair_shards(admin, &scratch, |_| Ok(())).await);
+        let mount = fixture.start_mount().await.unwrap();
+        let removal =
+            mount.remove_directory(&create_location(fixture.directories[0], "tree")).await;
+        assert_eq!(removal, Err(Errno::NotEmpty.into()));
+        assert_eq!(mount.list_directory(tree).await.unwrap().len(), 1);
+        cluster
+            .wait_until_ok("namespace", RECOVERY_TIMEOUT, || check_namespace(cluster, &mount))
+            .await;
+    });
+}
+
+#[test]
+fn backup_that_a_repaired_shard_has_lost_is_not_listed_as_retained() {
+    run_on_six_nodes(1000, async |fixture| {
+        let (admin, (old_id, _)) = (fixture.cluster.get_admin(), fixture.create_backup().await);
+        let directory = fixture.create_independent_directory(InodeId::ROOT).await;
+        fixture.roll_back_change(directory, async { drop(fixture.create_backup().await) }).await;
+        fixture.repair_and_mount().await;
+        let backups = list_backups(admin).await.unwrap().into_iter();
+        let statuses = BTreeSet::from_iter(backups.map(|(id, row)| (id == old_id, row.status)));
+        assert_eq!(
+            statuses,
+            [(true, BackupStatus::Sealed), (false, BackupStatus::Releasing)].into()
+        );
+    });
+}
+
+#[test]
+fn restore_keeps_a_backup_that_is_older_than_the_intact_shards() {
+    let mut options = ClusterOptions { metadata_node_count: 4, ..Default::default() };
+    (options.settings.metadata_replica_count, options.settings.shard_count) = (Some(3), Some(2));
+    run_scenario_with_options(options, async |fixture| {
+        let Fixture { world, cluster, metadata, .. } = &fixture;
+        let (old_id, _) = fixture.create_backup().await;
+        cluster.administer(Administer::SetShardCount(6)).await.unwrap();
+        world.sleep(RECOVERY_TIMEOUT).await;
+        let (new_id, file) = fixture.create_backup().await;
+        let [first, second] =
+            [0, 1].map(|shard| fixture.list_replicas(InodeId::new(ShardId(shard), 1)));
+        let (ids, mut nodes) = (&first & &second, metadata.clone());
+        nodes.retain(|node| ids.contains(&cluster.find_node_id(node).unwrap()));
+        erase_metadata_disks(&nodes[..2]);
+        fixture.restore_backup(&file).await.unwrap();
+        fixture.check_clean_repair().await;
+        let backups = list_backups(cluster.get_admin()).await.unwrap();
+        assert_eq!(BTreeSet::from_iter(backups.keys()), [&old_id, &new_id].into());
+        assert!(backups.values().all(|backup| backup.status == BackupStatus::Sealed));
     });
 }

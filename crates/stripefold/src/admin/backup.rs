@@ -8,7 +8,8 @@ use std::time::{Duration, SystemTime};
 use anyhow::{Context, Result, ensure};
 use bytesize::ByteSize;
 use stripefold_metadata::recovery::{
-    BackupStatus, RecoveryOptions, create_backup, list_backups, release_backup, restore_backup,
+    BackupStatus, RecoveryOptions, RestoreResult, create_backup, list_backups, release_backup,
+    restore_backup,
 };
 use stripefold_protocol::Timestamp;
 use stripefold_rpc::ClusterClient;
@@ -88,7 +89,7 @@ impl BackupCommand {
             Self::Restore { file, losses, scratch, .. } => {
                 let describe_failure = || format!("cannot restore {}", file.display());
                 let input = File::open(&file).with_context(describe_failure)?;
-                let manifest =
+                let RestoreResult { manifest, released_ids } =
                     restore_backup(cluster, &scratch.open_directory()?, input, losses.into())
                         .await
                         .with_context(describe_failure)?;
@@ -97,6 +98,9 @@ impl BackupCommand {
                     manifest.id,
                     format_time(manifest.time)
                 );
+                for id in released_ids {
+                    print_line!("Backup {id:016x} was released after this one, and stays released");
+                }
                 print_line!("{}", super::REPAIR_INSTRUCTIONS);
             }
         }

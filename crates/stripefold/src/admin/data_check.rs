@@ -225,25 +225,43 @@ impl<'a> DataCheck<'a> {
         })
     }
 
-    /// `stripes` are `row_count` stripes in ascending order. Returns the worst health among them.
+    /// `stripes` are `row_count` stripes in ascending order. Returns the worst health that it met.
     async fn read_stripes(
         &self,
         stripes: impl Iterator<Item = Result<Stripe>>,
         row_count: u64,
     ) -> Result<StripeHealth> {
         restart_progress_bar(self.progress, "references to stripes", row_count);
+        let unreadable_stripes = RefCell::new(self.scratch.create_map());
         let reads = stream::iter(self.progress.wrap_iter(stripes).dedup()).map(async |stripe| {
             let stripe = stripe?;
             if let Some(health) = self.healths.borrow().get(&stripe.id)? {
-                return Ok(health);
+                return Ok::<_, Error>(health);
             }
-            let health = self.reader.check_stripe(&stripe).await?.get_health();
-            self.healths.borrow_mut().insert(&stripe.id, &health).map(|()| health)
+            let health = self.read_stripe(&stripe).await?;
+            if health >= StripeHealth::Unavailable {
+                unreadable_stripes.borrow_mut().insert(&stripe.id, &stripe)?;
+            }
+            Ok(health)
         });
         let healths = reads.buffer_unordered(CONCURRENT_REQUEST_COUNT);
         let worst_health =
             healths.try_fold(StripeHealth::Intact, async |worst, next| Ok(worst.max(next))).await?;
+        // Nodes can have restarted, and fragments can have moved, during the reads.
+        let mut unreadable_stripes = unreadable_stripes.into_inner();
+        unreadable_stripes.flush()?;
+        if !unreadable_stripes.is_empty() {
+            self.reader.refresh_nodes().await;
+            let read_again = async |(_, stripe)| self.read_stripe(&stripe).await.map(drop);
+            let rows = stream::iter(unreadable_stripes.iterate_rows());
+            rows.try_for_each_concurrent(CONCURRENT_REQUEST_COUNT, read_again).await?;
+        }
         self.healths.borrow_mut().flush().map(|()| worst_health)
+    }
+
+    async fn read_stripe(&self, stripe: &Stripe) -> Result<StripeHealth> {
+        let health = self.reader.check_stripe(stripe).await?.get_health();
+        self.healths.borrow_mut().insert(&stripe.id, &health).map(|()| health)
     }
 
     fn find_damage(&self, stripe: StripeId) -> Result<Option<StripeHealth>> {

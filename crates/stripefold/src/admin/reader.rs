@@ -1,7 +1,8 @@
 //! Reads metadata and fragments without a session or a cache.
 
+use stripefold_protocol::controller::GetClusterStatus;
 use stripefold_protocol::metadata::{GetExtents, GetInodes};
-use stripefold_protocol::{Error, Extent, ExtentData, Inode, InodeId, Result, Stripe};
+use stripefold_protocol::{Error, Extent, ExtentData, Inode, InodeId, RaftGroupId, Result, Stripe};
 use stripefold_rpc::ClusterClient;
 use stripefold_stripes::{StripeChecker, StripeReport};
 
@@ -53,6 +54,16 @@ impl<'a> ClusterReader<'a> {
         let page = call_leader(self.cluster, inode.get_shard(), &request).await?.value;
         Ok(page.inode.link_count > 0
             && page.extents.iter().any(|current| get_stripe(current) == get_stripe(extent)))
+    }
+
+    /// The next checks use the current map, and ask the nodes that have failed before.
+    pub async fn refresh_nodes(&self) {
+        // The shards and storage nodes also serve without the controller.
+        let status = call_leader(self.cluster, RaftGroupId::CONTROLLER, &GetClusterStatus).await;
+        if let Ok(status) = status {
+            self.cluster.wait_for_map_version(status.map_version).await;
+        }
+        self.checker.clear_failures();
     }
 
     pub async fn check_stripe(&self, stripe: &Stripe) -> Result<StripeReport> {

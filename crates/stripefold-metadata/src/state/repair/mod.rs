@@ -1,7 +1,7 @@
 //! Makes copies of all shards consistent with each other, after some have lost their last changes.
 //!
 //! Inodes, entries, extents and attachments are the evidence. Everything that follows from them is
-//! computed again, so a repair of a partly repaired state is correct too. No inode is removed.
+//! computed again. No inode is removed.
 //!
 //! Whatever grows with the namespace is in temporary files. References to inodes and stripes are
 //! sorted by their targets first, so that the lookups ascend.
@@ -63,6 +63,16 @@ const DISCARDED_PREFIXES: &[Prefix] = &[
     Prefix::MiscountedStripeCount,
 ];
 
+/// Followed by a key, whose value is the key's next value, or `None` for a deletion.
+pub const STAGING_PREFIX: &[u8] = &[Prefix::StagedChanges as u8];
+
+pub struct KeyWrite {
+    pub key: Bytes,
+    pub value: Bytes,
+    /// It only resets the usage of a file, so a later repair is the same with or without it.
+    pub is_independent: bool,
+}
+
 pub struct Repair {
     scratch: Scratch,
     copies: ShardCopies,
@@ -94,13 +104,11 @@ impl Repair {
         self.copies.write_headers()
     }
 
-    /// The keys that get a new value. Usage is counted again, which changes the record of every
-    /// file. That is done here, so that those records are not sorted and stored.
-    pub fn list_writes(
-        &self,
-        shard: ShardId,
-    ) -> Result<impl Iterator<Item = Result<(Bytes, Bytes)>>> {
+    /// Usage is counted again, which changes the record of every file. That is done here, so that
+    /// those records are not sorted and stored.
+    pub fn list_writes(&self, shard: ShardId) -> Result<impl Iterator<Item = Result<KeyWrite>>> {
         let find_write = |KeyVersions { key, original, current }| {
+            let is_independent = original == current;
             let Some(mut value) = current else { return Ok(None) };
             if key[0] == Prefix::Inode as u8 {
                 let record: InodeRecord = decode(&value)?;
@@ -108,7 +116,11 @@ impl Repair {
                     value = encode(&InodeRecord { account: Account::default(), ..record }).into();
                 }
             }
-            Ok((original.as_ref() != Some(&value)).then_some((key, value)))
+            Ok((original.as_ref() != Some(&value)).then_some(KeyWrite {
+                key,
+                value,
+                is_independent,
+            }))
         };
         let rows = self.copies.iterate_versions(shard, KEY_RANGE)?;
         Ok(rows.filter_map(move |row| row.and_then(find_write).transpose()))

@@ -94,7 +94,7 @@ fn memory_does_not_grow_with_the_inode_count() {
             };
             repair.report_findings(count_finding).unwrap();
             let writes = repair.list_writes(ShardId(1)).unwrap().map(Result::unwrap);
-            let stripe_count = writes.filter(|(key, _)| key[0] == Prefix::Stripe as u8).count();
+            let stripe_count = writes.filter(|write| write.key[0] == Prefix::Stripe as u8).count();
             assert_eq!([finding_count, stripe_count as u64], [2 * directory_count; 2]);
         };
         allocation_counter::measure(run_repair).bytes_max

@@ -1,0 +1,63 @@
+//! The verdicts on which `fsck`, a restore and a repair rely.
+
+use stripefold_protocol::Stripe;
+use stripefold_protocol::controller::Administer;
+use stripefold_stripes::{StripeChecker, StripeHealth};
+
+use crate::*;
+
+/// Also returns the nodes that have its fragments.
+async fn create_stripe(fixture: &Fixture) -> (Stripe, Vec<SimulatedNode>) {
+    let (location, content) =
+        (create_location(InodeId::ROOT, "large"), generate_content(0, 1 << 20));
+    let inode = fixture.writer.write_file(&location, &content).await.unwrap();
+    let inode = fixture.start_mount().await.unwrap().get_attributes(inode).await.unwrap();
+    let stripe = inode.extents.as_ref().unwrap()[0].find_stripe().unwrap();
+    let checker = StripeChecker::new(fixture.cluster.get_admin(), true);
+    let fragments = checker.check_stripe(&stripe).await.unwrap().fragments;
+    let mut nodes = fixture.storage.clone();
+    nodes.retain(|node| {
+        fragments.iter().any(|fragment| Some(fragment.node) == fixture.cluster.find_node_id(node))
+    });
+    (stripe, nodes)
+}
+
+#[test]
+fn stripe_stays_readable_during_a_rolling_restart() {
+    run_scenario(async |fixture| {
+        let (stripe, nodes) = create_stripe(&fixture).await;
+        let checker = StripeChecker::new(fixture.cluster.get_admin(), true);
+        let check_health = async || checker.check_stripe(&stripe).await.unwrap().get_health();
+        for node in nodes {
+            node.machine.kill();
+            assert_eq!(check_health().await, StripeHealth::Degraded);
+            node.start();
+            fixture.world.sleep(2 * SECOND).await;
+        }
+        assert_eq!(check_health().await, StripeHealth::Intact);
+    });
+}
+
+#[test]
+fn stripe_on_unmounted_disks_is_lost_only_once_their_nodes_are_removed() {
+    run_scenario(async |fixture| {
+        let (stripe, nodes) = create_stripe(&fixture).await;
+        let checker = StripeChecker::new(fixture.cluster.get_admin(), true);
+        let check_health = async || checker.check_stripe(&stripe).await.unwrap().get_health();
+        let nodes = &nodes[..=usize::from(stripe.parity_count)];
+        let ids =
+            Vec::from_iter(nodes.iter().filter_map(|node| fixture.cluster.find_node_id(node)));
+        kill_nodes(nodes);
+        nodes.iter().for_each(|node| node.machine.get_disk().wipe());
+        start_nodes(nodes);
+        fixture.world.sleep(10 * SECOND).await;
+        assert_eq!(check_health().await, StripeHealth::Unavailable);
+        kill_nodes(nodes);
+        for id in ids {
+            fixture.cluster.administer(Administer::AbandonNode(id)).await.unwrap();
+        }
+        start_nodes(nodes);
+        fixture.world.sleep(10 * SECOND).await;
+        assert_eq!(check_health().await, StripeHealth::Lost);
+    });
+}

@@ -221,8 +221,8 @@ fn data_that_a_restore_discards_returns_its_space() {
             fixture.sleep_seconds(15).await;
             fixture.mount.machine.kill();
             let (admin, backup) = (fixture.cluster.get_admin(), std::io::Cursor::new(backup));
-            restore_backup(admin, backup, Default::default()).await.unwrap();
-            repair_shards(admin, |finding| panic!("{finding}")).await.unwrap();
+            restore_backup(admin, &Default::default(), backup, Default::default()).await.unwrap();
+            repair_shards(admin, &Default::default(), |finding| panic!("{finding}")).await.unwrap();
             fixture.wait_for_stored_bytes(stored_bytes).await;
             fixture.files.truncate(8);
             fixture.verify_files().await;

@@ -49,8 +49,8 @@ struct Writer {
     file: Arc<KernelFile>,
     /// A change of the size reserves everything beyond the smaller size.
     reserved_ranges: Mutex<Vec<Range<usize>>>,
-    /// Wrong results. A fault can lose unsaved writes, but then some call has to fail.
-    mismatches: Mutex<Vec<String>>,
+    /// An `fsync` has failed, which clears a loss of unsaved writes. Locked during each `fsync`.
+    has_failed_sync: tokio::sync::Mutex<bool>,
 }
 
 impl Writer {
@@ -154,7 +154,10 @@ impl Writer {
             }
             Access::Truncate => return thread.truncate_file(file, range.end).await,
             Access::Stat => return thread.stat_path(&self.path).await.map(drop),
-            Access::Sync => return thread.sync_file(file).await,
+            Access::Sync => {
+                let mut has_failed_sync = self.has_failed_sync.lock().await;
+                return thread.sync_file(file).await.inspect_err(|_| *has_failed_sync = true);
+            }
         };
         let Some(index) =
             (0..expected.len()).find(|index| actual.get(*index) != expected.get(*index))
@@ -162,10 +165,13 @@ impl Writer {
             return Ok(());
         };
         let (actual, expected, offset) = (actual.get(index), expected[index], offset + index);
-        let text =
-            format!("{access:?} in {name:?} found {actual:?} instead of {expected} at {offset}");
-        self.mismatches.lock().push(text);
-        Ok(())
+        // A fault can lose unsaved writes. The `close` of a duplicate then fails, and clears nothing.
+        thread.close_file(file.clone()).await?;
+        assert!(
+            *self.has_failed_sync.lock().await,
+            "[wrong data] {access:?} in {name:?} found {actual:?} instead of {expected} at {offset}"
+        );
+        Err(Errno::Io.into())
     }
 }
 
@@ -180,13 +186,11 @@ impl KernelFiles {
         let path = Path::new(&root, index);
         let file = thread.open_file(&path, libc::O_RDWR | libc::O_CREAT).await?;
         thread.map_file(&file).await;
-        let (reserved_ranges, mismatches) = Default::default();
-        let writer = Writer { path, content, file, reserved_ranges, mismatches };
+        let (reserved_ranges, has_failed_sync) = Default::default();
+        let writer = Writer { path, content, file, reserved_ranges, has_failed_sync };
         let threads = (0..THREAD_COUNT).map(|_| writer.run_accesses(Thread::new(&thread.kernel)));
         let result: Result<()> = join_all(threads).await.into_iter().collect();
         result.and(thread.close_file(writer.file).await)?;
-        let mismatches = writer.mismatches.into_inner();
-        assert!(mismatches.is_empty(), "[wrong data] {}", mismatches.join("; "));
         writer.content.lock().acknowledge_write(world.now());
         self.pool.release_object(index);
         Ok(())

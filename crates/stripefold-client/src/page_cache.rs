@@ -1,9 +1,12 @@
 //! Which version of each file the kernel's page cache and size belong to.
 
+use std::sync::OnceLock;
+
 use quick_cache::UnitWeighter;
 use quick_cache::unsync::{Cache, DefaultLifecycle};
 use rustc_hash::FxBuildHasher;
 use serde::{Deserialize, Serialize};
+use stripefold_platform::BoxFuture;
 use stripefold_protocol::{Inode, InodeId};
 
 use crate::striped::{LOCK_COUNT, Striped};
@@ -20,8 +23,14 @@ pub(crate) struct KernelFile {
     min_size: Option<u64>,
     /// The `data_version` at the last open.
     data_version: Option<u64>,
-    /// The kernel drops old pages only after the reply to that open, so this is set by a later call.
+    /// Only own commits lead from this version to `data_version`.
+    #[serde(default)]
+    first_version: Option<u64>,
+    /// The kernel drops old pages only after the reply to an open, so this is set by a later call.
     is_confirmed: bool,
+    /// Stores were lost after the last `close`.
+    #[serde(default)]
+    has_unreported_loss: bool,
 }
 
 /// How the kernel's view of a file relates to the file.
@@ -34,21 +43,29 @@ pub(crate) struct KernelState {
 
 type Table = Cache<InodeId, KernelFile, UnitWeighter, FxBuildHasher>;
 
-pub(crate) struct PageCacheVersions(Striped<Table>);
+/// Makes the kernel write back and drop its pages of an inode, if a mapping can store to them.
+type PageInvalidation = Box<dyn Fn(InodeId) -> BoxFuture<'static, ()> + Send + Sync>;
+
+pub(crate) struct PageCacheVersions {
+    tables: Striped<Table>,
+    /// Gets the id in each revoked `Contents` lease. The acknowledgement waits for the result.
+    pub invalidation: OnceLock<PageInvalidation>,
+}
 
 impl Default for PageCacheVersions {
     fn default() -> Self {
         let capacity = MAX_FILE_COUNT / LOCK_COUNT;
-        Self(Striped::new(|| {
+        let tables = Striped::new(|| {
             let lifecycle = DefaultLifecycle::default();
             Cache::with(capacity as u64, UnitWeighter, FxBuildHasher, lifecycle)
-        }))
+        });
+        Self { tables, invalidation: OnceLock::new() }
     }
 }
 
 impl PageCacheVersions {
     fn update_file<T>(&self, id: InodeId, update: impl FnOnce(&mut KernelFile) -> T) -> T {
-        let mut table = self.0.lock(id.0);
+        let mut table = self.tables.lock(id.0);
         if let Some(mut file) = table.get_mut(&id) {
             return update(&mut file);
         }
@@ -60,7 +77,7 @@ impl PageCacheVersions {
 
     pub fn save_state(&self) -> Vec<(InodeId, KernelFile)> {
         let mut files = Vec::new();
-        for table in self.0.lock_each() {
+        for table in self.tables.lock_each() {
             files.extend(table.iter().map(|(id, file)| (*id, *file)));
         }
         files
@@ -84,7 +101,7 @@ impl PageCacheVersions {
     pub fn record_open(&self, inode: &Inode) -> KernelState {
         self.update_file(inode.id, |file| {
             if file.data_version.replace(inode.data_version) != Some(inode.data_version) {
-                file.is_confirmed = false;
+                (file.is_confirmed, file.first_version) = (false, Some(inode.data_version));
             }
             KernelState {
                 is_page_cache_current: file.is_confirmed,
@@ -105,7 +122,10 @@ impl PageCacheVersions {
 
     /// The kernel has completed an open at `data_version`.
     pub fn confirm_open(&self, id: InodeId, data_version: u64) {
-        self.update_file(id, |file| file.is_confirmed |= file.data_version == Some(data_version));
+        self.update_file(id, |file| {
+            let versions = file.first_version.or(file.data_version)..=file.data_version;
+            file.is_confirmed |= versions.contains(&Some(data_version));
+        });
     }
 
     /// The kernel's pages contain the writes of an own commit already.
@@ -118,8 +138,16 @@ impl PageCacheVersions {
         });
     }
 
+    /// Returns the previous value.
+    pub fn replace_unreported_loss(&self, id: InodeId, has_loss: bool) -> bool {
+        self.update_file(id, |file| std::mem::replace(&mut file.has_unreported_loss, has_loss))
+    }
+
     /// The kernel's pages may contain writes that were lost.
     pub fn discard_version(&self, id: InodeId) {
-        self.update_file(id, |file| *file = KernelFile { min_size: Some(0), ..Default::default() });
+        self.update_file(id, |file| {
+            let has_unreported_loss = file.has_unreported_loss;
+            *file = KernelFile { min_size: Some(0), has_unreported_loss, ..Default::default() };
+        });
     }
 }

@@ -38,6 +38,8 @@ pub struct Helper {
     invalidation: Option<NameInvalidation>,
     /// The only inode with which the LOOKUP of `name` may be answered.
     expected_inode: Option<InodeId>,
+    /// Its purpose is that the kernel applies the attributes in a reply.
+    is_refresh: bool,
     thread: OnceLock<HelperThread>,
     has_sent_getattr: AtomicBool,
     has_looked_up_name: AtomicBool,
@@ -116,6 +118,25 @@ impl Coherence {
         self.0.helpers.read().contains_key(&thread)
     }
 
+    pub fn is_refreshing_helper(&self, thread: ThreadId) -> bool {
+        self.0.helpers.read().get(&thread).is_some_and(|helper| helper.is_refresh)
+    }
+
+    /// Runs `action` on the regular file `id` to its end, even if the result is dropped.
+    pub fn start_file_action(
+        &self,
+        id: KernelId,
+        action: HelperAction,
+    ) -> BoxFuture<'static, io::Result<()>> {
+        let mut call = self.start_helper((id, FileKind::Regular), action, None);
+        let (sender, receiver) = oneshot::channel();
+        self.0.client.get_runtime().spawn(async move {
+            drop(sender.send(call.result.as_mut().await));
+            drop(call);
+        });
+        Box::pin(async { receiver.await.map_err(io::Error::other)? })
+    }
+
     fn generate_unused_name(&self) -> Name {
         let name = format!("\x01stripefold {:x}", self.0.client.get_runtime().generate_u64());
         Name::new(name.as_bytes()).expect("the name is valid")
@@ -153,6 +174,7 @@ impl Coherence {
             },
             invalidation,
             expected_inode,
+            is_refresh: matches!(action, HelperAction::RefreshPermissions | HelperAction::SetTimes),
             thread: OnceLock::new(),
             has_sent_getattr: false.into(),
             has_looked_up_name: false.into(),

@@ -1,6 +1,7 @@
 //! What this crate needs from the kernel.
 
 use std::io;
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
@@ -34,7 +35,8 @@ pub enum NameInvalidation {
     Remove,
 }
 
-/// What a helper thread does with the inode that it has opened with `O_PATH`.
+/// What a helper thread does with the inode that it has opened with `O_PATH`. It must wake no task,
+/// because it lacks the runtime's descriptors.
 #[derive(Debug)]
 pub enum HelperAction {
     /// Opens this name in it, without following a symlink or a mount.
@@ -43,6 +45,10 @@ pub enum HelperAction {
     RefreshPermissions,
     /// Sends a SETATTR, which must change nothing.
     SetTimes,
+    /// Stores the kernel's size of the file, without a request.
+    ReadSize(Arc<OnceLock<u64>>),
+    /// Opens the file for reading, sets this, and writes the dirty pages back.
+    WriteBack(Arc<OnceLock<()>>),
 }
 
 pub struct HelperThread {

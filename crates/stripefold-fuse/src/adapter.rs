@@ -114,6 +114,7 @@ impl Adapter {
             protocol: OnceLock::new(),
         });
         MountFiles::register(&adapter);
+        adapter.register_page_invalidation();
         adapter.start_polling_files();
         adapter
     }
@@ -122,6 +123,9 @@ impl Adapter {
     pub fn export_attributes(&self, id: KernelId, inode: &Inode, lookup_count: u64) -> FileAttr {
         self.acls.record_inode(inode, false);
         self.kernel_permissions.record_reply(id, inode, lookup_count);
+        if inode.kind == FileKind::Regular {
+            self.record_size(inode.id, inode.size);
+        }
         to_attributes(inode)
     }
 
@@ -145,11 +149,12 @@ impl Adapter {
             self.watched_names.record_reply(directory, &location.1, reply);
         }
         match &resolution {
-            Resolution::Name(LookupReply::Found(entry)) => {
-                self.announce_growth(entry.attributes.inode.id).await
+            Resolution::Name(LookupReply::Found(EntryReply { attributes, .. })) => {
+                let has_lease = attributes.validity.list_leases().next().is_some();
+                self.prepare_lookup_reply(attributes.inode.id, has_lease)
             }
             Resolution::Name(LookupReply::Absent(_)) => {}
-            Resolution::Node(_, inode) => self.announce_growth(inode.id).await,
+            Resolution::Node(_, inode) => self.prepare_lookup_reply(inode.id, false),
         }
         Ok(resolution)
     }
@@ -259,7 +264,9 @@ impl Adapter {
             self.list_entries(directory, handle, cookie, max_count).await?;
         let add_attributes = |entry: DirectoryEntry| {
             let reply = self.client.lookup_cached(directory, &entry.name);
-            (entry, reply.filter(|reply| !self.client.has_grown(reply.attributes.inode.id)))
+            let needs_preparation =
+                |id| self.client.has_grown(id) || self.client.has_mapped_pages(id);
+            (entry, reply.filter(|reply| !needs_preparation(reply.attributes.inode.id)))
         };
         Ok(Listing { dot_entries, entries: entries.into_iter().map(add_attributes).collect() })
     }

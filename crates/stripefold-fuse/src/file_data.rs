@@ -2,17 +2,24 @@
 
 use std::ops::Range;
 use std::sync::atomic::Ordering::Relaxed;
+use std::sync::{Arc, OnceLock};
 
+use bytes::Bytes;
 use fuser::{FopenFlags, OpenAccMode, OpenFlags, WriteFlags};
-use futures::FutureExt;
+use futures::{FutureExt, TryFutureExt};
 use stripefold_client::{
     AllocateMode, AttributeReply, DirectChange, FileHandle, OpenOptions, OpenReply, SeekTarget,
 };
-use stripefold_protocol::timing::MAX_NOTIFICATION_DELAY;
+use stripefold_coherence::HelperAction;
+use stripefold_protocol::timing::{MAX_NOTIFICATION_DELAY, Tunable};
 use stripefold_protocol::{Errno, Error, InodeId, Result};
 
 use crate::adapter::{Adapter, CallerIds};
+use crate::filesystem::EXECUTION_FLAG;
 use crate::response::OpenedFile;
+
+/// A helper that cannot open handles needs the lock of the root directory, which its caller can hold.
+const HELPER_OPEN_TIMEOUT: Tunable = Tunable::from_secs(1);
 
 /// A WRITE request without its bytes.
 #[derive(Clone, Copy)]
@@ -62,10 +69,18 @@ impl Adapter {
                 self.client.record_access(reply.handle)?;
             }
             drop(self.raise_size(inode).await);
-            // A read from the page cache would return zeros up to the kernel's size.
-            if self.client.has_shrunk(inode) && self.protocol.wait().can_map_direct_handles() {
-                file.flags |= FopenFlags::FOPEN_DIRECT_IO;
-            }
+        }
+        // The reply to a CREATE sets the size itself.
+        if flags.0 & libc::O_CREAT == 0 {
+            // After a failure, the requests that depend on the size repeat it.
+            drop(self.lower_size(inode).await);
+        }
+        if !is_writable
+            && flags.0 & EXECUTION_FLAG == 0
+            && self.protocol.wait().can_map_direct_handles()
+            && self.is_growth_expected(inode)
+        {
+            file.flags |= FopenFlags::FOPEN_DIRECT_IO;
         }
         // OPEN carries no attributes. This makes the kernel fetch them before their next use.
         if !reply.is_size_current || is_writable && self.client.find_mapped_size(inode).is_some() {
@@ -93,11 +108,13 @@ impl Adapter {
         is_page_cache_current: bool,
     ) -> FopenFlags {
         // The page cache would split an append at a page boundary, and hold it at an offset that
-        // another mount can take. For other write-only handles it only adds a copy.
+        // another mount can take. Any writable handle can get `O_APPEND` later.
         let is_direct = match open_flags.acc_mode() {
             OpenAccMode::O_RDONLY => false,
             OpenAccMode::O_WRONLY => true,
-            OpenAccMode::O_RDWR => open_flags.0 & libc::O_APPEND != 0,
+            OpenAccMode::O_RDWR => {
+                self.protocol.wait().can_map_direct_handles() || open_flags.0 & libc::O_APPEND != 0
+            }
         };
         // Without coherence, `finish_write` drops only the pages that were read after this open.
         let can_keep_pages = !is_direct || self.is_direct_io_coherent.load(Relaxed);
@@ -105,6 +122,17 @@ impl Adapter {
         flags.set(FopenFlags::FOPEN_KEEP_CACHE, is_page_cache_current && can_keep_pages);
         flags.set(FopenFlags::FOPEN_DIRECT_IO, is_direct);
         flags
+    }
+
+    /// A READ that bypasses the page cache.
+    pub async fn read_directly(
+        &self,
+        (inode, handle): (InodeId, FileHandle),
+        offset: u64,
+        length: usize,
+    ) -> Result<Bytes> {
+        self.revalidate_read(inode, handle).await?;
+        self.client.read_directly(handle, offset, length).await
     }
 
     /// A WRITE has only the descriptor's `O_APPEND`, which the flags of `pwritev2` override.
@@ -136,7 +164,6 @@ impl Adapter {
     pub async fn write(&self, request: WriteRequest, data: &[u8]) -> Result<Option<DirectChange>> {
         let WriteRequest { inode, handle, offset, write_flags, .. } = request;
         if write_flags.contains(WriteFlags::FUSE_WRITE_CACHE) {
-            self.client.check_mapped_write(inode, offset, data.len() as u64).await?;
             return self.client.write_back_pages(handle, offset, data).await.map(|()| None);
         }
         let write = async {
@@ -157,12 +184,16 @@ impl Adapter {
 
     /// Call after a write of `length` bytes, before its reply.
     pub async fn finish_write(
-        &self,
+        self: &Arc<Self>,
         request: WriteRequest,
         length: usize,
         direct_change: Option<DirectChange>,
     ) -> Result<()> {
         let (inode, range) = (request.inode, request.get_range(length));
+        self.record_size(inode, range.end);
+        if request.is_append() {
+            self.record_append(inode, range.end);
+        }
         if request.is_direct() {
             let _change = direct_change;
             // A reader can have loaded these pages, or the padded last one, since the kernel dropped
@@ -215,7 +246,7 @@ impl Adapter {
 
     /// Copies up to `length` bytes to the position of `target`.
     pub async fn copy_range(
-        &self,
+        self: &Arc<Self>,
         source: (FileHandle, u64),
         target: WriteRequest,
         mut length: u64,
@@ -252,6 +283,11 @@ impl Adapter {
             (inode, handle),
             allocation,
         );
+        let allocation = allocation.inspect_ok(|()| {
+            if matches!(mode, AllocateMode::Extend | AllocateMode::ZeroRange) {
+                self.record_size(inode, range.end);
+            }
+        });
         if matches!(mode, AllocateMode::Extend | AllocateMode::KeepSize) {
             return allocation.await;
         }
@@ -259,7 +295,7 @@ impl Adapter {
         Ok(self.invalidator.drop_page_range(inode, range).await?)
     }
 
-    /// Writes back the pages in the hole that the result depends on, since a store can have filled it.
+    /// Writes the pages back if the result depends on a hole, since a store can have filled it.
     pub async fn seek(
         &self,
         inode: InodeId,
@@ -278,14 +314,26 @@ impl Adapter {
         if range.is_empty() {
             return result;
         }
-        self.invalidator.drop_page_range(inode, range).await?;
+        self.write_back_mappings(inode).await?;
         self.client.seek(handle, offset, target).await
     }
 
-    /// Makes the kernel send the stores to mappings of `inode`. The only notification that does so
-    /// also drops the pages. It must not run during a truncation, which suspends write-back.
+    /// Makes the kernel send the stores to mappings of `inode`. It must not run during a truncation, which
+    /// suspends write-back.
     pub async fn write_back_mappings(&self, inode: InodeId) -> Result<()> {
-        if self.client.find_mapped_size(inode).is_some() {
+        if !self.client.has_mapped_pages(inode) {
+            return Ok(());
+        }
+        let (runtime, is_open) = (self.client.get_runtime(), Arc::new(OnceLock::new()));
+        let action = HelperAction::WriteBack(is_open.clone());
+        let mut call = self.coherence.start_file_action(inode.into(), action);
+        let is_written =
+            match runtime.run_with_timeout(HELPER_OPEN_TIMEOUT.get_value(), &mut call).await {
+                Ok(result) => result.is_ok(),
+                Err(_) => is_open.get().is_some() && call.await.is_ok(),
+            };
+        if !is_written {
+            // The only notification that writes pages back also drops them.
             self.invalidator.drop_pages(inode).await?;
         }
         Ok(())
@@ -295,10 +343,10 @@ impl Adapter {
     /// to `stat`, but keeps its old size and permissions.
     pub async fn include_mapped_stores(&self, reply: AttributeReply) -> Result<AttributeReply> {
         let inode = reply.inode.id;
-        if self.client.find_mapped_size(inode).is_none() {
+        if !self.client.has_mapped_pages(inode) {
             return Ok(reply);
         }
-        self.reload_file(inode).await?;
+        self.write_back_mappings(inode).await?;
         Ok(self.client.get_open_attributes(inode).unwrap_or(reply))
     }
 }

@@ -38,6 +38,10 @@ use crate::suspend::{MAX_SUSPEND_DELAY, SUSPEND_XATTR_NAME};
 pub const MAX_REQUEST_BYTES: u32 = 1 << 20;
 /// Limits concurrent readahead, page write-back and RELEASE requests.
 pub const MAX_BACKGROUND_REQUESTS: u16 = 256;
+/// The kernel's `__FMODE_EXEC`.
+pub const EXECUTION_FLAG: i32 = 0x20;
+/// The handles of the client start at 1.
+const HELPER_HANDLE: FileHandle = FileHandle(0);
 const MIN_READDIR_ENTRY_BYTES: usize = 32;
 const MIN_READDIRPLUS_ENTRY_BYTES: usize = 160;
 
@@ -112,8 +116,6 @@ fn is_user_xattr(name: &OsStr) -> bool {
 }
 
 fn to_open_access(flags: OpenFlags) -> RootAccess {
-    /// The kernel's `__FMODE_EXEC`.
-    const EXECUTION_FLAG: i32 = 0x20;
     RootAccess::Mode(match flags.0 & libc::O_ACCMODE {
         _ if flags.0 & EXECUTION_FLAG != 0 => EXECUTE_ACCESS,
         libc::O_RDONLY => READ_ACCESS,
@@ -301,11 +303,11 @@ impl Filesystem for RequestHandler {
         respond!(call, reply, |adapter| {
             adapter.coherence.pass_gate(&tracking, kernel_id).await?;
             let attributes = match handle {
-                Some(handle) => adapter.prepare_read(inode, to_handle(handle)).await,
-                None => adapter.get_checked_attributes(caller, kernel_id).await,
+                Some(handle) => adapter.prepare_read(inode, to_handle(handle)).await?,
+                None => adapter.get_checked_attributes(caller, kernel_id).await?,
             };
-            adapter.announce_growth(inode).await;
-            attributes
+            adapter.prepare_attribute_reply(caller, &attributes.inode).await;
+            Ok(attributes)
         });
     }
 
@@ -317,10 +319,11 @@ impl Filesystem for RequestHandler {
         let call = self.begin(Opcode::Setattr, request, inode);
         let Call { inode: id, kernel_id, .. } = call;
         if self.0.coherence.is_helper(request.pid()) {
+            let caller = call.caller;
             return respond!(call, reply, |adapter| {
-                let attributes = adapter.client.get_attributes(id).await;
-                adapter.announce_growth(id).await;
-                attributes.map(ChangedAttributes)
+                let attributes = adapter.client.get_attributes(id).await?;
+                adapter.prepare_attribute_reply(caller, &attributes.inode).await;
+                Ok(ChangedAttributes(attributes))
             });
         }
         let size_access = fields.size.filter(|_| handle.is_none()).map(|_| (id, RootAccess::Mode(WRITE_ACCESS)));
@@ -435,6 +438,11 @@ impl Filesystem for RequestHandler {
 
     fn open(&self, request: &Request, inode: INodeNo, flags: OpenFlags, _: bool, reply: ReplyOpen) {
         self.0.coherence.end_path_walk(request.pid());
+        if self.0.coherence.is_helper(request.pid()) {
+            // It only starts a write-back, which uses the handle of a mapping.
+            let flags = FopenFlags::FOPEN_KEEP_CACHE | FopenFlags::FOPEN_NOFLUSH;
+            return self.0.readers.run_handler(|| reply.opened(HELPER_HANDLE, flags));
+        }
         let call = self.begin(Opcode::Open, request, inode).with_access(to_open_access(flags));
         respond!(call, reply, |adapter| adapter.open(to_id(inode), flags).await);
     }
@@ -445,12 +453,12 @@ impl Filesystem for RequestHandler {
     ) {
         let thread_id = request.pid();
         respond!(self.begin_copy(Opcode::Read, request, inode, length as usize).with_gate(Some(Gate::Transfers)), reply, |adapter| {
+            let (file, length) = ((to_id(inode), to_handle(handle)), length as usize);
             // Only a direct read has an owner.
-            if owner.is_none() {
-                return adapter.client.load_pages(thread_id, to_handle(handle), offset, length as usize).await;
+            match owner {
+                Some(_) => adapter.read_directly(file, offset, length).await,
+                None => adapter.load_pages(thread_id, file, offset, length).await,
             }
-            adapter.client.revalidate_data(to_id(inode), client::RevalidationCause::Read).await?;
-            adapter.client.read(to_handle(handle), offset, length as usize).await
         });
     }
 
@@ -502,6 +510,9 @@ impl Filesystem for RequestHandler {
         &self, request: &Request, inode: INodeNo, handle: FileHandle, _: OpenFlags,
         _: Option<LockOwner>, _: bool, reply: ReplyEmpty,
     ) {
+        if handle == HELPER_HANDLE {
+            return self.0.readers.run_handler(|| reply.ok());
+        }
         self.0.opening_files.lock().remove(&to_id(inode));
         respond!(self.begin(Opcode::Release, request, inode).with_gate(Some(Gate::Transfers)), reply, |adapter| {
             adapter.client.release(to_handle(handle)).await

@@ -99,6 +99,23 @@ fn run_action(inode: &OwnedFd, action: HelperAction) -> io::Result<()> {
                 });
             if replied? == cached? { Ok(()) } else { Err(io::ErrorKind::WouldBlock.into()) }
         }
+        HelperAction::ReadSize(size) => {
+            let _ = size.set(read_status(inode, AtFlags::STATX_DONT_SYNC)?.stx_size);
+            Ok(())
+        }
+        HelperAction::WriteBack(is_open) => {
+            let path = format!("/proc/thread-self/fd/{}", inode.as_raw_fd());
+            let file = rustix::fs::open(path, OFlags::RDONLY | OFlags::NONBLOCK, Mode::empty())?;
+            let _ = is_open.set(());
+            let flags = libc::SYNC_FILE_RANGE_WAIT_BEFORE
+                | libc::SYNC_FILE_RANGE_WRITE
+                | libc::SYNC_FILE_RANGE_WAIT_AFTER;
+            // SAFETY: the call takes no pointer.
+            match unsafe { libc::sync_file_range(file.as_raw_fd(), 0, 0, flags) } {
+                0 => Ok(()),
+                _ => Err(io::Error::last_os_error()),
+            }
+        }
         HelperAction::SetTimes => {
             let now = Timespec { tv_sec: 0, tv_nsec: rustix::fs::UTIME_NOW };
             let times = Timestamps { last_access: now, last_modification: now };

@@ -19,6 +19,7 @@ mod inode_filter;
 mod invalidation;
 mod job_guards;
 mod kernel;
+mod kernel_size;
 mod linux;
 mod locks;
 mod mount;

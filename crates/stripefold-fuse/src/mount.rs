@@ -116,6 +116,15 @@ impl Mount {
         self.handover.binding = Some(binding);
     }
 
+    /// Passes the stores to all mappings to the client.
+    pub async fn write_back_mappings(&self) -> stripefold_protocol::Result<()> {
+        let adapter = &self.handover.adapter;
+        for inode in adapter.client.list_mappable_files() {
+            adapter.write_back_mappings(inode).await?;
+        }
+        Ok(())
+    }
+
     pub fn get_handover(&self) -> Handover {
         self.handover.clone()
     }

@@ -13,6 +13,7 @@ use stripefold_protocol::{Inode, Result};
 
 use crate::adapter::Adapter;
 use crate::dispatch::Caller;
+use crate::kernel_size::KernelSize;
 
 #[derive(Clone, Serialize, Deserialize)]
 pub struct PermissionRecord {
@@ -24,11 +25,13 @@ pub struct PermissionRecord {
     applied_version: u64,
     /// The replies that the kernel has not forgotten.
     lookup_count: u64,
+    #[serde(default)]
+    pub size: KernelSize,
 }
 
 pub type PermissionRecords = FxHashMap<KernelId, PermissionRecord>;
 
-/// The permissions of each inode that the kernel holds.
+/// The permissions and size of each inode that the kernel holds.
 #[derive(Default)]
 pub struct KernelPermissions(pub Mutex<PermissionRecords>);
 
@@ -36,8 +39,11 @@ impl KernelPermissions {
     /// Call it for each reply with `inode`. The kernel always applies the first.
     pub fn record_reply(&self, id: KernelId, inode: &Inode, lookup_count: u64) {
         let (mut records, sent) = (self.0.lock(), get_permissions(inode));
-        let first = PermissionRecord { sent, version: 0, applied_version: 0, lookup_count: 0 };
-        let record = records.entry(id).or_insert(first);
+        let record = records.entry(id).or_insert_with(|| {
+            // Only a lookup creates an inode. Any other reply is for one from before a restart.
+            let size = if lookup_count > 0 { KernelSize::new(0) } else { KernelSize::default() };
+            PermissionRecord { sent, version: 0, applied_version: 0, lookup_count: 0, size }
+        });
         record.version += u64::from(std::mem::replace(&mut record.sent, sent) != sent);
         record.lookup_count += lookup_count;
     }

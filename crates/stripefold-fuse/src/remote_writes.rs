@@ -2,12 +2,14 @@
 
 use std::sync::{Arc, Weak};
 
-use futures::StreamExt;
+use futures::channel::oneshot;
+use futures::{FutureExt, StreamExt};
 use stripefold_client::{AttributeReply, FileHandle, RevalidationCause};
 use stripefold_protocol::timing::Tunable;
-use stripefold_protocol::{InodeId, Result};
+use stripefold_protocol::{FileKind, Inode, InodeId, Result};
 
 use crate::adapter::Adapter;
+use crate::dispatch::Caller;
 
 const POLL_INTERVAL: Tunable = Tunable::from_millis(500);
 const MAX_CONCURRENT_POLLS: usize = 16;
@@ -15,10 +17,34 @@ const MAX_CONCURRENT_POLLS: usize = 16;
 impl Adapter {
     /// A GETATTR with a handle, which precedes each `read` unless a lease covers the attributes.
     pub async fn prepare_read(&self, inode: InodeId, handle: FileHandle) -> Result<AttributeReply> {
+        self.revalidate_read(inode, handle).await?;
+        self.client.get_read_attributes(handle)
+    }
+
+    /// After a `read`, no other kind of read may return older data.
+    pub async fn revalidate_read(&self, inode: InodeId, handle: FileHandle) -> Result<()> {
         self.client.confirm_open(handle)?;
         self.client.revalidate_data(inode, RevalidationCause::Read).await?;
-        self.refresh_file(inode).await?;
-        self.client.get_read_attributes(handle)
+        self.refresh_file(inode).await
+    }
+
+    /// See [`stripefold_client::Client::lease_mapped_pages`].
+    pub fn register_page_invalidation(self: &Arc<Self>) {
+        let adapter = Arc::downgrade(self);
+        self.client.set_page_invalidation(move |inode| {
+            let adapter =
+                adapter.upgrade().filter(|adapter| adapter.client.has_mapped_pages(inode));
+            let Some(adapter) = adapter else { return Box::pin(async {}) };
+            let (runtime, (sender, receiver)) =
+                (adapter.client.get_runtime().clone(), oneshot::channel());
+            // It continues after the caller's timeout. The calls fail only after the unmount.
+            runtime.spawn(async move {
+                // The notification would write one page at a time.
+                drop(adapter.write_back_mappings(inode).await);
+                drop(sender.send(adapter.reload_file(inode).await));
+            });
+            Box::pin(receiver.map(drop))
+        });
     }
 
     /// A mapping, `splice`, `sendfile` and `copy_file_range` use the pages and the size without a request.
@@ -39,6 +65,7 @@ impl Adapter {
 
     async fn poll_file(&self, inode: InodeId) {
         let poll = async {
+            self.client.lease_mapped_pages(inode).await?;
             self.client.revalidate_data(inode, RevalidationCause::Timer).await?;
             self.refresh_file(inode).await
         };
@@ -50,8 +77,8 @@ impl Adapter {
     /// Like [`Self::reload_file`], but keeps pages that are current.
     pub async fn refresh_file(&self, inode: InodeId) -> Result<()> {
         self.client.revalidate_kernel_file(inode, self.reload_file(inode)).await?;
-        self.announce_growth(inode).await;
-        Ok(())
+        self.raise_size(inode).await?;
+        self.lower_size(inode).await
     }
 
     /// Gives every kind of read the client's present view of `inode`.
@@ -60,8 +87,37 @@ impl Adapter {
         self.client.drop_kernel_pages(inode, self.invalidator.drop_pages(inode)).await
     }
 
-    /// Call before a reply with the attributes of `inode`, so that no reader sees the zeros with
-    /// which the kernel has padded the former last page.
+    /// Makes the kernel ignore attributes at which it could drop pages of `inode`. It would wait for their
+    /// READs while it holds the directory lock, which a helper of such a READ can need.
+    pub fn prepare_lookup_reply(&self, inode: InodeId, has_lease: bool) {
+        if self.client.find_padding(inode).is_some()
+            && (!has_lease || self.client.has_grown(inode) || self.has_shrunk(inode))
+        {
+            drop(self.invalidator.drop_attributes(inode));
+        }
+    }
+
+    /// Call before a reply to `caller` with the attributes `inode`.
+    pub async fn prepare_attribute_reply(&self, caller: Caller, inode: &Inode) {
+        if inode.kind != FileKind::Regular {
+            return;
+        }
+        let is_lowering = self.is_lowering_size(inode.id);
+        // A READ that waits for this helper can hold the pages that the announcement drops.
+        let is_awaited = is_lowering && self.coherence.is_helper(caller.thread_id);
+        if !is_awaited {
+            self.announce_growth(inode.id).await;
+        }
+        // At a new mtime the kernel would drop all pages, even those that a direct read is filling. It
+        // passes a reply that an invalidation has overtaken only to `stat`.
+        if (is_awaited || !is_lowering && self.client.has_mapped_pages(inode.id))
+            && !self.coherence.is_refreshing_helper(caller.thread_id)
+        {
+            drop(self.invalidator.drop_attributes(inode.id));
+        }
+    }
+
+    /// Keeps readers from seeing the zeros with which the kernel has padded the former last page.
     pub async fn announce_growth(&self, inode: InodeId) {
         if self.client.has_grown(inode) {
             // Boxed, since this is rare. It fails only after the unmount.
@@ -74,7 +130,14 @@ impl Adapter {
     pub async fn raise_size(&self, inode: InodeId) -> Result<()> {
         let Some(growth) = self.client.find_growth(inode) else { return Ok(()) };
         self.invalidator.drop_page_range(inode, growth.start..u64::MAX).await?;
-        let raise = |size| async move { Ok(self.invalidator.raise_size(inode, size).await?) };
+        self.record_growth(inode);
+        let raise = |size| async move {
+            self.record_size(inode, size);
+            self.invalidator.raise_size(inode, size).await?;
+            // The size can have been read in between.
+            self.record_size(inode, size);
+            Ok(())
+        };
         self.client.raise_kernel_size(inode, growth.end, raise).await
     }
 }

@@ -203,7 +203,9 @@ impl MountArguments {
                 never = restarts => match never {},
                 result = mount.wait_until_unmounted() => result.context("FUSE session failed"),
                 result = serve_until_signal() => {
-                    result.and_then(|()| mount.unmount().context("cannot unmount"))
+                    let write_back = mount.write_back_mappings().await;
+                    (result.and_then(|()| mount.unmount().context("cannot unmount")))
+                        .and(write_back.context("cannot save the mapped files"))
                 }
             };
             result.and(client.shut_down().await.context("cannot save the open files"))

@@ -55,6 +55,12 @@ impl ShardCache {
         }
     }
 
+    /// The shard grants such a request for a file's data even while other clients are changing it.
+    pub fn request_urgent_grant(&mut self, key: LeaseKey) {
+        self.ensure_scope(key).names.unleased_read_count = URGENT_READ_COUNT;
+        self.request_grant(key);
+    }
+
     pub fn is_backing_off(&self, key: LeaseKey) -> bool {
         self.context.refusals.is_backing_off(key, self.now)
     }

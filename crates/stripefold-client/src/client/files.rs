@@ -18,7 +18,7 @@ use super::mappings::Mappings;
 use super::pins::Pin;
 use super::revalidation::Revalidation;
 use crate::continuation::Continuation;
-use crate::data::OpenFile;
+use crate::data::{OpenFile, PAGE_LENGTH};
 use crate::metadata::Metadata;
 use crate::page_cache::KernelState;
 use crate::striped::Striped;
@@ -42,6 +42,8 @@ pub(super) struct OpenInode {
     pub revalidation: Revalidation,
     pub writable_handle_count: AtomicUsize,
     pub capability_removal_version: AtomicU64,
+    /// The last `close` or `fsync` has failed.
+    has_reported_failure: AtomicBool,
 }
 
 /// Each open inode with its number of handles.
@@ -81,6 +83,7 @@ impl OpenInodes {
                     revalidation: Revalidation::new(inode),
                     writable_handle_count: 0.into(),
                     capability_removal_version: u64::MAX.into(),
+                    has_reported_failure: false.into(),
                 }),
             )
         });
@@ -208,6 +211,21 @@ impl Client {
         self.get_handle(handle)?.file.read(offset, length).await
     }
 
+    /// Like [`Self::read`], for bytes that the kernel does not cache. The client caches the pages of
+    /// a short read instead.
+    pub async fn read_directly(
+        &self,
+        handle: FileHandle,
+        offset: u64,
+        length: usize,
+    ) -> Result<Bytes> {
+        let (file, start) = (&self.get_handle(handle)?.file, offset as usize % PAGE_LENGTH);
+        file.cache_short_reads();
+        let end = start + length;
+        let pages = file.read(offset - start as u64, end.next_multiple_of(PAGE_LENGTH)).await?;
+        Ok(pages.slice(start.min(pages.len())..end.min(pages.len())))
+    }
+
     pub async fn write(&self, handle: FileHandle, offset: u64, data: &[u8]) -> Result<()> {
         self.get_writable_handle(handle)?.file.write(offset, data).await
     }
@@ -256,7 +274,9 @@ impl Client {
 
     pub async fn fsync(&self, handle: FileHandle) -> Result<()> {
         let handle = self.get_handle(handle)?;
-        self.save_after_logs(&handle, handle.file.sync()).await
+        let result = self.save_after_logs(&handle, handle.file.sync()).await;
+        let has_loss = self.0.metadata.page_cache.replace_unreported_loss(handle.inode.id, false);
+        result.and(if has_loss { Err(Errno::Io.into()) } else { Ok(()) })
     }
 
     /// Runs `save`, and succeeds only if the logged changes that precede it are saved too.
@@ -271,6 +291,7 @@ impl Client {
         let other_marks = marks.iter().filter(|mark| mark.shard != inode.id.get_shard());
         other_marks.for_each(|mark| metadata.start_sending(*mark));
         let result = save.await;
+        inode.has_reported_failure.store(result.is_err(), Ordering::SeqCst);
         result.and(metadata.wait_for_marks(&marks).await)
     }
 
@@ -295,6 +316,10 @@ impl Client {
         let client = self.clone();
         let release = async move {
             let result = handle.file.flush().await;
+            // The kernel discards the result.
+            if result.is_err() && !handle.inode.has_reported_failure.load(Ordering::SeqCst) {
+                client.0.metadata.page_cache.replace_unreported_loss(handle.inode.id, true);
+            }
             client.free_handle(&handle);
             result
         };

@@ -1,4 +1,4 @@
-//! Detects that a file is larger or smaller than the kernel believes.
+//! Detects that a file is larger than the kernel believes.
 //!
 //! `splice` and page faults end at the kernel's size without asking for a newer one. The kernel also
 //! pads the last page with zeros. When a reply carries a larger size, it sets the size first and
@@ -20,8 +20,6 @@ const SIZE_LOCK_TIMEOUT: Tunable = Tunable::from_secs(1);
 pub(super) struct Padding {
     /// The kernel's size is at least this, and no padding starts below it.
     start: AtomicU64,
-    /// The kernel's size is at most this.
-    end: AtomicU64,
     has_readers: AtomicBool,
     /// Keeps a notification from raising the size after a truncation has lowered it.
     size_lock: tokio::sync::Mutex<()>,
@@ -29,12 +27,7 @@ pub(super) struct Padding {
 
 impl Padding {
     pub fn new(size: u64) -> Self {
-        Self {
-            start: size.into(),
-            end: size.into(),
-            has_readers: false.into(),
-            size_lock: Default::default(),
-        }
+        Self { start: size.into(), has_readers: false.into(), size_lock: Default::default() }
     }
 
     pub fn record_reader(&self) {
@@ -52,18 +45,15 @@ impl Padding {
     /// A reply tells the kernel that the file ends at `size`.
     pub fn record_max_size(&self, size: u64) {
         self.start.fetch_min(size, SeqCst);
-        self.end.fetch_max(size, SeqCst);
     }
 
     /// The kernel knows that the file has at least `size` bytes.
     pub fn record_min_size(&self, size: u64) {
         self.start.fetch_max(size, SeqCst);
-        self.end.fetch_max(size, SeqCst);
     }
 
     pub fn record_truncation(&self, size: u64) {
         self.start.store(size, SeqCst);
-        self.end.store(size, SeqCst);
     }
 
     /// Runs `truncation`, which sets `size`.
@@ -89,7 +79,7 @@ impl Client {
     /// The part of the open file `inode` that can lie beyond the kernel's size.
     pub fn find_growth(&self, inode: InodeId) -> Option<Range<u64>> {
         let old_size = self.0.open_inodes.find(inode)?.padding.get_start();
-        let new_size = self.0.files.reopen(inode)?.get_overlaid_inode().0.size;
+        let new_size = self.find_open_size(inode)?;
         (old_size < new_size).then_some(old_size..new_size)
     }
 
@@ -98,13 +88,9 @@ impl Client {
         self.find_padding(inode).is_some() && self.find_growth(inode).is_some()
     }
 
-    /// True if the kernel can still have the size that the open file `inode` had before another client
-    /// truncated it. While the file is being written, the kernel ignores each reply with the new size.
-    pub fn has_shrunk(&self, inode: InodeId) -> bool {
-        let file = self.0.open_inodes.find(inode).zip(self.0.files.reopen(inode));
-        file.is_some_and(|(open, file)| {
-            open.padding.end.load(SeqCst) > file.get_overlaid_inode().0.size
-        })
+    /// The size of the open file `inode`, with the uncommitted changes.
+    pub fn find_open_size(&self, inode: InodeId) -> Option<u64> {
+        Some(self.0.files.reopen(inode)?.get_overlaid_inode().0.size)
     }
 
     /// Passes the size of the open file `inode` to `raise`, unless the kernel has it. The kernel must have

@@ -5,7 +5,7 @@
 
 use std::ops::Range;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering::SeqCst};
+use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize, Ordering::SeqCst};
 
 use bytes::Bytes;
 use futures::FutureExt;
@@ -37,6 +37,8 @@ struct PageLoad {
 pub(super) struct Mappings {
     /// The handles that allow a writable mapping. A mapping keeps its handle open.
     pub handle_count: AtomicUsize,
+    /// False from the open of the first such handle, which drops all pages, until the kernel fills one.
+    has_pages: AtomicBool,
     /// Each page of the kernel includes the commits up to this data version.
     pub min_page_version: AtomicU64,
     /// Held for writing while a direct change is applied and recorded.
@@ -79,6 +81,7 @@ impl Mappings {
     pub fn new(inode: &Inode) -> Self {
         Self {
             handle_count: AtomicUsize::new(0),
+            has_pages: AtomicBool::new(true),
             min_page_version: inode.data_version.into(),
             ordering: RwLock::default(),
             stale_ranges: Mutex::default(),
@@ -96,7 +99,12 @@ impl Mappings {
         size > 0 && self.is_mappable()
     }
 
+    fn record_page(&self) {
+        self.has_pages.store(true, SeqCst);
+    }
+
     fn begin_load(&self, thread_id: u32, range: Range<u64>) {
+        self.record_page();
         let mut loads = self.recent_loads.lock();
         let id = self.next_id.fetch_add(1, SeqCst);
         loads.push(PageLoad { id, thread_id, range });
@@ -139,6 +147,7 @@ impl Client {
         let is_first = !handle.is_mappable.swap(true, SeqCst)
             && mappings.handle_count.fetch_add(1, SeqCst) == 0;
         if is_first {
+            mappings.has_pages.store(false, SeqCst);
             mappings.min_page_version.fetch_max(handle.file.get_data_version(), SeqCst);
         }
         Ok(!is_first)
@@ -147,8 +156,14 @@ impl Client {
     /// The size of `inode`, if the kernel can have pages of it that it has not written back.
     pub fn find_mapped_size(&self, inode: InodeId) -> Option<u64> {
         let open = self.0.open_inodes.find(inode)?;
-        let size = self.0.files.reopen(inode)?.get_overlaid_inode().0.size;
+        let size = self.find_open_size(inode)?;
         open.mappings.can_have_dirty_pages(size).then_some(size)
+    }
+
+    /// True if `inode` can be mapped writably, and the kernel has filled a page of it since then.
+    pub fn has_mapped_pages(&self, inode: InodeId) -> bool {
+        let open = self.0.open_inodes.find(inode);
+        open.is_some_and(|open| open.mappings.is_mappable() && open.mappings.has_pages.load(SeqCst))
     }
 
     /// The open files that a handle allows to be mapped writably.
@@ -169,6 +184,10 @@ impl Client {
         handle.inode.padding.record_reader();
         let range = offset..offset.saturating_add(length as u64);
         handle.inode.mappings.begin_load(thread_id, range.clone());
+        if handle.inode.mappings.is_mappable() {
+            // Without the lease, the write-back is still merged with the commits of other clients.
+            drop(Box::pin(self.lease_mapped_pages(handle.inode.id)).await);
+        }
         let data_version = handle.file.get_data_version();
         loop {
             let data = handle.file.read(offset, length).await?;
@@ -194,6 +213,7 @@ impl Client {
     ) -> Result<()> {
         let open = self.get_handle(handle)?;
         let data_version = open.file.get_data_version();
+        open.inode.mappings.record_page();
         self.write(handle, offset, data).await?;
         self.0.page_bases.record_write(open.inode.id, Some(data_version), offset, data);
         Ok(())

@@ -1,14 +1,14 @@
 //! Lets the next read of an open file see every commit that another client has completed.
 //!
 //! The lease of a file's directory proves that there is no such commit. A busy directory has no lease, so
-//! a file that keeps being found unchanged gets one of its own data.
+//! a file that keeps being found unchanged gets one of its own data. So does a file with mapped pages.
 
 use std::sync::Arc;
 use std::sync::atomic::Ordering::SeqCst;
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use stripefold_platform::Instant;
+use stripefold_platform::{BoxFuture, Instant};
 use stripefold_protocol::metadata::LeaseKey;
 use stripefold_protocol::timing::Tunable;
 use stripefold_protocol::{Inode, InodeId, Result, Timestamp};
@@ -21,6 +21,8 @@ use crate::{AttributeReply, FileHandle};
 const MIN_UNCHANGED_QUERY_COUNT: u32 = 8;
 /// A query also requests the lease of the directory, under which the kernel reads without a request.
 const DIRECTORY_LEASE_INTERVAL: Tunable = Tunable::from_secs(1);
+/// A revocation can overtake a grant.
+const MAX_GRANT_ATTEMPTS: usize = 3;
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum RevalidationCause {
@@ -40,8 +42,8 @@ struct DataLease {
 
 pub(super) struct Revalidation {
     lease: Mutex<DataLease>,
-    /// Held while the kernel's pages are being dropped.
-    reload_lock: tokio::sync::Mutex<()>,
+    /// Held while the kernel's pages are being dropped. Has the file's failure count at the last drop.
+    reload_lock: tokio::sync::Mutex<u64>,
     /// The mtime in the last reply.
     pub kernel_mtime: Mutex<Timestamp>,
 }
@@ -98,6 +100,46 @@ impl Client {
         Ok(())
     }
 
+    /// Only the first call has an effect.
+    pub fn set_page_invalidation(
+        &self,
+        invalidate_pages: impl Fn(InodeId) -> BoxFuture<'static, ()> + Send + Sync + 'static,
+    ) {
+        self.0.metadata.page_cache.invalidation.get_or_init(|| Box::new(invalidate_pages));
+    }
+
+    /// Makes another client's commit to `id` wait until the kernel has dropped the pages that it loads
+    /// from now on. A later store to a stale page would be invisible if it restored the old bytes.
+    pub async fn lease_mapped_pages(&self, id: InodeId) -> Result<()> {
+        let (metadata, shard, key) = (&self.0.metadata, id.get_shard(), LeaseKey::Contents(id));
+        let Some((open, file)) = self.0.open_inodes.find(id).zip(self.0.files.reopen(id)) else {
+            return Ok(());
+        };
+        if !self.has_mapped_pages(id)
+            || metadata.page_cache.invalidation.get().is_none()
+            || !self.get_cluster().get_map().is_version_active(4)
+        {
+            return Ok(());
+        }
+        let find_grant = || metadata.access_cache(shard, |cache| cache.find_grant_index(key));
+        for _ in 0..MAX_GRANT_ATTEMPTS {
+            if find_grant().is_some() {
+                break;
+            }
+            let session = metadata.get_session(shard).await?;
+            metadata.verify_session(&session, metadata.create_deadline()).await?;
+            open.revalidation.lease.lock().is_requested = true;
+            metadata.access_cache(shard, |cache| cache.request_urgent_grant(key));
+            metadata.wait_for_lease_answers(shard, &[key]).await;
+        }
+        let grant = find_grant();
+        if grant.is_none() || grant != open.revalidation.lease.lock().confirmed_grant {
+            file.revalidate(metadata.fetch_inode(id).await?);
+            open.revalidation.lease.lock().confirmed_grant = grant;
+        }
+        Ok(())
+    }
+
     /// Call it when the last handle of `inode` is freed.
     pub(super) fn release_data_lease(&self, inode: &OpenInode) {
         if inode.revalidation.lease.lock().is_requested {
@@ -130,8 +172,9 @@ impl Client {
             return Ok(());
         };
         let page_cache = &self.0.metadata.page_cache;
-        let _reload_lock = open.revalidation.reload_lock.lock().await;
-        if file.has_lost_writes() {
+        let mut seen_failure_count = open.revalidation.reload_lock.lock().await;
+        let failure_count = file.get_failure_count();
+        if std::mem::replace(&mut *seen_failure_count, failure_count) != failure_count {
             page_cache.discard_version(id);
         }
         let data_version = file.get_data_version();

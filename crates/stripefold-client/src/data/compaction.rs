@@ -129,7 +129,7 @@ impl Context {
     async fn rewrite_run(&self, view: &ExtentView, run: Range<u64>) -> Result<()> {
         let &Inode { id: inode, data_version, .. } = view.get_inode();
         let deadline = self.compute_deadline();
-        let data = concatenate(self.read_extents(view, run.clone(), deadline).await?);
+        let data = concatenate(self.read_extents(view, run.clone(), false, deadline).await?);
         let session = self.metadata.get_session(inode.get_shard()).await?;
         let stored = store_data(self, &session, &data, deadline, SpaceClass::Unreserved).await?;
         if !is_committable(&stored, &self.nodes, &session) {

@@ -1,5 +1,5 @@
-//! Bytes that the kernel's page cache lacks: small files that this client has written, since direct
-//! writes bypass it, and small files of clones, since it keeps each clone's pages apart.
+//! Bytes that the kernel's page cache lacks: small direct writes and reads, which bypass it,
+//! and small files of clones, since it keeps each clone's pages apart.
 //!
 //! The bytes under one id are immutable, so an entry is never stale.
 

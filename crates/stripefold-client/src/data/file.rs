@@ -43,6 +43,7 @@ pub(super) struct FileState {
     pub last_failure: Option<Error>,
     pub pages: ExtentCache,
     pub streams: StreamDetector,
+    pub should_cache_short_reads: bool,
     pub quotas: Option<super::quota::FileQuotas>,
 }
 
@@ -71,6 +72,7 @@ impl File {
                 last_failure: None,
                 pages: ExtentCache::default(),
                 streams: StreamDetector::default(),
+                should_cache_short_reads: false,
                 quotas: None,
             }),
             context,

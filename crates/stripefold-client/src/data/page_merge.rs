@@ -139,6 +139,10 @@ impl Batch {
 }
 
 impl OpenFile {
+    pub fn get_failure_count(&self) -> u64 {
+        self.file.state.lock().failure_count
+    }
+
     /// Reports `error` like a failed commit, to each descriptor that is open.
     pub fn record_lost_stores(&self, error: &Error) {
         self.file.record_failure(&mut self.file.state.lock(), error);

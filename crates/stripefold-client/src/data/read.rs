@@ -6,18 +6,27 @@ use std::sync::Arc;
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
 use stripefold_platform::{Backoff, Instant};
+use stripefold_protocol::clients::FenceReason;
 use stripefold_protocol::timing::Tunable;
 use stripefold_protocol::{Error, Extent, ExtentData, Result};
 use stripefold_stripes::{Piece, REFUSAL_TIMEOUT, concatenate, read_piece};
 
-use super::Context;
 use super::extents::ExtentView;
 use super::file::File;
+use super::{Context, OpenFile};
 use crate::pauses::retry_after_pauses;
 
 /// How long a file that stays open is read without checking for other clients' commits.
 const MAX_INODE_AGE: Tunable = Tunable::from_secs(1);
 const MAX_CONCURRENT_PIECES: usize = 64;
+/// Readahead serves longer reads well, and one stream would evict all other entries.
+const MAX_SHORT_READ_LENGTH: u64 = 128 << 10;
+
+impl OpenFile {
+    pub fn cache_short_reads(&self) {
+        self.file.state.lock().should_cache_short_reads = true;
+    }
+}
 
 impl File {
     pub(super) async fn read(self: &Arc<Self>, range: Range<u64>) -> Result<Bytes> {
@@ -34,7 +43,10 @@ impl File {
         if has_appends {
             // Only the commit determines the offsets of appended bytes.
             self.commit().await?;
-        } else if needs_revalidation {
+        } else if needs_revalidation
+            // A fenced client still loads pages, since a failure would be a SIGBUS.
+            && self.context.metadata.find_fence() != Some(FenceReason::LostChanges)
+        {
             self.revalidate(&self.context.metadata.get_inode(self.id).await?);
         }
         // Taken first, so that a change that is committed in between is in both parts.
@@ -67,18 +79,28 @@ impl File {
         range: Range<u64>,
         can_extents_change: bool,
     ) -> Result<Bytes> {
+        let read = |deadline| self.read_stripes_until(range.clone(), can_extents_change, deadline);
+        retry_after_pauses(&self.context.runtime, &mut self.context.compute_deadline(), read).await
+    }
+
+    async fn read_stripes_until(
+        &self,
+        range: Range<u64>,
+        can_extents_change: bool,
+        deadline: Instant,
+    ) -> Result<Bytes> {
         let runtime = &self.context.runtime;
-        let mut deadline = self.context.compute_deadline();
         let mut refusal_deadline = None;
         let (mut parts, mut position, mut backoff) = (Vec::new(), range.start, Backoff::FOREGROUND);
         let mut view = self.get_extent_view(position).await?;
         self.cache_staged_view(&view).await;
         self.read_ahead(&view, &range);
+        let should_cache = range.end - range.start < MAX_SHORT_READ_LENGTH
+            && self.state.lock().should_cache_short_reads;
         loop {
             let size = view.get_inode().size;
             let end = range.end.min(size).min(view.get_range().end).max(position);
-            let read = |deadline| self.context.read_extents(&view, position..end, deadline);
-            match retry_after_pauses(runtime, &mut deadline, read).await {
+            match self.context.read_extents(&view, position..end, should_cache, deadline).await {
                 Ok(new_parts) => {
                     parts.extend(new_parts);
                     position = end;
@@ -105,7 +127,8 @@ impl File {
                     }
                     backoff.wait(runtime).await;
                     // The stripe can have been overwritten or compacted, and then deleted.
-                    if can_extents_change && matches!(error, Error::Unavailable(_)) {
+                    if can_extents_change && matches!(error, Error::Unavailable(_) | Error::Timeout)
+                    {
                         let version = view.get_inode().version;
                         view = self.refetch_extent_view(position).await?;
                         refusal_deadline.take_if(|_| view.get_inode().version != version);
@@ -127,6 +150,7 @@ impl Context {
         &self,
         view: &ExtentView,
         range: Range<u64>,
+        should_cache: bool,
         deadline: Instant,
     ) -> Result<Vec<Bytes>> {
         let create_hole = |length: u64| Part::Ready(vec![0; length as usize].into());
@@ -156,8 +180,9 @@ impl Context {
             self.prefetch_shared_spans(&parts);
         }
         let inode = view.get_inode();
-        let is_shared = inode.is_from_image && inode.size <= self.cloned_ranges.max_length as u64;
-        let reads = stream::iter(parts).map(|part| self.read_part(part, is_shared, deadline));
+        let should_cache = should_cache
+            || inode.is_from_image && inode.size <= self.cloned_ranges.max_length as u64;
+        let reads = stream::iter(parts).map(|part| self.read_part(part, should_cache, deadline));
         reads.buffered(MAX_CONCURRENT_PIECES).try_collect().await
     }
 
@@ -173,7 +198,7 @@ impl Context {
         }
     }
 
-    async fn read_part(&self, part: Part, is_shared: bool, deadline: Instant) -> Result<Bytes> {
+    async fn read_part(&self, part: Part, should_cache: bool, deadline: Instant) -> Result<Bytes> {
         let piece = match part {
             Part::Ready(bytes) => return Ok(bytes),
             Part::Stored(piece) => piece,
@@ -182,7 +207,7 @@ impl Context {
             Some(bytes) => bytes,
             None => self.fetch_piece(piece, deadline).await?,
         };
-        if is_shared {
+        if should_cache {
             self.cloned_ranges.insert(piece.stripe.id, piece.start, &bytes);
         }
         Ok(bytes)

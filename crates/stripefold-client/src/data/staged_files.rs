@@ -52,7 +52,7 @@ impl File {
             && view.get_range() == (0..u64::MAX)
             && view.iterate(0..inode.size).all(is_inline)
             && let Ok(parts) =
-                context.read_extents(view, 0..inode.size, context.compute_deadline()).await
+                context.read_extents(view, 0..inode.size, false, context.compute_deadline()).await
         {
             cache.insert_file(inode, concatenate(parts));
         }

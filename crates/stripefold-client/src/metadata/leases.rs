@@ -107,11 +107,7 @@ impl Metadata {
     }
 
     /// Returns once none of `keys` is being requested from `shard`.
-    pub(super) async fn wait_for_lease_answers(
-        self: &Arc<Self>,
-        shard: ShardId,
-        keys: &[LeaseKey],
-    ) {
+    pub async fn wait_for_lease_answers(self: &Arc<Self>, shard: ShardId, keys: &[LeaseKey]) {
         loop {
             let answered = self.get_shard(shard).leases_answered.notified();
             if !self
@@ -148,6 +144,18 @@ impl Metadata {
                     while metadata.drain_inode_log(session.shard, &[directory]).await
                         == Err(Error::Timeout)
                     {}
+                }
+                if let LeaseKey::Contents(id) = revocation.key
+                    && let Some(invalidate_pages) = metadata.page_cache.invalidation.get()
+                {
+                    // Two mounts can wait for each other, if each is truncating the file.
+                    let timeout = metadata.cluster.get_settings().lease_term / 2;
+                    drop(
+                        metadata
+                            .get_runtime()
+                            .run_with_timeout(timeout, invalidate_pages(id))
+                            .await,
+                    );
                 }
                 revocation
             }

@@ -16,7 +16,7 @@ use stripefold_protocol::metadata::{
     SessionHandle, SessionTerms, Versioned,
 };
 use stripefold_protocol::timing::{Tunable, add_drift_margin, compute_idle_renewal_interval};
-use stripefold_protocol::{CacheId, Error, InodeId, Result, SessionId};
+use stripefold_protocol::{CacheId, Error, FileKind, InodeId, Result, SessionId};
 use tokio::sync::Notify;
 use tokio::sync::futures::OwnedNotified;
 
@@ -345,13 +345,22 @@ impl Leader {
         request: AcquireLeases,
     ) -> Result<Vec<Option<Grant>>> {
         let AcquireLeases { session, cache, keys: requested_keys, urgent_keys } = request;
-        let is_eligible: Vec<bool> = {
+        let mut is_eligible: Vec<bool> = {
             let (contention, now) = (self.contention.lock(), self.runtime.now());
             let is_eligible = |key: &LeaseKey| {
                 contention.should_grant(now, *key, cache, urgent_keys.contains(key))
             };
             requested_keys.iter().map(is_eligible).collect()
         };
+        // A client with mapped pages needs the lease of a contended file most.
+        for (key, is_eligible) in requested_keys.iter().zip(&mut is_eligible) {
+            if let (LeaseKey::Contents(id), false) = (*key, *is_eligible)
+                && urgent_keys.contains(key)
+            {
+                let inode = self.read(|reader| reader.read_inode(id))?;
+                *is_eligible = inode.is_some_and(|inode| inode.kind == FileKind::Regular);
+            }
+        }
         let keys: Vec<_> = requested_keys
             .iter()
             .zip(&is_eligible)

@@ -108,7 +108,11 @@ impl Thread {
     }
 
     /// `may_open` and `fuse_open`.
-    async fn open_inode(&self, inode: &Arc<KernelInode>, flags: i32) -> Result<Arc<KernelFile>> {
+    pub(super) async fn open_inode(
+        &self,
+        inode: &Arc<KernelInode>,
+        flags: i32,
+    ) -> Result<Arc<KernelFile>> {
         self.check_permission(inode).await?;
         let reply =
             self.send_request(Message::new(Opcode::Open, inode.id, &[flags as u64])).await?;
@@ -198,7 +202,7 @@ impl Thread {
     /// `pread`, with `fuse_cache_read_iter` and `filemap_read`, or `fuse_direct_io`.
     pub async fn read_range(&self, file: &KernelFile, range: Range<usize>) -> Result<Vec<u8>> {
         self.run_system_call((libc::SYS_pread64, 0), async {
-            let (kernel, inode, mut data) = (&self.kernel, &file.inode, Vec::new());
+            let (kernel, inode) = (&self.kernel, &file.inode);
             if file.is_direct() {
                 kernel.write_back_pages(inode, range.clone()).await?;
                 let message = file.encode_read(range.start, range.len(), true);
@@ -207,12 +211,32 @@ impl Thread {
             if kernel.has_flag(InitFlags::FUSE_AUTO_INVAL_DATA) || range.end > inode.get_size() {
                 self.update_attributes(inode, SIZE, Some(file.handle)).await?;
             }
-            while range.start + data.len() < range.end.min(inode.get_size()) {
-                let offset = range.start + data.len();
-                let page = self.load_page(file, offset).await?;
-                data.extend(page.read_bytes(offset..range.end.min(inode.get_size())));
-            }
-            Ok(data)
+            self.read_pages(file, range).await
+        })
+        .await
+    }
+
+    /// `filemap_splice_read`, which uses the pages and the size without a request.
+    pub async fn splice_range(&self, file: &KernelFile, range: Range<usize>) -> Result<Vec<u8>> {
+        self.run_system_call((libc::SYS_splice, 0), self.read_pages(file, range)).await
+    }
+
+    async fn read_pages(&self, file: &KernelFile, range: Range<usize>) -> Result<Vec<u8>> {
+        let (inode, mut data) = (&file.inode, Vec::new());
+        while range.start + data.len() < range.end.min(inode.get_size()) {
+            let offset = range.start + data.len();
+            let page = self.load_page(file, offset).await?;
+            data.extend(page.read_bytes(offset..range.end.min(inode.get_size())));
+        }
+        Ok(data)
+    }
+
+    /// `fuse_file_llseek` with `SEEK_END`.
+    pub async fn seek_to_end(&self, file: &KernelFile) -> Result<usize> {
+        self.run_system_call((libc::SYS_lseek, 0), async {
+            let _lock = file.inode.lock.write().await;
+            self.update_attributes(&file.inode, SIZE, Some(file.handle)).await?;
+            Ok(file.inode.get_size())
         })
         .await
     }

@@ -7,6 +7,7 @@ use fuser::INodeNo;
 use stripefold_coherence::{HelperAction, HelperCall, HelperThread};
 use stripefold_protocol::{Errno, Name, Result};
 
+use super::pages::ALL_BYTES;
 use super::{Kernel, KernelInode, Path, Thread, Visibility};
 
 impl Kernel {
@@ -57,6 +58,13 @@ impl Thread {
                 let getattr = self.fetch_attributes(&inode, None);
                 let replied = self.run_system_call((libc::SYS_statx, 0), getattr).await?;
                 return Ok(replied.mode == inode.get_attributes().mode);
+            }
+            HelperAction::ReadSize(size) => _ = size.set(inode.get_size() as u64),
+            HelperAction::WriteBack(is_open) => {
+                let open = self.open_inode(&inode, libc::O_RDONLY);
+                let _file = self.run_system_call((libc::SYS_openat, 0), open).await?;
+                let _ = is_open.set(());
+                self.kernel.write_back_pages(&inode, ALL_BYTES).await?;
             }
             HelperAction::SetTimes => {
                 let setattr = self.set_attributes(&inode, None, None);

@@ -2,6 +2,7 @@
 
 mod disk_cache;
 mod failures;
+mod file_size;
 mod fixture;
 mod latency;
 mod mapped_pages;

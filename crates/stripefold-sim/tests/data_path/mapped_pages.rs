@@ -131,6 +131,33 @@ fn write_back_to_a_new_file_keeps_the_commit_that_precedes_its_first_own_commit(
     );
 }
 
+/// Returns a new file of 1 MiB, for whose data the quota has no room.
+async fn create_file_beyond_quota(fixture: &Fixture) -> (InodeId, FileHandle) {
+    let (client, limit) = (&fixture.writer, Usage { bytes: 100, ..Usage::UNLIMITED });
+    client.set_quota(InodeId::ROOT, limit).await.unwrap();
+    let (inode, handle) = fixture.create_file().await;
+    client.set_attributes(inode, Some(MIB as u64), Default::default()).await.unwrap();
+    (inode, handle)
+}
+
+#[test]
+fn loss_after_the_last_close_fails_the_next_fsync_once() {
+    run_test(
+        1,
+        |_| {},
+        async |fixture| {
+            let (client, (inode, handle)) =
+                (&fixture.writer, create_file_beyond_quota(fixture).await);
+            client.flush(handle, 0).await.unwrap();
+            client.write_back_pages(handle, 0, &fixture.generate_data(MIB)).await.unwrap();
+            client.release(handle).await.unwrap_err();
+            let handle = open_file(client, inode).await;
+            assert_eq!(client.fsync(handle).await, Err(Errno::Io.into()));
+            client.fsync(handle).await.unwrap();
+        },
+    );
+}
+
 #[test]
 fn refused_write_back_fails_the_close_of_each_writer_and_of_no_reader() {
     run_test(
@@ -138,12 +165,7 @@ fn refused_write_back_fails_the_close_of_each_writer_and_of_no_reader() {
         |_| {},
         async |fixture| {
             let client = &fixture.writer;
-            client
-                .set_quota(InodeId::ROOT, Usage { bytes: 100, ..Usage::UNLIMITED })
-                .await
-                .unwrap();
-            let (inode, first_handle) = fixture.create_file().await;
-            client.set_attributes(inode, Some(MIB as u64), Default::default()).await.unwrap();
+            let (inode, first_handle) = create_file_beyond_quota(fixture).await;
             let handle = open_mappable_file(client, inode).await;
             let reader_handle = client.open(inode, OpenOptions::default()).await.unwrap().handle;
             client.write_back_pages(handle, 0, &fixture.generate_data(MIB)).await.unwrap();

@@ -2,7 +2,7 @@
 
 use std::fs::{self, File};
 use std::io::{ErrorKind, Read, Write};
-use std::os::unix::fs::{MetadataExt, PermissionsExt};
+use std::os::unix::fs::{FileExt, MetadataExt, OpenOptionsExt, PermissionsExt};
 use std::path::Path;
 use std::sync::Mutex;
 use std::sync::atomic::AtomicUsize;
@@ -145,7 +145,7 @@ fn read_ends_at_the_remote_truncation_of_a_file_that_is_being_written() {
     let cluster = TestCluster::start();
     let [a, b] = cluster.get_mounts().map(|mount| mount.join("file"));
     let file = File::create(&a).unwrap();
-    let write = |_, _| std::os::unix::fs::FileExt::write_all_at(&file, b"x", 0).unwrap();
+    let write = |_, _| file.write_all_at(b"x", 0).unwrap();
     repeat_during(2, write, || {
         for length in [20_000, 10].repeat(30) {
             let (mut remote_file, expected) = (open_read_write(&b), vec![b'x'; length]);
@@ -491,4 +491,96 @@ fn concurrent_readers_never_see_an_older_version_than_the_last_close() {
             thread::sleep(Duration::from_millis(10));
         }
     });
+}
+
+#[test]
+fn end_of_a_file_follows_a_remote_truncation_while_others_call_stat() {
+    let cluster = TestCluster::start();
+    let [a, b] = cluster.get_mounts().map(|mount| mount.join("file"));
+    let (file, remote_file) = (open_read_write(&a), open_read_write(&b));
+    let read_end = |round: usize| match round % 3 {
+        0 => rustix::fs::seek(&file, rustix::fs::SeekFrom::End(0)).unwrap() as usize,
+        1 => splice_file(&File::open(&a).unwrap()).len(),
+        _ => {
+            rustix::fs::flock(&file, rustix::fs::FlockOperation::LockShared).unwrap();
+            splice_file(&file).len()
+        }
+    };
+    repeat_during(
+        2,
+        |_, _| _ = fs::metadata(&a).unwrap(),
+        || {
+            for round in 0..30 {
+                for length in [20_000, 1000] {
+                    remote_file.write_all_at(&vec![1; length], 0).unwrap();
+                    remote_file.set_len(length as u64).unwrap();
+                    assert_eq!(read_end(round), length, "round {round}");
+                }
+            }
+        },
+    );
+}
+
+/// Reads through the page cache, without a revalidation.
+fn splice_file(file: &File) -> Vec<u8> {
+    let (mut reader, writer) = std::io::pipe().unwrap();
+    rustix::fs::sendfile(writer, file, Some(&mut 0), 32 << 10).unwrap();
+    let mut data = Vec::new();
+    reader.read_to_end(&mut data).unwrap();
+    data
+}
+
+#[test]
+fn sendfile_is_current_after_a_read_through_a_direct_descriptor() {
+    let cluster = TestCluster::start();
+    let [a, b] = cluster.get_mounts().map(|mount| mount.join("file"));
+    save_file(&b, [0]).unwrap();
+    let file = File::options().read(true).append(true).open(&a).unwrap();
+    for value in 1..10 {
+        save_file(&b, vec![value; value.into()]).unwrap();
+        file.read_exact_at(&mut [0], 0).unwrap();
+        assert_eq!(splice_file(&file), vec![value; value.into()]);
+    }
+}
+
+#[test]
+fn appends_are_atomic_after_fcntl_has_set_the_flag() {
+    const RECORD_LENGTH: usize = 3000;
+    let cluster = TestCluster::start();
+    let paths = cluster.get_mounts().map(|mount| mount.join("log"));
+    let append_records = |index: usize| {
+        let mut options = File::options();
+        options.read(true).write(true).create(true).custom_flags(libc::O_DSYNC);
+        let mut file = options.open(&paths[index]).unwrap();
+        rustix::fs::fcntl_setfl(&file, rustix::fs::OFlags::APPEND).unwrap();
+        (0..50).for_each(|_| file.write_all(&[index as u8; RECORD_LENGTH]).unwrap());
+    };
+    run_concurrently(|| append_records(0), || append_records(1));
+    let content = fs::read(&paths[0]).unwrap();
+    assert_eq!(content.len(), 100 * RECORD_LENGTH);
+    assert!(content.chunks(RECORD_LENGTH).all(|record| record == [record[0]; RECORD_LENGTH]));
+}
+
+#[test]
+#[should_panic(expected = "wrong position")]
+fn known_issue_position_after_an_append_includes_the_appends_of_other_mounts() {
+    let cluster = TestCluster::start();
+    let [a, b] = cluster.get_mounts().map(|mount| mount.join("log"));
+    let mut file = File::options().append(true).create(true).open(a).unwrap();
+    save_file(b, b"first").unwrap();
+    file.write_all(b"second").unwrap();
+    assert_eq!(rustix::fs::tell(&file).unwrap(), 11, "wrong position");
+}
+
+#[test]
+#[should_panic(expected = "stale sendfile")]
+fn known_issue_sendfile_of_an_open_descriptor_sees_the_close_of_another_mount_at_once() {
+    let cluster = TestCluster::start();
+    let [a, b] = cluster.get_mounts().map(|mount| mount.join("file"));
+    save_file(&b, [0]).unwrap();
+    let file = File::open(a).unwrap();
+    for value in 1..100 {
+        save_file(&b, [value]).unwrap();
+        assert_eq!(splice_file(&file), [value], "stale sendfile");
+    }
 }

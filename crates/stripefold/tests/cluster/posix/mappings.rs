@@ -167,7 +167,8 @@ fn killed_mount_exits_while_an_invalidation_waits_for_a_page_needs_root() {
     let cluster = TestCluster::configure().with_setting("request_timeout=10min").start();
     let [a, b] = cluster.get_mounts();
     save_file(b.join("file"), generate_content(0, 8 << 20)).unwrap();
-    let (file, mount_id) = (open_read_write(a.join("file")), cluster.get_process("mount-0").pid);
+    let (file, mount_id) =
+        (File::open(a.join("file")).unwrap(), cluster.get_process("mount-0").pid);
     (0..8).for_each(|index| cluster.pause_process(&format!("storage-{index}")));
     let is_blocked = |thread: &fs::DirEntry| {
         fs::read_to_string(thread.path().join("status")).is_ok_and(|text| text.contains("\tD ("))
@@ -176,8 +177,15 @@ fn killed_mount_exits_while_an_invalidation_waits_for_a_page_needs_root() {
     let children = fs::read_to_string(format!("/proc/{0}/task/{0}/children", mount_id.unwrap()));
     let process_ids = format!("{} {}", mount_id.unwrap(), children.unwrap_or_default());
     std::thread::scope(|scope| {
-        let reader = scope.spawn(|| File::open(a.join("file"))?.read_at(&mut [0], 4 << 20));
-        scope.spawn(|| while file.metadata().is_ok() {});
+        let reader = scope.spawn(|| file.read_at(&mut [0], 4 << 20));
+        // Each commit of the other mount makes this one drop its pages.
+        scope.spawn(|| {
+            let remote_file = open_read_write(b.join("file"));
+            while file.metadata().is_ok() {
+                remote_file.set_len(8 << 20).unwrap();
+                std::thread::sleep(std::time::Duration::from_millis(100));
+            }
+        });
         let mut blocked_count = 0;
         wait_until("a thread of the mount stays blocked", || {
             let mut threads = (process_ids.split_whitespace())
@@ -189,4 +197,84 @@ fn killed_mount_exits_while_an_invalidation_waits_for_a_page_needs_root() {
         cluster.kill_process("mount-0");
         reader.join().unwrap().unwrap_err();
     });
+}
+
+#[test]
+fn stat_keeps_the_pages_that_a_direct_read_is_filling() {
+    read_directly_into_mapping(|path, file| {
+        fs::metadata(path).unwrap();
+        file.metadata().unwrap();
+    });
+}
+
+#[test]
+#[should_panic(expected = "the bytes of the read are lost")]
+fn known_issue_second_mapping_keeps_the_pages_that_a_direct_read_is_filling() {
+    read_directly_into_mapping(|_, file| drop(SharedMapping::new(file, 1, false).unwrap()));
+}
+
+/// Calls `access_target` with the path and a descriptor of the mapped file during the read.
+fn read_directly_into_mapping(access_target: impl Fn(&Path, &File)) {
+    let cluster = TestCluster::start();
+    let ([a, b], content) = (cluster.get_mounts(), generate_content(0, 256 << 10));
+    save_file(b.join("source"), &content).unwrap();
+    // A cached descriptor with `O_DIRECT` can send a GETATTR before it pins the pages.
+    let source = open_read_write(b.join("source"));
+    let (file, mapping) = create_mapped_file(&a.join("target"), content.len());
+    mapping.store_bytes(0, &vec![1; content.len()]);
+    // The read pins the pages, and then waits for the other mount.
+    cluster.pause_process("mount-1");
+    std::thread::scope(|scope| {
+        scope.spawn(|| mapping.read_from(&source));
+        for _ in 0..100 {
+            access_target(&a.join("target"), &file);
+            std::thread::sleep(std::time::Duration::from_millis(10));
+        }
+        cluster.resume_process("mount-1");
+    });
+    mapping.sync_pages().unwrap();
+    assert!(fs::read(b.join("target")).unwrap() == content, "the bytes of the read are lost");
+}
+
+#[test]
+fn sigterm_saves_the_stores_to_an_open_mapping() {
+    let cluster = TestCluster::start();
+    let [a, b] = cluster.get_mounts();
+    let (_file, mapping) = create_mapped_file(&a.join("file"), 5);
+    mapping.store_bytes(0, b"store");
+    crate::operations::terminate_process(&cluster, "mount-0");
+    assert_eq!(fs::read(b.join("file")).unwrap(), b"store");
+}
+
+#[test]
+fn store_after_the_close_of_another_mount_replaces_its_bytes_even_with_old_values() {
+    let cluster = TestCluster::start();
+    let [a, b] = cluster.get_mounts().map(|mount| mount.join("file"));
+    let (_file, mapping) = create_mapped_file(&a, 8);
+    for _ in 0..20 {
+        mapping.store_bytes(0, b"AAAAAAAA");
+        mapping.sync_pages().unwrap();
+        let remote_file = open_read_write(&b);
+        remote_file.write_all_at(b"BBBBBBBB", 0).unwrap();
+        close_file(remote_file).unwrap();
+        mapping.store_bytes(0, b"AAAACCCC");
+        mapping.sync_pages().unwrap();
+        assert_eq!(fs::read(&b).unwrap(), b"AAAACCCC");
+    }
+}
+
+#[test]
+#[should_panic(expected = "no call has reported the loss")]
+fn known_issue_stores_after_the_last_close_are_saved_or_refused_needs_root() {
+    require_root();
+    let cluster = TestCluster::start();
+    let [a, b] = cluster.get_mounts();
+    run_cli_script(&a, "mkdir limited; stripefold quota set limited --bytes 64KiB");
+    let (file, mapping) = create_mapped_file(&a.join("limited/file"), 4 << 20);
+    close_file(file).unwrap();
+    mapping.store_bytes(0, &vec![1; 4 << 20]);
+    drop(mapping);
+    std::thread::sleep(std::time::Duration::from_secs(3));
+    let content = fs::read(b.join("limited/file")).unwrap();
+    assert!(!content.contains(&0), "no call has reported the loss");
 }

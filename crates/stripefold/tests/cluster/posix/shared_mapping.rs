@@ -2,6 +2,7 @@
 
 use std::fs::File;
 use std::io;
+use std::os::fd::AsRawFd;
 use std::sync::atomic::{AtomicU8, Ordering::Relaxed};
 
 use rustix::mm::{MapFlags, MsyncFlags, ProtFlags};
@@ -28,6 +29,13 @@ impl SharedMapping {
 
     pub fn store_bytes(&self, offset: usize, data: &[u8]) {
         self.0[offset..].iter().zip(data).for_each(|(byte, value)| byte.store(*value, Relaxed));
+    }
+
+    /// Fills the mapping with one `read` from the start of `source`.
+    pub fn read_from(&self, source: &File) {
+        let (address, length) = (self.0.as_ptr().cast_mut().cast(), self.0.len());
+        // SAFETY: the range is mapped, and atomics tolerate the change.
+        assert_eq!(unsafe { libc::pread(source.as_raw_fd(), address, length, 0) }, length as isize);
     }
 
     pub fn sync_pages(&self) -> io::Result<()> {

@@ -1,0 +1,125 @@
+//! The kernel model's size of a file that shrinks while other threads use it.
+
+use std::cell::Cell;
+use std::time::Duration;
+
+use stripefold_protocol::InodeId;
+use stripefold_sim::kernel::{KernelOptions, PAGE_SIZE, Path, Thread, Visibility};
+use stripefold_sim::{ClusterOptions, SimulatedCluster, SimulatedMount, create_location};
+use stripefold_sim_platform::Simulation;
+
+const ROUND_COUNT: usize = 16;
+const LONG_SIZE: usize = 5 * PAGE_SIZE + 100;
+const ALL_BYTES: std::ops::Range<usize> = 0..100 * PAGE_SIZE;
+
+/// Runs `test` with another mount and the file that both use, while threads append to it and `stat` it.
+fn run_on_busy_file(test: impl AsyncFn(&Thread, &Path, (&SimulatedMount, InodeId))) {
+    let test = &test;
+    for seed in 0..12 {
+        Simulation::new(seed).run(|world| async move {
+            let cluster = SimulatedCluster::start(&world, ClusterOptions::default()).await;
+            let other = cluster.add_mount("other").await;
+            let location = create_location(InodeId::ROOT, "log");
+            let inode = other.write_file(&location, &[1]).await.unwrap();
+            let options = KernelOptions {
+                visibility: [Visibility::Full, Visibility::Hidden][seed as usize % 2],
+                can_map_direct_handles: seed % 3 > 0,
+                is_direct_io_coherent: seed % 3 > 1,
+                ..KernelOptions::HEALTHY
+            };
+            let mount = cluster.with_kernel(Some(options)).add_mount("mount").await;
+            let kernel = mount.get_kernel();
+            let (path, is_done) = (Path::new(&kernel.root, "log"), Cell::new(false));
+            let [appender, observer, thread] = [(); 3].map(|()| Thread::new(kernel));
+            let append_bytes = async {
+                world.sleep(Duration::from_millis(100)).await;
+                let file =
+                    appender.open_file(&path, libc::O_WRONLY | libc::O_APPEND).await.unwrap();
+                while seed < 8 && !is_done.get() {
+                    appender.write_range(&file, 0, &[1]).await.unwrap();
+                    world.sleep(Duration::from_micros(500)).await;
+                }
+            };
+            let poll_status = async {
+                while !is_done.get() {
+                    observer.stat_path(&path).await.unwrap();
+                    world.sleep(Duration::from_micros(300)).await;
+                }
+            };
+            let run_test = async {
+                test(&thread, &path, (&other, inode)).await;
+                is_done.set(true);
+            };
+            futures::join!(append_bytes, poll_status, run_test);
+        });
+    }
+}
+
+#[test]
+fn no_call_uses_the_size_from_before_the_truncation_of_another_mount() {
+    run_on_busy_file(async |thread, path, (other, inode)| {
+        let reader = thread.open_file(path, libc::O_RDONLY).await.unwrap();
+        let writer = thread.open_file(path, libc::O_RDWR).await.unwrap();
+        let remote_file = other.open_for_writing(inode).await.unwrap();
+        let handle = remote_file.handle;
+        thread.kernel.world.sleep(Duration::from_millis(100)).await;
+        for round in 0..ROUND_COUNT {
+            other.client.write(handle, 0, &[1; LONG_SIZE]).await.unwrap();
+            other.client.fsync(handle).await.unwrap();
+            assert!(thread.read_range(&reader, ALL_BYTES).await.unwrap().len() >= LONG_SIZE);
+            other.client.set_attributes(inode, Some(100), Default::default()).await.unwrap();
+            let data = match round % 4 {
+                0 => thread.read_range(&reader, ALL_BYTES).await.unwrap(),
+                1 => {
+                    let file = thread.open_file(path, libc::O_RDONLY).await.unwrap();
+                    thread.splice_range(&file, ALL_BYTES).await.unwrap()
+                }
+                2 => {
+                    thread.read_range(&writer, 0..1).await.unwrap();
+                    thread.splice_range(&writer, ALL_BYTES).await.unwrap()
+                }
+                _ => vec![1; thread.seek_to_end(&writer).await.unwrap()],
+            };
+            // The appends that were not committed follow the 100 bytes.
+            let (length, has_zeros) = (data.len(), data.contains(&0));
+            assert!(
+                (100..PAGE_SIZE).contains(&length) && !has_zeros,
+                "[wrong data] round {round} found {length} bytes, with zeros: {has_zeros}"
+            );
+        }
+    });
+}
+
+#[test]
+fn read_that_overlaps_a_truncation_returns_no_zeros() {
+    run_on_busy_file(async |thread, path, (other, inode)| {
+        let reader = thread.open_file(path, libc::O_RDONLY).await.unwrap();
+        let (truncator, world) = (Thread::new(&thread.kernel), &thread.kernel.world);
+        let writer = truncator.open_file(path, libc::O_WRONLY).await.unwrap();
+        for round in 0..ROUND_COUNT {
+            truncator.write_range(&writer, 0, &[1; LONG_SIZE]).await.unwrap();
+            truncator.sync_file(&writer).await.unwrap();
+            let is_truncated = Cell::new(false);
+            let truncate_file = async {
+                world
+                    .sleep(world.generate_duration(Duration::ZERO..=Duration::from_millis(3)))
+                    .await;
+                if round % 2 == 0 {
+                    truncator.truncate_file(&writer, 0).await.unwrap();
+                } else {
+                    other.client.set_attributes(inode, Some(0), Default::default()).await.unwrap();
+                }
+                is_truncated.set(true);
+            };
+            let read_file = async {
+                while !is_truncated.get() {
+                    thread.kernel.reclaim_memory(1.0);
+                    let data = thread.read_range(&reader, ALL_BYTES).await.unwrap();
+                    assert!(!data.contains(&0), "[wrong data] round {round} found zeros");
+                    thread.kernel.preempt_thread().await;
+                }
+            };
+            futures::join!(truncate_file, read_file);
+        }
+    });
+}

@@ -1,0 +1,21 @@
+# `stat` discarded a direct read into a mapping
+
+Found by independent tests of the mount, run by models. While one process called `stat` on a mapped file, an `O_DIRECT` read into
+that mapping succeeded, and up to 85 of 4,096 pages were wrong.
+
+**Cause.** `stat` wrote the stores back with a notification that also drops the pages. The kernel drops even pinned ones,
+and the read then filled pages that no longer belonged to the file.
+
+**Fix.** A helper thread calls `sync_file_range` instead, also for `SEEK_DATA`, a new mtime and the return of a lock.
+The kernel would still drop the pages at the new mtime in the reply, so the mount first invalidates the attributes,
+which makes the kernel pass the reply only to `stat`.
+The periodic check also dropped the pages of a new file once, because an `ftruncate` before the first use of its handle
+left their version unconfirmed.
+
+**What remains.** Pages are still dropped under such a read by another mount's commit to the mapped file, and by the
+kernel itself at an `ftruncate` or another `mmap`. A `read` through an `O_RDWR` descriptor is direct too.
+
+**Cost.** A `stat` of a mapped file starts a helper, but no longer empties its page cache.
+
+**Test.** `stat_keeps_the_pages_that_a_direct_read_is_filling`, and for what remains
+`known_issue_second_mapping_keeps_the_pages_that_a_direct_read_is_filling`.

@@ -4,8 +4,13 @@ A model found the first through the flaky test `faults_leave_whole_targets_and_n
 with a parent in another group. If the caller's group was orphaned and had a stopped member, the job's exit made the kernel send
 `SIGHUP` to all of it. A job without a terminal now has its own group.
 
-An independent review by a model suspected the second. After `SIGKILL` of the supervisor, only its direct child died. The others kept
-using a view that the mount could then update to a later snapshot. The caller's process is now a subreaper too, and kills them.
-Nothing can do that if both are killed at once; a PID namespace could, but would change the job's process ids.
+Independent tests by a model showed the second. After `SIGKILL` of the supervisor, only its direct child died. The caller's process is
+now a subreaper too, and kills the rest. If both are killed at once, the kernel kills the job's process group through a pipe with
+`F_SETSIG`. A daemon that has left that group then survives, and so do the children of a job with a terminal. A PID namespace would end
+those too, but jobs would then have equal process ids, which tools use for unique names in shared directories.
 
-Test: `command_keeps_its_contract_for_root_and_another_user_needs_root`.
+Such a survivor, or any process with a descriptor of a finished `--local-writes` job, read the next snapshot's bytes once the mount had
+updated the view. The mount now counts a view's overlays, and `workspace run` releases one only after inotify has reported its end.
+
+Tests: `command_keeps_its_contract_for_root_and_another_user_needs_root`, `open_directory_of_a_finished_job_shows_no_later_snapshot_needs_root`,
+and for the open part `known_issue_daemon_survives_a_kill_of_both_processes`.

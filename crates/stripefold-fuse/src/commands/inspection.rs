@@ -14,7 +14,8 @@ use super::{CommandContext, MountCommand};
 
 const CONCURRENT_READ_COUNT: usize = 16;
 
-/// Fails unless the command's directory can be the lower layer of an overlay with an index.
+/// Fails unless the command's directory can be the lower layer of an overlay with an index. Its view
+/// then counts as used until [`ReleaseLayer`].
 #[derive(Serialize, Deserialize)]
 pub struct InspectLayer;
 
@@ -28,8 +29,30 @@ impl MountCommand for InspectLayer {
         ensure!(context.is_operator, "only root can mount an exact overlay");
         let tree = (context.client.find_image_tree(context.directory).await?)
             .context("it is not in a snapshot, or a file in it has a hard link outside it")?;
-        context.run_until_cancelled(inspect_tree(context, tree)).await?
+        let newest_ctime = context.run_until_cancelled(inspect_tree(context, tree)).await??;
+        change_overlay_count(context, 1);
+        Ok(newest_ctime)
     }
+}
+
+/// Reports that the kernel has destroyed one overlay of the command's directory.
+#[derive(Serialize, Deserialize)]
+pub struct ReleaseLayer;
+
+impl MountCommand for ReleaseLayer {
+    type Reply = ();
+    const NAME: &'static str = "release-layer";
+    const IS_MUTATING: bool = false;
+
+    async fn execute(self, context: &CommandContext) -> Result<()> {
+        change_overlay_count(context, -1);
+        Ok(())
+    }
+}
+
+fn change_overlay_count(context: &CommandContext, change: i64) {
+    let snapshots = &context.adapter.snapshots;
+    snapshots.change_overlay_count(context.directory, context.credentials.uid, change);
 }
 
 /// The form that the commands of release 0.3.0 send.

@@ -28,7 +28,7 @@ pub use self::channel::CommandChannel;
 pub use self::clone::{CloneSource, CloneTree, CloneTreeWithOptions};
 pub use self::context::CommandContext;
 pub use self::import::{ImportTree, RecordDecoder};
-pub use self::inspection::InspectLayer;
+pub use self::inspection::{InspectLayer, ReleaseLayer};
 pub use self::job_guards::{EndJobGuard, StartJobGuard};
 pub use self::messages::{DirectoryToken, Progress};
 pub use self::ownership::ChangeOwnership;
@@ -81,6 +81,7 @@ fn register_commands(server: &mut CommandServer) {
     server.register_command::<RemoveTemporaryTree>();
     server.register_command::<inspection::InspectSnapshot>();
     server.register_command::<InspectLayer>();
+    server.register_command::<ReleaseLayer>();
     server.register_command::<StartJobGuard>();
     server.register_command::<EndJobGuard>();
     server.register_command::<WatchWrites>();

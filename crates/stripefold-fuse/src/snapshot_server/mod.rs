@@ -106,6 +106,14 @@ impl SnapshotServer {
         Ok(Some(connection.add_view(View { key, root_node, tree, first_inode_number }).await))
     }
 
+    /// A view with overlays is never updated to another snapshot.
+    pub fn change_overlay_count(&self, directory: InodeId, uid: u32, change: i64) {
+        let key = ViewKey { directory, uid, new_owner: None };
+        for connection in self.list_connections() {
+            connection.views.lock().change_overlay_count(&key, change);
+        }
+    }
+
     fn list_connections(&self) -> Vec<Arc<Connection>> {
         let mut connections = self.connections.lock();
         connections.retain(|connection| !connection.has_ended());

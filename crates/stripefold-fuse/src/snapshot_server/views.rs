@@ -80,6 +80,9 @@ pub struct Location {
 pub struct ViewState {
     pub view: Arc<View>,
     pub directories: FxHashMap<u64, ReportedDirectory>,
+    /// The overlays that may still use the view, even after their jobs.
+    #[serde(default)]
+    overlay_count: u64,
     /// One entry of each node, with the half of its hash that is not its id.
     #[serde(skip)]
     locations: FxHashMap<u64, (u64, Location)>,
@@ -88,7 +91,7 @@ pub struct ViewState {
 impl ViewState {
     pub fn new(view: View) -> Self {
         let (directories, locations) = Default::default();
-        Self { view: view.into(), directories, locations }
+        Self { view: view.into(), directories, overlay_count: 0, locations }
     }
 
     /// Also drops the directories that no entry leads to, and the cached ranges.
@@ -149,15 +152,22 @@ impl Views {
         Some(self.list[0].view.clone())
     }
 
-    /// Removes a view that resembles `view`, and that no job or request uses.
+    /// Removes a view that resembles `view`, and that no job, overlay or request uses.
     pub fn take_predecessor(&mut self, view: &View, client: &Client) -> Option<ViewState> {
-        let is_predecessor = |ViewState { view: other, .. }: &ViewState| {
+        let is_predecessor = |ViewState { view: other, overlay_count, .. }: &ViewState| {
             other.first_inode_number.is_some_and(|number| Some(number) == view.first_inode_number)
                 && (other.key.uid, &other.key.new_owner) == (view.key.uid, &view.key.new_owner)
                 && !client.is_pinned(other.key.directory)
+                && *overlay_count == 0
                 && Arc::strong_count(other) == 1
         };
         Some(self.list.remove(self.list.iter().position(is_predecessor)?))
+    }
+
+    pub fn change_overlay_count(&mut self, key: &ViewKey, change: i64) {
+        for state in self.list.iter_mut().filter(|state| state.view.key == *key) {
+            state.overlay_count = state.overlay_count.saturating_add_signed(change);
+        }
     }
 
     pub fn evict_idle_views(&mut self, client: &Client) -> Vec<ViewState> {

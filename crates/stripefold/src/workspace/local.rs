@@ -108,7 +108,8 @@ impl LocalWorkspace {
 
     /// Spares a successor. A renamed workspace loses only its lock file, and so stays for good.
     fn remove_directory(mut self) -> Result<()> {
-        self.overlay = None;
+        // After a failure, the next snapshot only gets a new view.
+        drop(self.overlay.take().map(|(mount, lower)| lower.close_overlay(mount)));
         if !self.has_its_path()? {
             _ = rustix::fs::unlinkat(&self.directory, LOCK_FILE_NAME, AtFlags::empty());
             return Ok(());

@@ -6,8 +6,9 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
 use rustix::fs::StatVfsMountFlags;
+use rustix::fs::inotify::{self, CreateFlags, WatchFlags};
 use rustix::mount::{self, FsMountFlags, FsOpenFlags, MountAttrFlags};
-use stripefold_fuse::commands::{CommandChannel, InspectLayer, OpenSnapshot};
+use stripefold_fuse::commands::{CommandChannel, InspectLayer, OpenSnapshot, ReleaseLayer};
 use stripefold_protocol::Timestamp;
 
 use super::get_descriptor_path;
@@ -55,6 +56,18 @@ impl LowerDirectory {
         // The kernel silently omits the index if it cannot use the layers' file handles.
         ensure!(work.join("index").try_exists()?, "the kernel has refused an overlay's index");
         Ok(Overlay { mount, newest_ctime })
+    }
+
+    /// Lets the mount reuse the view for a later snapshot, unless another process keeps the overlay.
+    pub fn close_overlay(self, mount: OwnedFd) -> Result<()> {
+        // The root is never moved, so only the end of the file system sends an event.
+        let instance = inotify::init(CreateFlags::CLOEXEC)?;
+        inotify::add_watch(&instance, get_descriptor_path(&mount), WatchFlags::MOVE_SELF)?;
+        drop(mount);
+        if rustix::io::ioctl_fionread(&instance)? == 0 {
+            return Ok(());
+        }
+        self.channel.reopen_directory()?.run_command(&ReleaseLayer, drop)
     }
 }
 

@@ -135,3 +135,15 @@ fn next_connection_removes_the_mountpoint_of_a_killed_cleaner_needs_root() {
     require_root();
     run_fixture(&TestCluster::start(), "cleaner", "");
 }
+
+#[test]
+fn open_directory_of_a_finished_job_shows_no_later_snapshot_needs_root() {
+    require_root();
+    run_fixture(&TestCluster::start(), "outlived_view", "");
+}
+
+#[test]
+#[should_panic(expected = "got 'running', expected 'ended'")]
+fn known_issue_daemon_survives_a_kill_of_both_processes() {
+    run_fixture(&TestCluster::start(), "killed_command", "");
+}

@@ -12,10 +12,10 @@ use bytes::Bytes;
 use rustix::fs::{AtFlags, Dir, FileType, Mode, OFlags, SeekFrom, major, minor};
 use rustix::io::Errno;
 use stripefold_client::{ImportRecord, MAX_IMPORT_PATH_LENGTH};
+use stripefold_protocol::FileKind;
 use stripefold_protocol::metadata::NewInode;
-use stripefold_protocol::{FileKind, Timestamp};
 
-use super::{BLOCK_LENGTH, RecordSink, build_inode, encode_device};
+use super::{BLOCK_LENGTH, RecordSink, build_inode, encode_device, to_timestamp};
 
 /// For one recursion per component of the longest path.
 pub const STACK_BYTES: usize = 32 << 20;
@@ -78,9 +78,6 @@ impl Walk<'_> {
             FileType::CharacterDevice => FileKind::CharacterDevice,
             FileType::BlockDevice => FileKind::BlockDevice,
             FileType::Unknown => bail!("mode {:o} has an unknown file type", metadata.mode()),
-        };
-        let to_timestamp = |seconds: i64, nanoseconds: i64| {
-            Timestamp(i128::from(seconds) * 1_000_000_000 + i128::from(nanoseconds))
         };
         let inode = NewInode::new(kind, metadata.mode() as u16, metadata.uid(), metadata.gid());
         let mut inode = build_inode(inode, to_timestamp(metadata.mtime(), metadata.mtime_nsec()));

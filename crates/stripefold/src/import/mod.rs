@@ -59,6 +59,10 @@ fn build_inode(inode: NewInode, mtime: Timestamp) -> ImageInode {
     ImageInode::new(&inode, Vec::new(), Vec::new())
 }
 
+pub fn to_timestamp(seconds: i64, nanoseconds: i64) -> Timestamp {
+    Timestamp(i128::from(seconds) * 1_000_000_000 + i128::from(nanoseconds))
+}
+
 fn encode_device(major: u32, minor: u32) -> Result<u32> {
     let device = rustix::fs::makedev(major, minor).try_into();
     device.with_context(|| format!("device number {major}:{minor} is too large"))

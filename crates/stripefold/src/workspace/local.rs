@@ -20,6 +20,7 @@ use walkdir::WalkDir;
 use super::Workspace;
 use super::overlay::LowerDirectory;
 use super::processes::{Supervisor, execute_command, print_message};
+use crate::import::to_timestamp;
 
 /// In a workspace that is not kept. It is locked while the workspace is in use.
 const LOCK_FILE_NAME: &str = "stripefold-workspace.lock";
@@ -140,10 +141,6 @@ impl Workspace for LocalWorkspace {
     fn release_resources(self: Box<Self>) -> Result<()> {
         if self.lock_file.is_some() { self.remove_directory() } else { Ok(()) }
     }
-}
-
-fn to_timestamp(seconds: i64, nanoseconds: i64) -> Timestamp {
-    Timestamp(i128::from(seconds) * 1_000_000_000 + i128::from(nanoseconds))
 }
 
 fn find_newest_ctime(root: &Path) -> Result<Timestamp> {

@@ -10,6 +10,8 @@ the advised repair deleted that backup's data.
 **Fix.** `backup create` is refused until the repair, by the command and by each shard. Keeping the watermark was not
 enough: the new file would be the operator's newest backup, and `status` would compare that one.
 
+The tester's script requires that second `backup create` to succeed, so it now stops there.
+
 **Cost.** No backup can be taken between a rollback or restore and its repair.
 
 **Test.** `no_backup_is_created_before_the_repair` in the simulator.

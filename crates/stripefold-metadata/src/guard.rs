@@ -30,11 +30,19 @@ pub struct Guard {
     /// Each with the time before it was read.
     directories: Mutex<FxHashMap<InodeId, (Arc<Inode>, Instant)>>,
     invalidation_time: Mutex<Instant>,
+    /// The last timeline in which this node has led each shard.
+    timelines: Mutex<FxHashMap<ShardId, u64>>,
 }
 
 impl Guard {
     pub fn new(shards: Weak<Shards>, cluster: ClusterClient) -> Self {
-        Self { shards, cluster, directories: Mutex::default(), invalidation_time: Mutex::default() }
+        let (directories, invalidation_time, timelines) = Default::default();
+        Self { shards, cluster, directories, invalidation_time, timelines }
+    }
+
+    /// A repair starts a timeline in every shard, so each leader fetches the capability key again.
+    pub fn record_timeline(&self, shard: ShardId, timeline: u64) {
+        self.timelines.lock().insert(shard, timeline);
     }
 
     pub fn invalidate_directories(&self) {
@@ -241,6 +249,10 @@ impl Guard {
 }
 
 impl NamespaceGuard for Guard {
+    fn get_key_generation(&self) -> u64 {
+        self.timelines.lock().values().sum()
+    }
+
     fn check_inode(
         &self,
         scope: Scope,

@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use serde::{Deserialize, Serialize};
 
 use crate::metadata::Versioned;
-use crate::{ClusterMap, NodeId, RaftGroupId, Role, ShardId, define_request};
+use crate::{Address, ClusterMap, NodeId, RaftGroupId, Role, ShardId, define_request};
 
 /// Bounds terms and indexes from the network, so that arithmetic on them cannot overflow.
 pub const MAX_NUMBER: u64 = 1 << 62;
@@ -140,3 +140,16 @@ define_request!(661, AdoptMap => (), Role::ADMIN);
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct GetWitnessedMap;
 define_request!(662, GetWitnessedMap => (ClusterMap, Progress), Role::ADMIN);
+
+/// From a storage node that reaches no controller, to each metadata node. Needs protocol version 4.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct AnnounceStorage {
+    pub node: NodeId,
+    pub address: Address,
+}
+define_request!(3701, AnnounceStorage => (), Role::NODE);
+
+/// Returns the last [`AnnounceStorage`] of each storage node, which can be outdated.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ListAnnouncedStorage;
+define_request!(3702, ListAnnouncedStorage => BTreeMap<NodeId, Address>, Role::ANY);

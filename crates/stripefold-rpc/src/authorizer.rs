@@ -34,13 +34,16 @@ pub trait NamespaceGuard: Send + Sync {
         directory: InodeId,
         name: Name,
     ) -> BoxFuture<'_, Result<()>>;
+
+    /// Changes when a recovery can have replaced the key.
+    fn get_key_generation(&self) -> u64;
 }
 
 pub struct Authorizer {
     cluster: ClusterClient,
     namespace: Option<Arc<dyn NamespaceGuard>>,
-    /// With the time of the last attempt to fetch it.
-    key: RwLock<Option<(hmac::Key, Instant)>>,
+    /// With the time of the last attempt to fetch it, and its generation.
+    key: RwLock<Option<(hmac::Key, Instant, u64)>>,
     key_fetch: tokio::sync::Mutex<()>,
 }
 
@@ -127,8 +130,10 @@ impl Authorizer {
     /// Fails with `Busy`, so that the client repeats a mutation that has taken effect.
     async fn get_key(&self, max_age: Duration) -> Result<hmac::Key> {
         let now = self.cluster.get_runtime().now();
+        let generation = self.namespace.as_ref().map_or(0, |guard| guard.get_key_generation());
         let find_key = || {
-            Some(self.key.read().clone().filter(|(_, time)| now.max(*time) - *time < max_age)?.0)
+            let (key, time, key_generation) = self.key.read().clone()?;
+            (now.max(time) - time < max_age && key_generation >= generation).then_some(key)
         };
         if let Some(key) = find_key() {
             return Ok(key);
@@ -137,11 +142,11 @@ impl Authorizer {
         if let Some(key) = find_key() {
             return Ok(key);
         }
-        self.key.write().iter_mut().for_each(|(_, time)| *time = now);
+        self.key.write().iter_mut().for_each(|(_, time, _)| *time = now);
         let shard = InodeId::ROOT.get_shard();
         let secret = self.cluster.call_leader(shard, &GetCapabilityKey, now + KEY_TIMEOUT).await;
         let key = hmac::Key::new(hmac::HMAC_SHA256, &secret.map_err(|_| Error::Busy)?);
-        *self.key.write() = Some((key.clone(), now));
+        *self.key.write() = Some((key.clone(), now, generation));
         Ok(key)
     }
 }

@@ -184,6 +184,14 @@ impl SimulatedCluster {
         node
     }
 
+    /// Kills `node`, and starts a copy of its disk on a new machine.
+    pub fn move_node(&self, node: &SimulatedNode) {
+        let successor = self.add_node(node.kind);
+        [node, &successor].iter().for_each(|node| node.machine.kill());
+        successor.machine.get_disk().restore_snapshot(&node.machine.get_disk().create_snapshot());
+        successor.start();
+    }
+
     /// Adds a machine whose clock rate is off by up to 0.02%, as with an unadjusted oscillator.
     pub fn add_machine(&self, name: &str) -> Machine {
         let machine = self.world.add_machine(name);

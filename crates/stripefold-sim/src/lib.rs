@@ -30,6 +30,6 @@ pub use mount::{Location, OpenHandle, SimulatedMount, create_location, describe_
 pub use plan::Overrides;
 pub use procedures::{Procedure, erase_metadata_disks};
 pub use recovery::Operator;
-pub use run::{Report, run_seed};
+pub use run::{FIRST_RECOVERY_FAULT_SEED, Report, run_seed};
 pub use tree_model::{FileModel, TreeModel, locate_path, resolve_path};
 pub use workloads::{KernelJobs, KernelNames, WorkloadKind, generate_content, read_snapshot};

@@ -33,20 +33,25 @@ pub struct Report {
     pub slowest_step: (Duration, String),
 }
 
+/// From this seed on, a recovery state also has partitions and moved storage nodes.
+pub const FIRST_RECOVERY_FAULT_SEED: u64 = 1_000_000;
+
 /// Returns the description of the first broken promise, panic or livelock, if there is one.
 pub fn run_seed(seed: u64, overrides: &Overrides) -> Result<Report, String> {
     let simulation = Simulation::new(seed).with_time_limit(Duration::from_secs(1800));
     let filter = overrides.tuning_filter.clone();
     set_tuning_factors((seed % 2 == 1).then(|| generate_factors(seed, filter)));
-    let result =
-        simulation.with_poll_limit(10_000_000).try_run(|world| run_scenario(world, overrides));
+    let result = simulation
+        .with_poll_limit(10_000_000)
+        .try_run(|world| run_scenario(world, seed, overrides));
     set_tuning_factors(None);
     result
 }
 
-async fn run_scenario(world: World, overrides: &Overrides) -> Report {
+async fn run_scenario(world: World, seed: u64, overrides: &Overrides) -> Report {
     if overrides.recovery_state {
-        return crate::recovery::check_random_state(&world).await;
+        return crate::recovery::check_random_state(&world, seed >= FIRST_RECOVERY_FAULT_SEED)
+            .await;
     }
     let mut plan = Plan::generate(&world, overrides);
     plan.procedure.inspect(|procedure| procedure.adapt_plan(&mut plan));

@@ -76,7 +76,7 @@ pub async fn send_heartbeats(node: Arc<Node>, witness: Arc<Witness>) {
         let next_time = node.runtime.now() + HEARTBEAT_INTERVAL;
         let report_progress = async {
             node.runtime.sleep(PROGRESS_REPORT_DELAY).await;
-            witness.report_progress(&node.cluster).await;
+            witness.report_progress(&node.cluster, &node.config.advertised_address).await;
             std::future::pending().await
         };
         let result = tokio::select! {

@@ -9,14 +9,16 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
-use futures::future::join_all;
+use futures::future::{join, join_all};
 use parking_lot::Mutex;
 use stripefold_disk::{
     overwrite_record_file, read_record_file, remove_file_after_error, write_record_file,
 };
 use stripefold_platform::{Backoff, Disk, NodePlatform, Worker};
-use stripefold_protocol::history::{ExchangeProgress, GetWitnessedMap, Progress, get_timeline};
-use stripefold_protocol::{ClusterMap, NodeId, NodeKind, Result};
+use stripefold_protocol::history::{
+    AnnounceStorage, ExchangeProgress, GetWitnessedMap, Progress, get_timeline,
+};
+use stripefold_protocol::{Address, ClusterMap, NodeId, NodeKind, Result};
 use stripefold_rpc::{ClusterClient, Router};
 use tokio::sync::Notify;
 
@@ -77,16 +79,21 @@ impl Witness {
         });
     }
 
-    /// For metadata nodes that cannot ask, because their map has an old address of this node.
-    pub async fn report_progress(&self, cluster: &ClusterClient) {
+    /// For metadata nodes and a restore that cannot ask, because their map has an old address of this node.
+    pub async fn report_progress(&self, cluster: &ClusterClient, own_address: &Address) {
         let (map, request) = (cluster.get_map(), self.build_message());
         let nodes = map.nodes.values().filter(|node| node.kind == NodeKind::Metadata && node.is_up);
         let addresses: BTreeSet<_> = nodes
             .map(|node| &node.address)
             .chain(&cluster.get_config().metadata_addresses)
             .collect();
-        let call = |address| cluster.get_rpc().call(address, &request, REPORT_TIMEOUT);
-        join_all(addresses.into_iter().map(call)).await;
+        let rpc = cluster.get_rpc();
+        let reports = addresses.iter().map(|address| rpc.call(address, &request, REPORT_TIMEOUT));
+        let announcement = AnnounceStorage { node: self.node_id, address: own_address.clone() };
+        let can_announce = map.is_version_active(4) || self.stored_map.is_version_active(4);
+        let announcements = (addresses.iter().filter(|_| can_announce))
+            .map(|address| rpc.call(address, &announcement, REPORT_TIMEOUT));
+        join(join_all(reports), join_all(announcements)).await;
     }
 
     /// Blocks on the disk.

@@ -22,6 +22,8 @@ const MAX_CONCURRENT_SCAN_COUNT: usize = 32;
 #[derive(Debug)]
 pub struct ReferenceAudit {
     pub errors: ScratchMap<String>,
+    /// The attached images whose content cannot be read, each with the error.
+    pub unreadable_images: ScratchMap<ImageId, String>,
     /// A listing would materialize them.
     pub lazy_directories: ScratchMap<InodeId>,
     /// The names that files have in lazy directories.
@@ -73,6 +75,7 @@ pub async fn audit_references(
             audit.errors.insert(&format!("image {image} is damaged: {error}"), &())?;
         }
     }
+    audit.unreadable_images.flush()?;
     audit.errors.flush().map(|()| audit)
 }
 
@@ -127,6 +130,7 @@ impl ReferenceAudit {
     pub async fn read_images(cluster: &ClusterClient, scratch: &Scratch) -> Result<Self> {
         let audit = Self {
             errors: scratch.create_map(),
+            unreadable_images: scratch.create_map(),
             lazy_directories: scratch.create_map(),
             pending_link_counts: scratch.create_map(),
             holds: scratch.create_map(),
@@ -261,9 +265,8 @@ impl ReferenceAudit {
         if self.changing_images.contains_key(&image)? { Ok(()) } else { self.report_error(error) }
     }
 
-    /// The inner result is an error unless the image is readable and holds every stripe that it
-    /// refers to.
-    async fn check_content(&self, reader: &ImageReader, image: ImageId) -> Result<Result<()>> {
+    /// The inner result is an error unless the image holds every stripe that it refers to.
+    async fn check_content(&mut self, reader: &ImageReader, image: ImageId) -> Result<Result<()>> {
         let Some(extents) = self.images.get(&image)? else {
             return Ok(Err(Error::Corrupt("it is deleted".into())));
         };
@@ -274,8 +277,10 @@ impl ReferenceAudit {
             }
             Ok(())
         };
-        let read_result = visit_image_stripes(reader, image, &extents, check_stripe).await?;
-        Ok(hold_result.and(read_result))
+        if let Err(error) = visit_image_stripes(reader, image, &extents, check_stripe).await? {
+            self.unreadable_images.insert(&image, &error.to_string())?;
+        }
+        Ok(hold_result)
     }
 }
 

@@ -92,7 +92,7 @@ impl ClusterOptions {
         roles: &[Role],
         task: impl AsyncFnOnce(ClusterClient) -> Result<T>,
     ) -> Result<T> {
-        let (config, network) = (self.load_config()?, self.create_network(roles)?);
+        let (config, network) = (self.load_config()?, self.create_reloading_network(roles)?);
         let tokio = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
         let runtime = Runtime::from_tokio(tokio.handle().clone());
         let result = tokio.block_on(async {

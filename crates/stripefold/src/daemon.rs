@@ -32,6 +32,9 @@ pub struct DaemonOptions {
     /// Serve Prometheus metrics over HTTP, without authentication
     #[arg(long = "metrics-listen", value_name = "IP:PORT")]
     pub metrics_address: Option<SocketAddr>,
+    /// Continue without metrics if their address cannot be bound.
+    #[arg(skip)]
+    pub are_metrics_optional: bool,
     /// Log level, or a filter such as info,stripefold_raft=debug
     #[arg(long, value_name = "FILTER", env = "STRIPEFOLD_LOG", default_value = "info")]
     #[arg(value_parser = parse_log_filter)]
@@ -81,8 +84,9 @@ impl DaemonOptions {
             .enable_all()
             .build()?;
         let result = tokio.block_on(async {
-            if let Some(address) = self.metrics_address {
-                serve_metrics(address, role)?;
+            match self.metrics_address.map(|address| serve_metrics(address, role)) {
+                Some(Err(error)) if self.are_metrics_optional => tracing::warn!("{error:#}"),
+                result => _ = result.transpose()?,
             }
             let Self { always_hands_off, busy_poll_duration, .. } = *self;
             let options = ThreadingOptions { always_hands_off, busy_poll_duration };

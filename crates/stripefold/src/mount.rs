@@ -84,6 +84,8 @@ impl MountArguments {
         let mut inherited = self.restart.take_inherited_mount()?;
         // The running process has the port.
         self.daemon.metrics_address.take_if(|_| self.restart.is_check);
+        // The machine can have lost the address, and an exit would fail the open files.
+        self.daemon.are_metrics_optional = inherited.is_some();
         let result = self.serve_mount(&mut inherited);
         if let (Err(error), Some(inherited), None) = (&result, inherited, &self.restart.failure) {
             inherited.return_to_previous_binary(error)?;

@@ -1,15 +1,21 @@
 //! The requests of an operator's recovery, which a node also answers while its disk is unusable.
 
+use std::collections::BTreeMap;
 use std::future::ready;
 use std::sync::Arc;
 
-use stripefold_protocol::history::{AdoptMap, DescribeReplicas, RecreateGroup, StartTimeline};
+use parking_lot::Mutex;
+use stripefold_protocol::history::{
+    AdoptMap, AnnounceStorage, DescribeReplicas, ListAnnouncedStorage, RecreateGroup, StartTimeline,
+};
 use stripefold_protocol::{ClusterMap, Error, Result};
 use stripefold_raft::StateMachine;
 use stripefold_rpc::Router;
 
 use super::MemberState;
 use crate::messages::{DamageReport, DamageResolution, DescribeDamage, ResolveDamage};
+
+const MAX_ANNOUNCED_NODE_COUNT: usize = 4096;
 
 pub(super) fn add_recovery_routes<S: StateMachine>(
     member: &Arc<MemberState<S>>,
@@ -31,6 +37,18 @@ pub(super) fn add_recovery_routes<S: StateMachine>(
     router.route(move |_, AdoptMap(map)| {
         let state = state.clone();
         async move { state.founding.offer_map(&state.cluster, map).await }
+    });
+    let addresses = Arc::new(Mutex::new(BTreeMap::new()));
+    let listed_addresses = addresses.clone();
+    router.route(move |_, _: ListAnnouncedStorage| ready(Ok(listed_addresses.lock().clone())));
+    router.route(move |_, AnnounceStorage { node, address }| {
+        let mut addresses = addresses.lock();
+        // The nodes that still run repeat their announcements.
+        if addresses.len() >= MAX_ANNOUNCED_NODE_COUNT {
+            addresses.clear();
+        }
+        addresses.insert(node, address);
+        ready(Ok(()))
     });
 }
 

@@ -1,13 +1,17 @@
 //! Finds the newest map and recreates Raft groups, even if all metadata disks are empty.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use futures::future::join_all;
-use stripefold_protocol::history::{AdoptMap, GetWitnessedMap, Progress, get_timeline};
-use stripefold_protocol::{ClusterMap, Error, NodeKind, RaftGroupId, Result};
+use stripefold_protocol::history::{
+    AdoptMap, GetWitnessedMap, ListAnnouncedStorage, Progress, get_timeline,
+};
+use stripefold_protocol::storage::ProbeStorage;
+use stripefold_protocol::{Address, ClusterMap, Error, NodeId, NodeKind, RaftGroupId, Result};
 use stripefold_rpc::ClusterClient;
 
+use super::survey::call_nodes;
 use super::{POLL_INTERVAL, RecoveryOptions, START_TIMEOUT, Survey, survey_failures};
 
 const MAP_TIMEOUT: Duration = Duration::from_secs(5);
@@ -36,31 +40,51 @@ pub(super) fn find_unused_timeline(map: &ClusterMap, progress: &Progress) -> u64
     get_timeline(progress.0.values().map(|entry| entry.index).fold(map.version, u64::max)) + 1
 }
 
+/// Returns the storage nodes that answer at an announced address that the map lacks, and corrects the
+/// map where it has their ids. Without a controller, nothing else records a new address.
+pub(super) async fn locate_storage_nodes(cluster: &ClusterClient) -> BTreeMap<NodeId, Address> {
+    let (map, metadata_addresses) = (cluster.get_map(), &cluster.get_config().metadata_addresses);
+    let lists =
+        call_nodes(cluster, metadata_addresses.iter().collect(), &ListAnnouncedStorage).await;
+    let mut candidates = BTreeSet::from_iter(lists.into_values().flatten().flatten());
+    candidates
+        .retain(|(id, address)| map.nodes.get(id).is_none_or(|node| node.address != *address));
+    let addresses = candidates.iter().map(|(_, address)| address).collect();
+    let answers = call_nodes(cluster, addresses, &ProbeStorage).await;
+    candidates.retain(|(id, address)| answers.get(address) == Some(&Ok(*id)));
+    for (id, address) in &candidates {
+        cluster.update_node_address(*id, address);
+    }
+    candidates.into_iter().collect()
+}
+
 /// Installs the newest map of the storage nodes. Returns the commits that they have seen.
 pub(super) async fn install_witnessed_map(cluster: &ClusterClient) -> Result<Progress> {
     let runtime = cluster.get_runtime();
     let (deadline, mut answered_ids, mut commits) =
         (runtime.now() + WITNESS_TIMEOUT, BTreeSet::new(), Progress::default());
     loop {
-        let map = cluster.get_map();
-        let mut nodes = Vec::from_iter(map.nodes.values());
-        nodes.retain(|node| {
-            node.kind == NodeKind::Storage && node.is_up && !answered_ids.contains(&node.id)
-        });
-        if nodes.is_empty() || runtime.now() >= deadline {
+        let (mut nodes, map) = (locate_storage_nodes(cluster).await, cluster.get_map());
+        let live_nodes =
+            map.nodes.values().filter(|node| node.kind == NodeKind::Storage && node.is_up);
+        nodes.extend(live_nodes.clone().map(|node| (node.id, node.address.clone())));
+        nodes.retain(|id, _| !answered_ids.contains(id));
+        if live_nodes.clone().all(|node| answered_ids.contains(&node.id))
+            || runtime.now() >= deadline
+        {
             return match answered_ids.is_empty() {
                 true => Err(Error::Unavailable("no storage node answers; start them".into())),
                 false => Ok(commits),
             };
         }
         let calls = nodes
-            .iter()
-            .map(|node| cluster.get_rpc().call(&node.address, &GetWitnessedMap, MAP_TIMEOUT));
-        for (node, answer) in nodes.iter().zip(join_all(calls).await) {
+            .values()
+            .map(|address| cluster.get_rpc().call(address, &GetWitnessedMap, MAP_TIMEOUT));
+        for (id, answer) in nodes.keys().zip(join_all(calls).await) {
             if let Ok((witnessed_map, progress)) = answer
                 && witnessed_map.replica_plan.founding_id == map.replica_plan.founding_id
             {
-                answered_ids.insert(node.id);
+                answered_ids.insert(*id);
                 commits.merge(&progress);
                 cluster.install_map(witnessed_map);
             }

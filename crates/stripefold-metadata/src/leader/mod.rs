@@ -178,7 +178,7 @@ impl Leader {
         });
         leader.runtime.spawn(leader.clone().detect_term_end());
         leader.spawn(leader.propose(Command::SkipInodeNumbers).map(drop));
-        leader.spawn(leader.clone().log_missing_repair());
+        leader.spawn(leader.clone().observe_timeline());
         leader.spawn(leader.clone().run_maintenance());
         leader.spawn(leader.clone().push_summaries());
         leader.spawn(leader.clone().propagate_usage());

@@ -29,8 +29,9 @@ impl Leader {
         Ok(())
     }
 
-    /// Waits for the end of a running restore or repair first.
-    pub(super) async fn log_missing_repair(self: Arc<Self>) {
+    /// Logs a missing repair, after the end of a running restore or repair.
+    pub(super) async fn observe_timeline(self: Arc<Self>) {
+        self.guard.record_timeline(self.shard, get_timeline(self.term));
         while self.read(|reader| reader.state.get_rewrite().is_some()) {
             self.runtime.sleep(super::RETRY_DELAY.get_value()).await;
         }

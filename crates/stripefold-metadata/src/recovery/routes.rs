@@ -7,8 +7,8 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use parking_lot::Mutex;
-use stripefold_protocol::metadata::Versioned;
-use stripefold_protocol::{Error, NodeId, Result, ShardId, encode};
+use stripefold_protocol::metadata::{FindAbandonedStripes, MAX_BATCH_LENGTH, Versioned};
+use stripefold_protocol::{Error, NodeId, Result, ShardId, StripeId, encode};
 use stripefold_raft::CapturedRange;
 use tokio::sync::OwnedMutexGuard;
 
@@ -16,8 +16,8 @@ use super::backup::check_backup_permitted;
 use super::requests::*;
 use crate::leader::Leader;
 use crate::node::Shards;
-use crate::routes::Routes;
-use crate::state::{BackupChange, Command, KEY_RANGE, KeyPage, Reader};
+use crate::routes::{Routes, check_length};
+use crate::state::{BackupChange, Command, KEY_RANGE, KeyPage, Reader, collect_reads};
 use crate::stripe_states::read_states;
 
 const MAX_PAUSE: Duration = Duration::from_secs(1);
@@ -56,6 +56,10 @@ pub fn add_recovery_routes(routes: &mut Routes<'_>) {
     routes.add(
         |request: &GetRecoveryDetails| request.shard,
         |leader, _, _| async move { leader.get_recovery_details().await },
+    );
+    routes.add(
+        |request: &FindAbandonedStripes| request.shard,
+        |leader, _, request| find_abandoned_stripes(leader, request),
     );
     let shards = routes.shards.clone();
     routes.router.route(move |_, HashKeys { shard, min_index, start }| {
@@ -110,6 +114,21 @@ async fn update_recovery(
                 + statistics.pending_removal_count,
         }
     }))
+}
+
+async fn find_abandoned_stripes(
+    leader: Arc<Leader>,
+    FindAbandonedStripes { stripes, should_abandon, .. }: FindAbandonedStripes,
+) -> Result<Vec<StripeId>> {
+    check_length("stripes", stripes.len(), MAX_BATCH_LENGTH)?;
+    if should_abandon {
+        leader.propose(Command::AbandonStripes(stripes.clone())).await?;
+    }
+    let select_abandoned = move |reader: Reader<'_>| {
+        let find_id = |id: &StripeId| Ok(reader.is_stripe_abandoned(*id)?.then_some(*id));
+        Ok(collect_reads(stripes.iter().map(find_id))?.into_iter().flatten().collect())
+    };
+    Ok(leader.query_in_pool(select_abandoned).await?.value)
 }
 
 fn create_lost_capture_error(shard: ShardId) -> Error {

@@ -121,6 +121,8 @@ pub enum Command {
     EvictClient(stripefold_protocol::ClientId),
     ChangeBackup(u64, super::BackupChange),
     Rewrite(u64, super::RewriteChange),
+    /// Needs protocol version 4.
+    AbandonStripes(Vec<stripefold_protocol::StripeId>),
     /// One entry of each directory, from the top.
     MaterializePath(Vec<super::DirectoryRecords>),
     /// A file in a run of the removed directory `ancestor`.

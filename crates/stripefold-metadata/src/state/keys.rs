@@ -85,6 +85,7 @@ pub enum Prefix {
     BackupWatermark = 201,
     BackupShardCounts = 183,
     StagedChanges = 184,
+    AbandonedStripes = 185,
 }
 
 pub fn build_key(prefix: Prefix, numbers: &[u64], suffix: &[u8]) -> Vec<u8> {

@@ -501,6 +501,7 @@ impl<'a> Applier<'a> {
             }
             Command::DropLazyLinks(attachment) => self.drop_lazy_links(attachment)?,
             Command::ReleaseImages(items) => self.release_images(items)?,
+            Command::AbandonStripes(stripes) => self.abandon_stripes(stripes)?,
             Command::ChangeBackup(id, change) => self.change_backup(id, change)?,
             Command::Rewrite(id, change) => {
                 self.state.absent_items.clear_items();

@@ -94,9 +94,11 @@ impl KeyPage {
     }
 }
 
-/// Running nodes have cached the capability key.
+/// Running nodes have cached the capability key, and an abandoned stripe stays lost.
 pub fn is_replaced_by_restore(key: &[u8]) -> bool {
-    key.first() != Some(&(Prefix::CapabilityKey as u8))
+    [Prefix::CapabilityKey, Prefix::AbandonedStripes]
+        .iter()
+        .all(|prefix| key.first() != Some(&(*prefix as u8)))
 }
 
 impl ShardState {

@@ -152,12 +152,30 @@ impl Reader<'_> {
         })
     }
 
+    /// True if the operator has removed nodes without which the stripe cannot be rebuilt.
+    pub fn is_stripe_abandoned(&self, stripe: StripeId) -> Result<bool> {
+        Ok(self.store.get_record::<bool>(&build_abandonment_key(stripe))?.is_some())
+    }
+
     pub(super) fn count_miscounted_stripes(&self) -> u64 {
         self.state.miscounted_stripe_count.get(&()).copied().unwrap_or(0)
     }
 }
 
+fn build_abandonment_key(stripe: StripeId) -> Vec<u8> {
+    super::keys::build_key(super::keys::Prefix::AbandonedStripes, &[], &stripe.to_bytes())
+}
+
 impl Applier<'_> {
+    pub(super) fn abandon_stripes(&mut self, stripes: Vec<StripeId>) -> Result<()> {
+        for stripe in stripes {
+            if self.get_reader().get_stripe_state(stripe)? == StripeState::Committed {
+                self.store.put(build_abandonment_key(stripe), encode(&true));
+            }
+        }
+        Ok(())
+    }
+
     /// Stores the new reference counts, and adds the stripes without references to `queue`.
     pub(super) fn apply_references(
         &mut self,
@@ -255,6 +273,9 @@ impl Applier<'_> {
         if is_deleted {
             self.state.header.stripe_count = self.state.header.stripe_count.saturating_sub(1);
             self.store.delete(build_stripe_key(stripe.id));
+            if self.get_reader().is_stripe_abandoned(stripe.id)? {
+                self.store.delete(build_abandonment_key(stripe.id));
+            }
             if stripe.id.is_pack() {
                 self.store.delete(build_members_key(stripe.id));
             }

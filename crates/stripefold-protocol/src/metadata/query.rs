@@ -212,6 +212,17 @@ impl StripeState {
     }
 }
 
+/// Returns those of `stripes` that are *abandoned*: the operator has removed nodes without which they
+/// cannot be rebuilt, so a slot is complete without them. Needs protocol version 4.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct FindAbandonedStripes {
+    pub shard: ShardId,
+    pub stripes: Vec<StripeId>,
+    /// First records the committed ones as abandoned.
+    pub should_abandon: bool,
+}
+define_request!(3703, FindAbandonedStripes => Vec<StripeId>, Role::NODE);
+
 /// Lists a shard's inodes in id order. An empty result is the end.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct ScanInodes {

@@ -38,8 +38,9 @@ async fn list_stripes(cluster: &SimulatedCluster) -> Result<BTreeMap<StripeId, S
 
 /// The check of `fsck`, for a cluster without load.
 pub async fn check_references(cluster: &SimulatedCluster) -> anyhow::Result<()> {
-    let errors = audit_references(cluster.get_admin(), &Default::default()).await?.errors;
-    anyhow::ensure!(errors.is_empty(), "{errors:?}");
+    let audit = audit_references(cluster.get_admin(), &Default::default()).await?;
+    anyhow::ensure!(audit.errors.is_empty(), "{:?}", audit.errors);
+    anyhow::ensure!(audit.unreadable_images.is_empty(), "{:?}", audit.unreadable_images);
     Ok(())
 }
 

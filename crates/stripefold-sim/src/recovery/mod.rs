@@ -43,10 +43,14 @@ fn generate_options(world: &World) -> ClusterOptions {
     options
 }
 
-pub(crate) async fn check_random_state(world: &World) -> Report {
+pub(crate) async fn check_random_state(world: &World, has_faults: bool) -> Report {
     let cluster = SimulatedCluster::start(world, generate_options(world)).await;
     let mut operator = Operator::new(&cluster);
     let history = History::generate(&cluster, &mut operator).await;
+    operator.has_faults = has_faults;
+    if has_faults && world.generate_bool(0.3) {
+        move_storage_nodes(&cluster, &mut operator).await;
+    }
     let disk_epochs = damage_metadata_nodes(&cluster, &history, &mut operator);
     damage_storage_nodes(&cluster, &mut operator);
     world.sleep(world.generate_duration(Duration::ZERO..=10 * SECOND)).await;
@@ -135,9 +139,20 @@ fn damage_metadata_nodes(
     disk_epochs
 }
 
+/// Puts each storage disk into a new machine, whose address no backup and no old disk has.
+async fn move_storage_nodes(cluster: &SimulatedCluster, operator: &mut Operator) {
+    for node in cluster.get_nodes(NodeKind::Storage) {
+        cluster.move_node(&node);
+        operator.lost_machines.insert(node.machine.get_name().to_owned());
+        cluster.get_world().sleep(3 * SECOND).await;
+    }
+    cluster.wait_until_healthy(REPAIR_TIMEOUT).await;
+}
+
 /// Loses at most one node, and so no stripe.
 fn damage_storage_nodes(cluster: &SimulatedCluster, operator: &mut Operator) {
-    let (world, nodes) = (cluster.get_world(), cluster.get_nodes(NodeKind::Storage));
+    let (world, mut nodes) = (cluster.get_world(), cluster.get_nodes(NodeKind::Storage));
+    nodes.retain(|node| !operator.lost_machines.contains(node.machine.get_name()));
     let fault_probability = *world.choose_item(&[0.0, 0.0, 0.5, 1.0]);
     let restart_probability = *world.choose_item(&[0.0, 0.5, 1.0]);
     for node in nodes.iter().filter(|_| world.generate_bool(fault_probability)) {

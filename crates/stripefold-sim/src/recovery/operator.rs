@@ -4,10 +4,11 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::io::Cursor;
 use std::pin::pin;
 use std::task::Poll;
+use std::time::Duration;
 
 use stripefold_metadata::recovery::{
     Manifest, RecoveryOptions, RecoveryStep, accept_rollback, advise_recovery, cancel_repair,
-    repair_shards, restore_backup,
+    create_backup, repair_shards, restore_backup,
 };
 use stripefold_protocol::controller::GetClusterStatus;
 use stripefold_protocol::{NodeKind, RaftGroupId, Result, Role};
@@ -34,6 +35,8 @@ pub struct Operator {
     /// Of a wrong command before a step, of a wrong file, and of an interruption.
     pub mistake_probability: f64,
     pub mistake_count: u64,
+    /// Isolates nodes during commands, and tries a backup before a repair.
+    pub has_faults: bool,
     /// Advised commands that returned an error.
     pub failed_command_count: u64,
 }
@@ -50,6 +53,7 @@ impl Operator {
             are_lost_machines_replaced: false,
             mistake_probability: 0.0,
             mistake_count: 0,
+            has_faults: false,
             failed_command_count: 0,
         }
     }
@@ -85,6 +89,10 @@ impl Operator {
                 self.run_wrong_command().await;
                 continue;
             }
+            if self.has_faults && advice.contains(&RecoveryStep::RepairShards) {
+                let result = create_backup(&self.start_process(), Vec::new()).await;
+                assert!(result.is_err(), "[recovery] a backup was created before the repair");
+            }
             for step in &advice {
                 if self.take_step(step).await {
                     steps.push(step.clone());
@@ -118,6 +126,34 @@ impl Operator {
     /// Returns false if the step is impossible.
     async fn take_step(&mut self, step: &RecoveryStep) -> bool {
         let admin = &self.start_process();
+        // A partition would make `--ignore-unreachable` give up a node that has data.
+        let is_partition_safe = match step {
+            RecoveryStep::AcceptRollback(options) | RecoveryStep::RestoreBackup(options) => {
+                *options == RecoveryOptions::default()
+            }
+            step => *step == RecoveryStep::RepairShards,
+        };
+        let world = self.cluster.get_world().clone();
+        if !(self.has_faults && is_partition_safe && self.should_make_mistake()) {
+            return self.run_step(admin, step).await;
+        }
+        let mut nodes = self.list_usable_nodes();
+        if world.generate_bool(0.3) {
+            nodes.retain(|node| node.kind == NodeKind::Storage);
+        } else {
+            nodes = vec![world.choose_item(&nodes).clone()];
+        }
+        let isolate_nodes = async {
+            let max_delay = *world.choose_item(&[SECOND / 10, SECOND, 8 * SECOND]);
+            world.sleep(world.generate_duration(Duration::ZERO..=max_delay)).await;
+            nodes.iter().for_each(|node| world.get_network().isolate_machine(&node.machine));
+            world.sleep(world.generate_duration(SECOND..=15 * SECOND)).await;
+            world.get_network().heal_partitions();
+        };
+        futures::join!(self.run_step(admin, step), isolate_nodes).0
+    }
+
+    async fn run_step(&mut self, admin: &ClusterClient, step: &RecoveryStep) -> bool {
         match step {
             RecoveryStep::StartNodes(names) => {
                 let is_named =

@@ -26,6 +26,14 @@ fn random_states_are_recovered() {
 }
 
 #[test]
+fn random_states_are_recovered_despite_partitions_and_moved_nodes() {
+    let overrides = Overrides { recovery_state: true, ..Overrides::default() };
+    for seed in (stripefold_sim::FIRST_RECOVERY_FAULT_SEED..).take(12) {
+        run_seed(seed, &overrides).unwrap_or_else(|failure| panic!("seed {seed} failed {failure}"));
+    }
+}
+
+#[test]
 fn disks_that_are_mounted_over_the_current_directories_lose_nothing() {
     for can_unmount in [true, false] {
         run_scenario(async |fixture| {

@@ -380,3 +380,26 @@ fn restore_on_empty_disks_releases_again_the_backups_whose_stripes_are_deleted()
         assert_eq!(ids, [oldest_id, newest_id].into());
     });
 }
+
+#[test]
+fn backup_is_restored_after_all_storage_nodes_have_changed_their_addresses() {
+    for is_change_registered in [true, false] {
+        run_scenario(async |fixture| {
+            let Fixture { world, cluster, metadata, storage, .. } = &fixture;
+            let (_, file) = fixture.create_backup().await;
+            if !is_change_registered {
+                kill_nodes(metadata);
+            }
+            for node in storage {
+                cluster.move_node(node);
+                world.sleep(3 * SECOND).await;
+            }
+            erase_metadata_disks(metadata);
+            let admin = stripefold_sim::Operator::new(cluster).start_process();
+            let (scratch, options) = Default::default();
+            restore_backup(&admin, &scratch, Cursor::new(file), options).await.unwrap();
+            fixture.check_clean_repair().await;
+            fixture.check_recovery(0..10).await;
+        });
+    }
+}

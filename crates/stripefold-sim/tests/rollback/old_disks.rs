@@ -269,3 +269,22 @@ fn lagging_node_in_a_partition_does_not_advise_a_rollback() {
         fixture.check_recovery(0..20).await;
     });
 }
+
+/// The restored cluster equals one in which the change never happened, unless a commit waits for a witness.
+#[test]
+#[should_panic(expected = "the rollback was not detected")]
+fn known_issue_rollback_that_no_witness_has_seen_is_served() {
+    run_scenario(async |fixture| {
+        let old_disks = copy_disks(&fixture.metadata);
+        kill_nodes(&fixture.storage);
+        let location = create_location(fixture.directories[0], "saved");
+        fixture.writer.write_file(&location, b"inline").await.unwrap();
+        fixture.writer.machine.kill();
+        restore_disks(&fixture.metadata, &old_disks);
+        start_nodes(&fixture.storage);
+        start_nodes(&fixture.metadata);
+        fixture.world.sleep(REFUSAL_DURATION).await;
+        let result = async { fixture.start_mount().await?.lookup(&location).await }.await;
+        assert_ne!(result, Ok(None), "the rollback was not detected");
+    });
+}

@@ -5,7 +5,7 @@ use stripefold_metadata::recovery::{BackupStatus, list_backups, repair_shards};
 use stripefold_protocol::controller::Administer;
 use stripefold_protocol::image::ImageInode;
 use stripefold_protocol::metadata::RenameMode;
-use stripefold_protocol::{FileKind, ShardId};
+use stripefold_protocol::{FileKind, Scope, ShardId};
 use stripefold_sim::{describe_new_inode, erase_metadata_disks};
 
 use crate::*;
@@ -233,5 +233,27 @@ fn restore_keeps_a_backup_that_is_older_than_the_intact_shards() {
         let backups = list_backups(cluster.get_admin()).await.unwrap();
         assert_eq!(BTreeSet::from_iter(backups.keys()), [&old_id, &new_id].into());
         assert!(backups.values().all(|backup| backup.status == BackupStatus::Sealed));
+    });
+}
+
+#[test]
+fn restricted_mount_is_served_after_a_rollback_has_lost_the_capability_key() {
+    run_on_six_nodes(1000, async |fixture| {
+        let (cluster, content) = (&fixture.cluster, generate_content(0, FILE_LENGTH));
+        let root = fixture.create_independent_directory(InodeId::ROOT).await;
+        let write_and_read = async |name| {
+            let (machine, scope) =
+                (cluster.add_machine(name), Scope { root, ..Scope::UNRESTRICTED });
+            let mount = cluster.start_restricted_mount(&machine, scope).await.unwrap();
+            let inode = mount.write_file(&create_location(root, name), &content).await.unwrap();
+            assert!(mount.read_file(inode).await.unwrap() == content);
+            machine.kill();
+        };
+        fixture.roll_back_change(InodeId::ROOT, write_and_read("before")).await;
+        fixture.repair_and_mount().await;
+        // The storage nodes then have only the new key.
+        start_nodes(&fixture.storage);
+        cluster.wait_until_healthy(RECOVERY_TIMEOUT).await;
+        write_and_read("after").await;
     });
 }

@@ -61,3 +61,39 @@ fn stripe_on_unmounted_disks_is_lost_only_once_their_nodes_are_removed() {
         assert_eq!(check_health().await, StripeHealth::Lost);
     });
 }
+
+#[test]
+fn accepted_loss_ends_although_a_backup_keeps_the_lost_stripes() {
+    let mut options = ClusterOptions { storage_node_count: 9, ..Default::default() };
+    options.settings.node_out_timeout = 4 * SECOND;
+    run_scenario_with_options(options, async |fixture| {
+        let Fixture { world, cluster, .. } = &fixture;
+        let (stripe, nodes) = create_stripe(&fixture).await;
+        fixture.create_backup().await;
+        let (lost_nodes, other_nodes) = nodes.split_at(usize::from(stripe.parity_count) + 1);
+        let ids = Vec::from_iter(lost_nodes.iter().filter_map(|node| cluster.find_node_id(node)));
+        kill_nodes(lost_nodes);
+        world.sleep(REFUSAL_DURATION).await;
+        assert_eq!(cluster.get_status().await.unwrap().health, Health::Unavailable);
+        for id in ids {
+            cluster.administer(Administer::AbandonNode(id)).await.unwrap();
+        }
+        cluster.wait_until_healthy(RECOVERY_TIMEOUT).await;
+        // A restart compares the inventories, and the loss of a disk rebuilds the slot again.
+        start_nodes(
+            &fixture
+                .storage
+                .iter()
+                .filter(|node| node.machine.is_running())
+                .cloned()
+                .collect::<Vec<_>>(),
+        );
+        world.sleep(REFUSAL_DURATION).await;
+        cluster.wait_until_healthy(RECOVERY_TIMEOUT).await;
+        other_nodes[0].machine.kill();
+        other_nodes[0].machine.get_disk().wipe();
+        other_nodes[0].start();
+        world.sleep(REFUSAL_DURATION).await;
+        cluster.wait_until_healthy(RECOVERY_TIMEOUT).await;
+    });
+}

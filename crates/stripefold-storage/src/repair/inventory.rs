@@ -9,6 +9,7 @@ use stripefold_platform::Backoff;
 use stripefold_protocol::metadata::StripeState;
 use stripefold_protocol::{Error, PlacementGroup, Result, Slot};
 
+use super::abandonment::select_abandoned;
 use super::listing::{GroupListing, ListedFragment};
 use crate::node::Node;
 use crate::store::SlotId;
@@ -79,7 +80,10 @@ pub async fn compare_slot(node: &Node, slot: SlotId, group: Arc<PlacementGroup>)
 
         // A write that was in flight during the listing has arrived if its stripe is committed.
         let committed = select_fragments(StripeState::Committed);
-        let missing = node.store.run_reader(|reader| reader.select_absent(committed)).await?;
+        let mut missing = node.store.run_reader(|reader| reader.select_absent(committed)).await?;
+        let ids = missing.iter().map(|fragment| fragment.stripe.id).collect();
+        let abandoned_ids = select_abandoned(node, &ids).await;
+        missing.retain(|fragment| !abandoned_ids.contains(&fragment.stripe.id));
         // The second query excludes stripes that were deleted since the first one.
         let states = node.query_stripe_states(missing.iter().map(|item| item.stripe.id)).await;
         let dead_count = states.values().filter(|state| state.is_garbage()).count();

@@ -24,6 +24,8 @@ pub struct ListedFragment {
     /// listed ones. If it is uncommitted, then either the fence has failed its write for good, or
     /// that write has this epoch and goes to the target itself.
     pub is_partial: bool,
+    /// More than m slots are missing, and every source that has not listed its slot is removed.
+    pub is_loss_accepted: bool,
 }
 
 pub struct GroupListing<'a> {
@@ -66,7 +68,7 @@ impl<'a> GroupListing<'a> {
             return Ok(None);
         }
         let pages = self.collect_pages(may_skip_late_source).await;
-        self.check_coverage(&pages)?;
+        let is_loss_accepted = self.check_coverage(&pages)?;
 
         let end = pages.iter().filter_map(|(_, page)| page.end).min();
         // A skipped source probably has the fragments, so it remains a spare for the pulls.
@@ -88,6 +90,7 @@ impl<'a> GroupListing<'a> {
                     fragment,
                     sources: skipped_sources.clone(),
                     is_partial: false,
+                    is_loss_accepted,
                 };
                 fragments.entry(fragment.stripe.id).or_insert(listed).sources.push(source);
             }
@@ -135,8 +138,8 @@ impl<'a> GroupListing<'a> {
     }
 
     /// A committed stripe has fragments in more than m slots, so it is in every union of listings
-    /// that misses at most m.
-    fn check_coverage(&self, pages: &[(Source, FragmentPage)]) -> Result<()> {
+    /// that misses at most m. Returns [`ListedFragment::is_loss_accepted`].
+    fn check_coverage(&self, pages: &[(Source, FragmentPage)]) -> Result<bool> {
         let absent_sources = select_without_page(list_sources(&self.group), pages);
         let missed_slots = (0..).zip(&self.group.slots).filter(|(index, slot)| {
             slot.has_lost_fragments
@@ -148,10 +151,10 @@ impl<'a> GroupListing<'a> {
         let is_retired = |source: &Source| {
             map.nodes.get(&source.node).is_some_and(|node| node.membership == Membership::Removed)
         };
-        let is_covered = missed_count <= self.group.code.parity_count.into()
-            || absent_sources.iter().all(is_retired);
+        let is_beyond_parity = missed_count > self.group.code.parity_count.into();
+        let is_covered = !is_beyond_parity || absent_sources.iter().all(is_retired);
         if is_covered && !absent_sources.contains(&self.target) {
-            return Ok(());
+            return Ok(is_beyond_parity && !absent_sources.is_empty());
         }
         let group = self.group.id;
         Err(Error::Unavailable(format!("listings of group {group} miss {missed_count} slots")))

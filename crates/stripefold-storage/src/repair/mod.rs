@@ -1,5 +1,6 @@
 //! Restoring fragments from the other members of their placement groups.
 
+mod abandonment;
 mod damage;
 mod decoder;
 mod fetch;

@@ -14,6 +14,7 @@ use stripefold_protocol::{
     ClusterMap, Errno, Error, NodeId, PlacementGroup, RaftGroupId, Result, Slot,
 };
 
+use super::abandonment::{abandon_lost_stripes, select_abandoned};
 use super::fetch::restore_fragments;
 use super::inventory::{check_until_done, compare_slot, create_missed_holder_error};
 use super::listing::{GroupListing, ListedFragment};
@@ -306,11 +307,13 @@ async fn restore_needed(
     slot: SlotId,
     fragments: Vec<ListedFragment>,
 ) -> Result<Vec<ListedFragment>> {
-    discard_unneeded(node, restore_fragments(node, slot, fragments).await?).await
+    let unrestored = restore_fragments(node, slot, fragments).await?;
+    abandon_lost_stripes(node, &unrestored).await?;
+    discard_unneeded(node, unrestored).await
 }
 
 /// Removes the fragments that a client has written in the meantime, and those of stripes that are
-/// dead, or partial and uncommitted. A rebuild therefore never waits for a client's session.
+/// dead, abandoned, or partial and uncommitted. A rebuild therefore never waits for a client's session.
 async fn discard_unneeded(
     node: &Node,
     mut listing: Vec<ListedFragment>,
@@ -330,5 +333,8 @@ async fn discard_unneeded(
         };
         absent_ids.contains(&id) && !states.get(&id).is_some_and(is_unneeded)
     });
+    let ids = listing.iter().map(|listed| listed.fragment.stripe.id).collect();
+    let abandoned_ids = select_abandoned(node, &ids).await;
+    listing.retain(|listed| !abandoned_ids.contains(&listed.fragment.stripe.id));
     Ok(listing)
 }

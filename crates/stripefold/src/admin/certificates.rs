@@ -128,7 +128,7 @@ impl IssueArguments {
 
 fn find_directory(options: &ClusterOptions, path: &Path) -> Result<InodeId> {
     let inode = options.run_with_client(Role::ADMIN, async |cluster| {
-        resolve_path(&ClusterReader::new(&cluster, false), path).await
+        resolve_path(&ClusterReader::new(&cluster, false), path, false).await
     });
     let inode = inode.with_context(|| format!("cannot find --subtree {path:?}"))?;
     ensure!(inode.kind == FileKind::Directory, "--subtree {path:?} is not a directory");

@@ -65,12 +65,34 @@ impl<'a> DataCheck<'a> {
         Ok((self.healths.borrow().count_rows(), degraded_stripes.count_rows()))
     }
 
+    /// An image keeps the stripes of deleted files too, so its damage counts only where it has a path.
     pub fn is_readable(&self) -> bool {
-        self.unreadable_file_count.get() == 0 && self.unreadable_images.borrow().is_empty()
+        self.unreadable_file_count.get() == 0
+            && (self.can_read_lazy_trees() || self.unreadable_images.borrow().is_empty())
+    }
+
+    fn can_read_lazy_trees(&self) -> bool {
+        self.reader.cluster.get_map().is_version_active(3)
     }
 
     /// Finds the images whose lazy directories the walk has to read.
-    pub async fn check_held_stripes(
+    pub async fn check_images(&self, audit: &ReferenceAudit) -> Result<()> {
+        for row in audit.unreadable_images.iterate_rows() {
+            let (image, error) = row?;
+            self.add_unreadable_image(image, &error)?;
+        }
+        self.check_held_stripes(&audit.holds).await?;
+        self.unreadable_images.borrow_mut().flush()
+    }
+
+    fn add_unreadable_image(&self, image: ImageId, cause: &str) -> Result<()> {
+        if !self.can_read_lazy_trees() {
+            self.print_finding(format!("unreadable: image {image} ({cause})"))?;
+        }
+        self.unreadable_images.borrow_mut().insert(&image, &())
+    }
+
+    async fn check_held_stripes(
         &self,
         holds: &ScratchMap<(ImageId, StripeId), Stripe>,
     ) -> Result<()> {
@@ -86,7 +108,6 @@ impl<'a> DataCheck<'a> {
         }
         // An image can have been deleted meanwhile.
         let holds = ReferenceAudit::read_images(self.reader.cluster, self.scratch).await?.holds;
-        let mut unreadable_images = self.unreadable_images.borrow_mut();
         for key in by_stripe.iterate_keys() {
             let (stripe, image) = key?;
             match self.find_damage(stripe)? {
@@ -95,19 +116,16 @@ impl<'a> DataCheck<'a> {
                 Some(StripeHealth::Degraded) => {
                     self.degraded_stripes.borrow_mut().insert(&stripe, &())?
                 }
-                Some(_) => {
-                    unreadable_images.insert(&image, &())?;
-                    self.print_finding(format!("unreadable: stripe {stripe} of image {image}"))?;
-                }
+                Some(_) => self.add_unreadable_image(image, &format!("stripe {stripe}"))?,
             }
         }
-        unreadable_images.flush()
+        Ok(())
     }
 
     /// Names the damaged files and directories below the lazy `directory`, and materializes nothing.
     pub async fn check_lazy_tree(&self, path: &str, directory: InodeId) -> Result<()> {
         let (cluster, request) = (self.reader.cluster, FindLazyDirectory { directory });
-        if self.unreadable_images.borrow().is_empty() || !cluster.get_map().is_version_active(3) {
+        if self.unreadable_images.borrow().is_empty() || !self.can_read_lazy_trees() {
             return Ok(());
         }
         let lazy = match super::call_leader(cluster, directory.get_shard(), &request).await?.value {
@@ -221,7 +239,8 @@ impl<'a> DataCheck<'a> {
                 *damage.entry(health).or_default() += length;
                 file_size = size;
             }
-            self.report_damage(&links.find_path(inode)?.unwrap_or_default(), file_size, &damage)
+            let path = links.find_path(inode)?.unwrap_or_else(|| format!("<moved file {inode}>"));
+            self.report_damage(&path, file_size, &damage)
         })
     }
 

@@ -88,12 +88,12 @@ async fn run_pass(
         }
     }
     let should_check_usage = is_usage_counted(cluster).await?;
-    let ReferenceAudit { mut errors, lazy_directories, pending_link_counts, holds, .. } =
-        audit_references(cluster, scratch).await.context("cannot read the references")?;
-    shard_errors.iter().try_for_each(|error| errors.insert(error, &()))?;
+    let audit = audit_references(cluster, scratch).await.context("cannot read the references")?;
     if let Some(data) = data {
-        data.check_held_stripes(&holds).await?;
+        data.check_images(&audit).await?;
     }
+    let ReferenceAudit { mut errors, lazy_directories, pending_link_counts, .. } = audit;
+    shard_errors.iter().try_for_each(|error| errors.insert(error, &()))?;
     let links = RefCell::new(LinkChecker::new(scratch, pending_link_counts, errors));
     let walk = TreeWalk {
         reader,
@@ -106,10 +106,14 @@ async fn run_pass(
     };
     restart_progress_bar(progress, "inodes", inode_count);
     walk.walk_tree().await?;
-    let (directory_count, file_count) = links.borrow_mut().finish_entries()?;
+    links.borrow_mut().finish_entries()?;
     let scans = stream::iter(shards).map(|shard| scan_inodes(cluster, shard, &links));
     scans.buffer_unordered(CONCURRENT_REQUEST_COUNT).try_collect::<()>().await?;
+    let suspects = links.borrow_mut().take_suspects(scratch)?;
+    walk.visit_missed_inodes(&suspects).await?;
     let mut links = links.into_inner();
+    let (directory_count, file_count) = links.finish_entries()?;
+    links.check_suspects(&suspects)?;
     if let Some(data) = data {
         data.check_files(&links).await?;
     }

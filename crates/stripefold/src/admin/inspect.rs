@@ -20,7 +20,7 @@ const CONCURRENT_EXTENT_COUNT: usize = 16;
 
 pub async fn inspect_path(reader: &ClusterReader<'_>, path: &Path) -> Result<()> {
     let inode =
-        resolve_path(reader, path).await.with_context(|| format!("cannot find {path:?}"))?;
+        resolve_path(reader, path, true).await.with_context(|| format!("cannot find {path:?}"))?;
     let Inode { id, size, mode, uid, gid, link_count, .. } = inode;
     print_line!(
         "inode {id} in shard {}: {}, {size} bytes",
@@ -83,14 +83,19 @@ fn find_mounted_inode(path: &Path, cluster_id: ClusterId) -> Option<InodeId> {
     source.eq_ignore_ascii_case(&cluster_id.to_string()).then_some(InodeId(metadata.ino()))
 }
 
-pub async fn resolve_path(reader: &ClusterReader<'_>, path: &Path) -> Result<Inode> {
+/// With `is_relative_from_root`, a relative path that is not on a mount starts at the root.
+pub async fn resolve_path(
+    reader: &ClusterReader<'_>,
+    path: &Path,
+    is_relative_from_root: bool,
+) -> Result<Inode> {
     let get_inode = async |id| reader.get_inode(id).await?.context("the file was deleted");
     if let Some(id) = find_mounted_inode(path, reader.cluster.get_config().cluster_id) {
         return get_inode(id).await;
     }
     // A mount with `--source` is not recognized, and there `.` would mean the whole file system.
     ensure!(
-        path.is_absolute(),
+        is_relative_from_root || path.is_absolute(),
         "a relative path must be on a mount of this cluster that was started without --source; \
          give the path from the root of the file system, starting with /"
     );

@@ -1,10 +1,13 @@
 //! The namespace rules of `fsck`: entries, parents and link counts must agree.
 
+use std::collections::BTreeSet;
+
 use itertools::Itertools;
 use stripefold_protocol::{Entry, FileKind, Inode, InodeId, Name, Result};
 use stripefold_scratch::{Scratch, ScratchMap};
 
-/// Receives every entry that is reachable from the root, and then every inode.
+/// Receives every entry that is reachable from the root, then every inode, and then the entries of the
+/// directories among the suspects.
 pub struct LinkChecker {
     /// Maps each inode and each of its directories and names to its kind.
     names: ScratchMap<(InodeId, (InodeId, Name)), FileKind>,
@@ -13,6 +16,8 @@ pub struct LinkChecker {
     checked_directories: ScratchMap<InodeId>,
     /// The numbers of names in lazy directories.
     pending_counts: ScratchMap<InodeId, u32>,
+    /// The inodes whose link count differs from the number of their names so far.
+    suspects: ScratchMap<InodeId, Inode>,
     /// Each names the version of its inode, so it repeats only while that inode is unchanged.
     pub errors: ScratchMap<String>,
 }
@@ -28,6 +33,7 @@ impl LinkChecker {
             directory_paths: scratch.create_map(),
             checked_directories: scratch.create_map(),
             pending_counts,
+            suspects: scratch.create_map(),
             errors,
         }
     }
@@ -84,6 +90,28 @@ impl LinkChecker {
     }
 
     pub fn check_inode(&mut self, inode: &Inode) -> Result<()> {
+        self.find_count_error(inode)?.map_or(Ok(()), |_| self.suspects.insert(&inode.id, inode))
+    }
+
+    pub fn take_suspects(&mut self, scratch: &Scratch) -> Result<ScratchMap<InodeId, Inode>> {
+        self.suspects.flush()?;
+        Ok(std::mem::replace(&mut self.suspects, scratch.create_map()))
+    }
+
+    /// Of an unreachable tree, it reports only the top, or each directory of a cycle.
+    pub fn check_suspects(&mut self, suspects: &ScratchMap<InodeId, Inode>) -> Result<()> {
+        for row in suspects.iterate_rows() {
+            let (_, inode) = row?;
+            if let Some(problem) = self.find_count_error(&inode)? {
+                self.report_error(&inode, problem)?;
+            } else if inode.kind == FileKind::Directory && is_own_ancestor(&inode, suspects)? {
+                self.report_error(&inode, "is its own ancestor".into())?;
+            }
+        }
+        Ok(())
+    }
+
+    fn find_count_error(&self, inode: &Inode) -> Result<Option<String>> {
         let pending_count = self.pending_counts.get(&inode.id)?.unwrap_or(0);
         let name_count =
             self.names.iterate_prefix(&inode.id).fold_ok(pending_count, |count, _| count + 1)?;
@@ -92,11 +120,8 @@ impl LinkChecker {
             FileKind::Directory => inode.link_count.min(1),
             _ => inode.link_count,
         };
-        if name_count == expected_count {
-            return Ok(());
-        }
-        let problem = format!("has {name_count} reachable names, expected {expected_count}");
-        self.report_error(inode, problem)
+        Ok((name_count != expected_count)
+            .then(|| format!("has {name_count} reachable names, expected {expected_count}")))
     }
 
     pub fn find_path(&self, inode: InodeId) -> Result<Option<String>> {
@@ -109,6 +134,17 @@ impl LinkChecker {
         let error = format!("inode {} (version {}) {problem}", inode.id, inode.version);
         self.errors.insert(&error, &())
     }
+}
+
+fn is_own_ancestor(directory: &Inode, inodes: &ScratchMap<InodeId, Inode>) -> Result<bool> {
+    let (mut ancestor, mut visited_ids) = (directory.parent, BTreeSet::new());
+    while ancestor != directory.id
+        && visited_ids.insert(ancestor)
+        && let Some(inode) = inodes.get(&ancestor)?
+    {
+        ancestor = inode.parent;
+    }
+    Ok(ancestor == directory.id)
 }
 
 pub fn join_path(directory_path: &str, name: &Name) -> String {
@@ -154,6 +190,40 @@ mod tests {
         }
     }
 
+    fn finish_check(
+        checker: &mut LinkChecker,
+        scratch: &Scratch,
+    ) -> impl Iterator<Item = String> + use<> {
+        let suspects = checker.take_suspects(scratch).unwrap();
+        checker.finish_entries().unwrap();
+        checker.check_suspects(&suspects).unwrap();
+        checker.errors.flush().unwrap();
+        checker.errors.iterate_keys().map(Result::unwrap)
+    }
+
+    #[test]
+    fn only_the_top_of_a_missed_tree_and_the_members_of_a_cycle_are_reported() {
+        let scratch = Scratch::default();
+        let mut checker = LinkChecker::new(&scratch, scratch.create_map(), scratch.create_map());
+        let directories = [(2, 1), (3, 2), (4, 5), (5, 4), (6, 5)].map(|(id, parent)| Inode {
+            id: InodeId(id),
+            parent: InodeId(parent),
+            ..create_inode(FileKind::Directory, 2)
+        });
+        directories.iter().for_each(|inode| checker.check_inode(inode).unwrap());
+        for inode in &directories[1..] {
+            let location = (inode.parent, Name::new(inode.id.to_string().as_bytes()).unwrap());
+            let entry = Entry { inode: inode.id, kind: inode.kind };
+            checker.check_entry("/a", location, entry, Some(inode)).unwrap();
+        }
+        let expected = [
+            "inode 0x2 (version 1) has 0 reachable names, expected 1",
+            "inode 0x4 (version 1) is its own ancestor",
+            "inode 0x5 (version 1) is its own ancestor",
+        ];
+        assert_eq!(Vec::from_iter(finish_check(&mut checker, &scratch)), expected);
+    }
+
     #[test]
     fn every_disagreement_is_reported() {
         use FileKind::{Directory, Regular};
@@ -183,8 +253,7 @@ mod tests {
             }
             checker.finish_entries().unwrap();
             inode.iter().for_each(|inode| checker.check_inode(inode).unwrap());
-            checker.errors.flush().unwrap();
-            let errors = Vec::from_iter(checker.errors.iterate_keys().map(Result::unwrap));
+            let errors = Vec::from_iter(finish_check(&mut checker, &scratch));
             assert_eq!(errors.len(), expected_error.iter().count(), "{errors:?}");
             assert!(
                 errors.iter().zip(expected_error).all(|(error, text)| error.contains(text)),
@@ -212,8 +281,7 @@ mod tests {
                 }
                 assert_eq!(checker.finish_entries(), Ok((0, file_count)));
                 inodes.for_each(|inode| checker.check_inode(&inode).unwrap());
-                checker.errors.flush().unwrap();
-                assert_eq!(checker.errors.count_rows(), file_count);
+                assert_eq!(finish_check(&mut checker, &scratch).count() as u64, file_count);
             };
             allocation_counter::measure(check_files).bytes_max
         });

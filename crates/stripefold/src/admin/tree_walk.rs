@@ -60,13 +60,38 @@ pub struct TreeWalk<'a> {
 }
 
 impl TreeWalk<'_> {
-    /// A walk enters a directory only from its recorded parent, and so ends without a set of the
-    /// visited directories. The others, unless it has listed them, are the roots of another walk.
-    pub async fn walk_tree(self) -> Result<()> {
+    pub async fn walk_tree(&self) -> Result<()> {
         let root =
             self.reader.get_inode(InodeId::ROOT).await?.context("the root inode is missing")?;
         let mut candidates = self.scratch.create_map();
         candidates.insert(&InodeId::ROOT, &(String::new(), root))?;
+        self.walk_from(candidates).await
+    }
+
+    /// Visits the linked inodes among `inodes` that the walk has missed, because they were moved or are
+    /// orphans. What is below a moved directory then has its names.
+    pub async fn visit_missed_inodes(&self, inodes: &ScratchMap<InodeId, Inode>) -> Result<()> {
+        let mut directories = self.scratch.create_map();
+        for row in inodes.iterate_rows() {
+            match row? {
+                (_, inode) if inode.link_count == 0 => {}
+                (id, inode) if inode.kind == FileKind::Directory => {
+                    directories.insert(&id, &(format!("<moved directory {id}>"), inode))?
+                }
+                (id, inode) => {
+                    if let Some(data) = self.data.filter(|_| inode.kind == FileKind::Regular) {
+                        let result = data.add_file(&inode).await;
+                        result.with_context(|| format!("cannot check inode {id}"))?;
+                    }
+                }
+            }
+        }
+        self.walk_from(directories).await
+    }
+
+    /// A walk enters a directory only from its recorded parent, and so ends without a set of the
+    /// visited directories. The others, unless it has listed them, are the roots of another walk.
+    async fn walk_from(&self, mut candidates: Directories) -> Result<()> {
         candidates.flush()?;
         while !candidates.is_empty() {
             candidates = self.walk_subtrees(&candidates).await?;

@@ -55,7 +55,7 @@ enum FilesCommand {
 impl FilesArguments {
     pub fn run(self) -> Result<()> {
         let config = self.cluster.load_config()?;
-        let network = self.cluster.create_network(&[Role::Client, Role::Admin])?;
+        let network = self.cluster.create_reloading_network(&[Role::Client, Role::Admin])?;
         // Its workers renew the sessions while this thread blocks on a local file.
         let tokio = tokio::runtime::Runtime::new()?;
         let runtime = Runtime::from_tokio(tokio.handle().clone());

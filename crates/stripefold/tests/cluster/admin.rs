@@ -112,3 +112,45 @@ fn issued_certificate_works_until_it_is_revoked() {
     });
     run_command(&mut cluster.create_command(&["status"]));
 }
+
+#[test]
+fn fsck_names_a_lost_file_that_moves_and_is_clean_once_the_clone_lacks_it() {
+    let builder = TestCluster::configure().with_storage_nodes(6).with_mounts(1);
+    let cluster =
+        builder.with_setting("garbage_retention=1s").with_setting("request_timeout=5s").start();
+    let root = cluster.get_mountpoint(0);
+    let mut paths = ["source/lost", "a/b/c/d/e/f/lost"].map(|path| root.join(path));
+    paths.iter().for_each(|path| fs::create_dir_all(path.parent().unwrap()).unwrap());
+    fs::write(&paths[0], generate_bytes(1, 1 << 20)).unwrap();
+    fs::write(root.join("source/intact"), b"inline").unwrap();
+    crate::posix::support::run_cli_script(
+        &root,
+        "stripefold tree clone source clone; rm clone/lost",
+    );
+    run_admin(&cluster, &["fsck"]);
+    let names = ["storage-0", "storage-1", "storage-2"];
+    cluster.local.kill_processes(&names).unwrap();
+    for name in names {
+        let mut command = cluster.create_command(&["admin", "remove", name, "--accept-data-loss"]);
+        wait_until("the node is removed", || command.output().unwrap().status.success());
+    }
+    let is_done = AtomicBool::new(false);
+    let outputs = std::thread::scope(|scope| {
+        scope.spawn(|| {
+            while !is_done.load(Ordering::Relaxed) {
+                fs::rename(&paths[0], &paths[1]).unwrap();
+                paths.reverse();
+            }
+        });
+        let outputs = [(); 8].map(|()| cluster.create_command(&["admin", "fsck"]).output());
+        is_done.store(true, Ordering::Relaxed);
+        outputs
+    });
+    for output in outputs.map(Result::unwrap) {
+        let report = String::from_utf8_lossy(&output.stdout);
+        assert!(!output.status.success() && report.contains("lost: 1048576 of"), "{output:?}");
+    }
+    fs::remove_file(&paths[0]).unwrap();
+    fs::File::open(paths[0].parent().unwrap()).unwrap().sync_all().unwrap();
+    assert!(run_admin(&cluster, &["fsck"]).contains("0 namespace errors, 0 unreadable files"));
+}

@@ -79,6 +79,8 @@ fn rotating_the_authority_under_load_causes_no_error() {
     let lines = index.lines().map(|line| line.split_once('\t').unwrap().0.to_owned() + "\r\n");
     fs::write(&index_path, lines.collect::<String>()).unwrap();
 
+    let mut upload = cluster.create_command(&["files", "put", "-", "/upload"]);
+    let mut upload = upload.stdin(std::process::Stdio::piped()).spawn().unwrap();
     let load = Load::start(&cluster);
     for (step, next_step) in [("add", "switch"), ("switch", "retire"), ("retire", "add")] {
         let mut next_command = create_admin_command(&cluster, &["rotate-authority", next_step]);
@@ -88,6 +90,9 @@ fn rotating_the_authority_under_load_causes_no_error() {
         install_renewed_files(&cluster);
     }
     wait_until("the old mount is refused", || write_through_old_mount().is_err());
+    std::io::Write::write_all(&mut upload.stdin.take().unwrap(), &generate_bytes(0, 1 << 20))
+        .unwrap();
+    assert!(upload.wait().unwrap().success());
     load.stop_and_check(&cluster, &[]);
     for name in ["mount-0", "mount-1"] {
         assert_eq!(cluster.read_metric(name, "stripefold_client_expired_sessions_total"), 0.0);

@@ -330,3 +330,43 @@ fn fsx_a_build_locks_and_a_history_run_through_restarts() {
         );
     }
 }
+
+#[test]
+fn restart_continues_without_metrics_if_their_address_cannot_be_bound() {
+    let cluster = TestCluster::configure().with_mounts(0).start();
+    let mut mount = HelperMount::configure(&cluster, "rw");
+    run_command(&mut mount.command);
+    let listener = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+    let address = listener.local_addr().unwrap();
+    install_script(&mount, &format!("exec {EXECUTABLE} \"$@\" --metrics-listen {address}"));
+    let mut file = open_read_write(mount.mountpoint.join("file"));
+    restart_mount(&mount.mountpoint);
+    file.write_all(b"text").unwrap();
+    close_file(file).unwrap();
+}
+
+#[test]
+#[should_panic(expected = "the mount has ended")]
+fn known_issue_previous_binary_keeps_serving_if_the_installed_one_crashes_after_its_check() {
+    let cluster = TestCluster::configure().with_mounts(0).start();
+    let mut mount = HelperMount::configure(&cluster, "rw");
+    run_command(&mut mount.command);
+    let crash = "case \"$*\" in *--resume=*) kill -KILL $$;; esac";
+    install_script(&mount, &format!("{crash}; exec {EXECUTABLE} \"$@\""));
+    let mut file = open_read_write(mount.mountpoint.join("file"));
+    let output = run_failing_command(&mut build_restart_command(&mount.mountpoint));
+    assert!(output.contains("previous binary keeps serving"), "the mount has ended: {output}");
+    file.write_all(b"text").unwrap();
+    install_script(&mount, &format!("exec {EXECUTABLE} \"$@\""));
+    restart_mount(&mount.mountpoint);
+    close_file(file).unwrap();
+    assert_eq!(fs::read(mount.mountpoint.join("file")).unwrap(), b"text");
+}
+
+/// Replaces the binary of `mount`.
+fn install_script(mount: &HelperMount, script: &str) {
+    let path = mount.command.get_program();
+    fs::remove_file(path).unwrap();
+    fs::write(path, format!("#!/bin/sh\n{script}\n")).unwrap();
+    fs::set_permissions(path, fs::Permissions::from_mode(0o755)).unwrap();
+}

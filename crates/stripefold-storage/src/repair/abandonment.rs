@@ -1,0 +1,58 @@
+//! Stripes that are lost with removed nodes. A backup or an image keeps them committed after their
+//! files were deleted, so their shards record that no slot has to wait for them.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use stripefold_protocol::metadata::{FindAbandonedStripes, MAX_PAGE_LENGTH, StripeState};
+use stripefold_protocol::{Result, StripeId};
+
+use super::listing::ListedFragment;
+use crate::node::Node;
+
+const REQUEST_TIMEOUT: Duration = Duration::from_secs(5);
+
+/// Abandons the stripes of `unrestored` that only removed nodes could complete.
+pub async fn abandon_lost_stripes(node: &Node, unrestored: &[ListedFragment]) -> Result<()> {
+    let lost = unrestored.iter().filter(|listed| listed.is_partial && listed.is_loss_accepted);
+    let mut fragments = Vec::from_iter(lost.map(|listed| listed.fragment));
+    if fragments.is_empty() {
+        return Ok(());
+    }
+    // A write that was in flight during the listing has arrived if its stripe is committed.
+    let states = node.query_stripe_states(fragments.iter().map(|item| item.stripe.id)).await;
+    fragments.retain(|item| states.get(&item.stripe.id) == Some(&StripeState::Committed));
+    let absent = node.store.run_reader(|reader| reader.select_absent(fragments)).await?;
+    let ids = absent.iter().map(|fragment| fragment.stripe.id).collect();
+    let stripe_count = call_shards(node, &ids, true).await.len();
+    tracing::warn!(
+        stripe_count,
+        "the stripes are lost with removed nodes; `fsck` names their files"
+    );
+    Ok(())
+}
+
+/// Leaves out the stripes of a shard that does not answer.
+pub async fn select_abandoned(node: &Node, ids: &BTreeSet<StripeId>) -> BTreeSet<StripeId> {
+    call_shards(node, ids, false).await
+}
+
+async fn call_shards(
+    node: &Node,
+    ids: &BTreeSet<StripeId>,
+    should_abandon: bool,
+) -> BTreeSet<StripeId> {
+    let mut abandoned_ids = BTreeSet::new();
+    if !node.cluster.get_map().is_version_active(4) {
+        return abandoned_ids;
+    }
+    let ids = Vec::from_iter(ids.iter().copied());
+    let shards = ids.chunk_by(|left, right| left.shard == right.shard);
+    for stripes in Vec::from_iter(shards.flat_map(|stripes| stripes.chunks(MAX_PAGE_LENGTH))) {
+        let (shard, deadline) = (stripes[0].shard, node.runtime.now() + REQUEST_TIMEOUT);
+        let request = FindAbandonedStripes { shard, stripes: stripes.to_vec(), should_abandon };
+        abandoned_ids
+            .extend(node.cluster.call_leader(shard, &request, deadline).await.unwrap_or_default());
+    }
+    abandoned_ids
+}

@@ -310,3 +310,21 @@ fn one_commit_overwrites_more_extents_than_a_log_entry_can_delete() {
             == [vec![create_remainder(0)], expected, vec![create_remainder(1_600_001)]].concat()
     );
 }
+
+#[test]
+fn commit_of_a_write_that_precedes_a_chmod_raises_the_ctime() {
+    let mut cluster = TestCluster::new(1, 8192);
+    let inode = cluster.create(InodeId::ROOT, "file", FileKind::Regular);
+    let write_time = Timestamp(cluster.get_inode(inode).unwrap().mtime.0 + 1);
+    let mut commit = |changes, attributes| {
+        cluster.mutate(SHARD, 0, Operation::Commit { inode, changes, attributes }).unwrap();
+        cluster.get_inode(inode).unwrap()
+    };
+    let mode_change = AttributeChanges { mode: Some(0o600), ..Default::default() };
+    commit(Vec::new(), mode_change);
+    let previous = commit(Vec::new(), mode_change);
+    let attributes = AttributeChanges::default().with_time(write_time, true);
+    let written = commit(vec![FileChange::SetSize { size: 1 }], attributes);
+    assert!(write_time < previous.ctime && previous.ctime < written.ctime, "{written:?}");
+    assert_eq!(written.mtime, write_time);
+}

@@ -9,4 +9,5 @@ cut of that mount around its `unlink`. No call failed, and no mount was fenced.
 
 **Cost.** If a mount links or renames a file between a write and its commit, the ctime changes once more at the commit.
 
-**Test.** `replayed_unlink_keeps_a_file_whose_last_commit_has_an_older_write`.
+**Test.** `commit_of_a_write_that_precedes_a_chmod_raises_the_ctime`. The first test,
+`replayed_unlink_keeps_a_file_whose_last_commit_has_an_older_write`, also passes without the fix.

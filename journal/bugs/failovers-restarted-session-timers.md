@@ -16,3 +16,4 @@ poll within one deadline. It now continues while its session has a term.
 **Cost.** Two small log entries per second in a shard that waits for a dead mount, and a key prefix of version 4.
 
 **Tests.** `failovers_do_not_restart_the_lease_term_of_a_dead_mount`, `failovers_do_not_restart_the_session_timeout_of_a_dead_mount`.
+The first passed without the fix until it asked for the current leader before each kill; it had kept killing the first one.

@@ -146,6 +146,8 @@ async fn measure_during_failovers(
     let failovers = async {
         for _ in 0..30 {
             scenario.sleep(period).await;
+            // `find_leader` returns the node that has answered last.
+            scenario.get_shard_statistics().await;
             let leader = scenario.cluster.find_leader(ROOT.get_shard()).unwrap();
             leader.machine.kill();
             scenario.sleep(Duration::from_millis(500)).await;

@@ -11,3 +11,6 @@ that lookup waits or fails. It costs a request per ancestor of the source. Repor
 built: a shard does not know which of its roots is that of the capture.
 
 **Test.** `capture_during_the_removal_of_its_tree_is_whole_or_fails`.
+
+**Regression.** An independent check of this fix found that 23 of 120 clones failed with `ENOENT` while an ancestor was renamed
+in a loop. The path is now checked up to ten times (`capture_succeeds_while_an_ancestor_is_renamed`).

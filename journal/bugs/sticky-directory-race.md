@@ -19,3 +19,6 @@ names were no substitute, because they omit replies without a timeout.
 
 **Test.** `user_never_removes_the_inode_that_another_user_has_just_given_the_name` and
 `sticky_directory_protects_a_file_that_another_mount_has_just_created_needs_root`.
+
+**Follow-up.** An independent check found that the new removal did not pin the inode for an `O_PATH` descriptor, as the ordinary
+one does (`path_descriptor_outlasts_a_removal_from_a_sticky_directory_needs_root`).

@@ -4,13 +4,19 @@ use std::ops::Range;
 
 use bytes::Bytes;
 use stripefold_capture::{CaptureContext, capture_tree, resolve_directory_path};
+use stripefold_platform::Backoff;
 use stripefold_protocol::image::{ImageId, ImageTree};
 use stripefold_protocol::metadata::{Effects, Operation, Versioned};
-use stripefold_protocol::{Errno, InodeId, Request, Result, ShardId, Timestamp, UserCredentials};
+use stripefold_protocol::{
+    Errno, Error, InodeId, Request, Result, ShardId, Timestamp, UserCredentials,
+};
 use stripefold_rpc::ClusterClient;
 
 use super::Client;
 use crate::ImageWriter;
+
+/// A rename of an ancestor fails one check just as a removal does.
+const MAX_PATH_CHECK_COUNT: usize = 10;
 
 impl Client {
     /// See [`capture_tree`] and [`Self::check_directory_linked`]. Keep `writer` until the result is attached.
@@ -29,6 +35,17 @@ impl Client {
     /// which the shards empty it at different times. A cached path stays valid until `tree remove`
     /// returns, so this asks the shards.
     pub(super) async fn check_directory_linked(&self, directory: InodeId) -> Result<()> {
+        let mut backoff = Backoff::FOREGROUND;
+        for _ in 1..MAX_PATH_CHECK_COUNT {
+            match self.check_directory_path(directory).await {
+                Err(Error::Posix(Errno::NotFound)) => backoff.wait(self.get_runtime()).await,
+                result => return result,
+            }
+        }
+        self.check_directory_path(directory).await
+    }
+
+    async fn check_directory_path(&self, directory: InodeId) -> Result<()> {
         let path = self.find_directory_path(directory).await?;
         let directories = resolve_directory_path(self, &path, &UserCredentials::ROOT).await?;
         (directories[path.len()].id == directory).then_some(()).ok_or(Errno::NotFound.into())

@@ -112,7 +112,9 @@ impl Client {
             (name, FileKind::Directory) => Operation::RemoveDirectory { directory, name },
             (name, _) => Operation::Unlink { directory, name },
         };
-        self.mutate_name(directory, name, create_operation).await.map(drop)
+        let effects = self.mutate_name(directory, name, create_operation).await?;
+        effects.inodes.iter().for_each(|inode| self.0.metadata.pin_removed_inode(inode));
+        Ok(())
     }
 
     pub(super) fn can_expect_entries(&self) -> bool {

@@ -261,6 +261,33 @@ fn capture_during_the_removal_of_its_tree_is_whole_or_fails() {
 }
 
 #[test]
+fn capture_succeeds_while_an_ancestor_is_renamed() {
+    run_default_scenario(async |scenario @ Scenario { a, b, .. }| {
+        let root = a.make_directory(a.make_directory(ROOT, "0").await.unwrap(), "tree").await;
+        let (root, mode) = (root.unwrap(), stripefold_protocol::metadata::RenameMode::Replace);
+        let rename_repeatedly = async {
+            for index in 0.. {
+                let [source, target] =
+                    [index, index + 1].map(|name| create_location(ROOT, name.to_string()));
+                b.rename(&source, &target, mode).await.unwrap();
+                scenario.sleep(Duration::from_millis(20)).await;
+            }
+        };
+        let capture_repeatedly = async {
+            for _ in 0..100 {
+                let writer = a.client.begin_image(root.get_shard()).await.unwrap();
+                a.client.capture_tree(root, USER, &writer, &drop).await.unwrap();
+            }
+        };
+        tokio::select! {
+            biased;
+            () = capture_repeatedly => {}
+            () = rename_repeatedly => {}
+        }
+    });
+}
+
+#[test]
 fn snapshot_with_many_access_rules_is_found_only_for_those_who_can_read_all_of_it() {
     run_default_scenario(async |Scenario { cluster, a, .. }| {
         let root = a.make_directory(ROOT, "source").await.unwrap();

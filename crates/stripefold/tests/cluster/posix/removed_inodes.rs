@@ -61,6 +61,21 @@ fn fifos_directories_and_path_descriptors_outlast_their_removal() {
 }
 
 #[test]
+fn path_descriptor_outlasts_a_removal_from_a_sticky_directory_needs_root() {
+    require_root();
+    let cluster = start_cluster();
+    let [a, b] = cluster.get_mounts();
+    let run_as_user = |command| {
+        run_script(&a, &format!("setpriv --reuid 1234 --regid 1234 --clear-groups {command} file"))
+    };
+    run_as_user("touch");
+    let file = open_with_flags(&a.join("file"), libc::O_PATH);
+    run_as_user("rm");
+    (0..2).for_each(|_| wait_for_purge(&a, &b));
+    assert_eq!(file.metadata().unwrap().nlink(), 0);
+}
+
+#[test]
 #[should_panic(expected = "Stale")]
 fn known_issue_path_descriptor_outlasts_a_removal_by_another_mount() {
     let cluster = start_cluster();

@@ -12,4 +12,4 @@ local inode, without a request or a permission check that a server could delay o
 | A helper locks each open directory in advance | `flock -n` then fails although nobody holds the lock, and a waiter is found only by polling |
 | Let only one mount open a directory at a time | Each listing needs such an open |
 
-Test: `directory_lock_excludes_other_mounts`, which is expected to fail.
+Test: `known_issue_directory_lock_excludes_other_mounts`, which is expected to fail.

@@ -7,6 +7,6 @@ The recorded sources of a rename outlast the kernel's inode of their directory. 
 forgotten and then used as an inode id.
 
 An alias now [encodes its inode](handle-of-moved-directory.md), and a source in an unknown one counts as absent. Helper
-threads had already made the testers' scripts pass, because they avoid the alias there, but had left the cause.
+threads had already made the scripts of those tests pass, because they avoid the alias there, but had left the cause.
 
 Test: `rename_succeeds_after_the_kernel_has_forgotten_the_alias_of_a_former_parent`.

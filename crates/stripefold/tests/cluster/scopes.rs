@@ -663,7 +663,7 @@ fn known_issue_squashing_keeps_the_rights_of_other_users_needs_root() {
 
 #[test]
 #[should_panic(expected = "root can stat a private file")]
-fn squashed_root_cannot_stat_a_private_file_needs_root() {
+fn known_issue_squashed_root_cannot_stat_a_private_file_needs_root() {
     let cluster = start_cluster();
     let directory = cluster.get_mountpoint(0).join("secret");
     chown(&directory, Some(2001), Some(2001)).unwrap();

@@ -218,7 +218,7 @@ fn overlayfs_copies_up_a_directory_with_an_acl_and_an_attribute_needs_root() {
 
 #[test]
 #[should_panic(expected = "the handle is refused")]
-fn file_handle_of_an_alias_opens_a_directory_that_has_another_id_needs_root() {
+fn known_issue_file_handle_of_an_alias_opens_a_directory_that_has_another_id_needs_root() {
     require_root();
     let cluster = TestCluster::start();
     let [a, b] = cluster.get_mounts();

@@ -190,7 +190,7 @@ fn lookups_in_flight_do_not_slow_the_expiry_of_many_names_to_their_timeout() {
 
 #[test]
 #[should_panic(expected = "both mounts hold the lock")]
-fn directory_lock_excludes_other_mounts() {
+fn known_issue_directory_lock_excludes_other_mounts() {
     let cluster = TestCluster::start();
     let [first, second] = cluster.get_mounts().map(|mount| std::fs::File::open(mount).unwrap());
     first.try_lock().unwrap();

@@ -27,17 +27,22 @@ const MODULES: [&str; 3] =
     ["posix::coherence::", "posix::directory_lock::", "posix::moved_directories::"];
 
 /// `setup` runs in a private mount namespace before the tests.
-fn run_isolated_tests(isolation: &str, setup: &str) {
+fn build_isolated_command(isolation: &str, setup: &str, tests: &[&str]) -> Command {
     require_root();
     let mut command = Command::new("unshare");
     command.args(["--mount", "sh", "-ec", &format!(r#"{setup}; exec "$0" --test-threads=1 "$@""#)]);
-    command.arg(std::env::current_exe().unwrap()).args(TESTS);
-    if std::env::var_os("STRIPEFOLD_FULL_SIZE").is_some() {
-        command.args(MODULES);
-    }
+    command.arg(std::env::current_exe().unwrap()).args(tests);
     command
         .env("STRIPEFOLD_TEST_ISOLATION", isolation)
         .env("STRIPEFOLD_TEST_EXECUTABLE", EXECUTABLE);
+    command
+}
+
+fn run_isolated_tests(isolation: &str, setup: &str) {
+    let mut command = build_isolated_command(isolation, setup, &TESTS);
+    if std::env::var_os("STRIPEFOLD_FULL_SIZE").is_some() {
+        command.args(MODULES);
+    }
     let output = run_command(&mut command);
     eprintln!("{output}");
     TESTS
@@ -109,4 +114,23 @@ fn block_mount_refuses_a_restart_with_release_0_3_needs_root_needs_host() {
     let output =
         run_failing_command(Command::new(EXECUTABLE).arg("restart-mount").arg(&mount.mountpoint));
     assert!(output.contains("cannot unmount a file system of the type fuseblk"), "{output}");
+}
+
+#[test]
+#[should_panic(expected = "right: \"HEAD line line \"")]
+fn known_issue_append_flags_of_a_hidden_caller_apply_needs_root_needs_linux_6_9() {
+    run_command(&mut build_isolated_command("no-ptrace", ":", &["append_flags_of_pwritev2"]));
+}
+
+/// Whether the kernel forwards it depends on its FUSE version.
+#[test]
+fn known_issue_sometimes_syncfs_saves_without_a_loop_device_needs_root_needs_host() {
+    let setup = "mount --bind /dev/null /dev/loop-control";
+    let mut command = build_isolated_command("no-ptrace", setup, &["syncfs_commits_writes"]);
+    run_known_issue(
+        "syncfs_commits_writes_and_stores_needs_root_needs_host_needs_linux_6_18 ... FAILED",
+        || {
+            run_command(&mut command);
+        },
+    );
 }

@@ -143,8 +143,7 @@ impl TreeImport {
     }
 
     async fn charge_memory(&self) -> Result<()> {
-        let max_pack_bytes = (MAX_PENDING_PACK_COUNT + 1) * self.writer.get_stripe_length();
-        let pack_bytes = max_pack_bytes.min(self.data_bytes as usize);
+        let pack_bytes = self.writer.get_stripe_length().min(self.data_bytes as usize);
         self.writer.charge_memory(self.memory_bytes + pack_bytes).await
     }
 
@@ -332,8 +331,11 @@ impl TreeImport {
     /// Starts to write the open pack, and waits until at most `max_pending_count` are unfinished.
     async fn write_pack(&mut self, max_pending_count: usize) -> Result<()> {
         let (writer, pack) = (self.writer.clone(), Bytes::from(take(&mut self.pack)));
-        let task =
-            self.client.get_runtime().spawn_scoped(async move { writer.write_data(pack).await });
+        let permit = writer.reserve_write_memory().await;
+        let task = self.client.get_runtime().spawn_scoped(async move {
+            let _permit = permit;
+            writer.write_data(pack).await
+        });
         self.pending_packs.push_back((take(&mut self.pieces), task));
         while self.pending_packs.len() > max_pending_count
             && let Some((pieces, task)) = self.pending_packs.pop_front()

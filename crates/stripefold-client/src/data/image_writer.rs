@@ -9,8 +9,9 @@ use stripefold_platform::Backoff;
 use stripefold_protocol::image::{EncodedImage, ImageBuilder, ImageChange, ImageId, ImageTree};
 use stripefold_protocol::metadata::Operation;
 use stripefold_protocol::{Error, ExtentData, Result, ShardId};
+use tokio::sync::OwnedSemaphorePermit;
 
-use super::image_memory::MemoryCharge;
+use super::image_memory::{MEMORY_WAIT_TIMEOUT, MemoryCharge};
 use super::stored_data::is_committable;
 use super::{Context, Files};
 use crate::metadata::{Session, StripeReservation};
@@ -41,6 +42,11 @@ impl ImageWriter {
     /// The length for which [`Self::write_data`] writes one full stripe.
     pub fn get_stripe_length(&self) -> usize {
         self.context.write_budget.batch_capacity
+    }
+
+    /// Hold the permit only during a [`Self::write_data`] that runs in the background.
+    pub async fn reserve_write_memory(&self) -> OwnedSemaphorePermit {
+        self.context.image_memory.reserve_write_memory(self.get_stripe_length()).await
     }
 
     /// Stores `data` in new stripes that the image holds, and returns its consecutive parts.
@@ -107,7 +113,8 @@ impl OpenImage for ImageWriter {
     }
 
     async fn charge_memory(&self, byte_count: usize) -> Result<()> {
-        self.memory.lock().await.raise_charge(byte_count).await
+        let timeout = async { self.context.runtime.sleep(MEMORY_WAIT_TIMEOUT).await };
+        self.memory.lock().await.raise_charge(byte_count, timeout).await
     }
 
     async fn store_data(&self, data: Bytes) -> Result<Vec<ExtentData>> {

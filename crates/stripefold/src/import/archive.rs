@@ -1,5 +1,6 @@
 //! Reads a tar archive in the v7, ustar, GNU or pax format.
 
+use std::collections::HashSet;
 use std::fs::File;
 use std::io::{BufRead, BufReader, Read};
 
@@ -248,8 +249,12 @@ impl Archive<'_> {
         let (mut inode, mut atime) =
             (build_inode(NewInode::new(kind, entry.mode as u16, uid, gid), mtime), None);
         inode.device = encode_device(entry.dev_major.unwrap_or(0), entry.dev_minor.unwrap_or(0))?;
-        for extension in PaxExtensions::new(entry.pax.unwrap_or_default()) {
-            let extension = extension?;
+        let extensions: Vec<_> =
+            PaxExtensions::new(entry.pax.unwrap_or_default()).collect::<Result<_, _>>()?;
+        let libarchive_names = (extensions.iter())
+            .filter_map(|extension| extension.key_bytes().strip_prefix(LIBARCHIVE_XATTR_PREFIX))
+            .collect();
+        for extension in &extensions {
             let mut add_acl = |xattr: SecurityXattr| {
                 let acl = self.accounts.encode_acl(extension.value()?)?;
                 inode.xattrs.extend(
@@ -263,24 +268,48 @@ impl Archive<'_> {
                 b"SCHILY.acl.access" => add_acl(SecurityXattr::AccessAcl)?,
                 b"SCHILY.acl.default" => add_acl(SecurityXattr::DefaultAcl)?,
                 b"SCHILY.acl.ace" => bail!("it has an NFSv4 ACL"),
-                key => inode.xattrs.extend(parse_xattr(key, extension.value_bytes())?),
+                key => inode.xattrs.extend(parse_xattr(
+                    key,
+                    extension.value_bytes(),
+                    &libarchive_names,
+                )?),
             }
         }
         Ok(ImageInode { atime: atime.unwrap_or(inode.mtime), ..inode })
     }
 }
 
-/// Returns `None` unless the pax record is an extended attribute. bsdtar writes it in one form or both.
-fn parse_xattr(key: &[u8], value: &[u8]) -> Result<Option<(Bytes, Bytes)>> {
-    let (name, value) = if let Some(name) = key.strip_prefix(b"SCHILY.xattr.") {
-        (name, value.to_vec())
-    } else if let Some(name) = key.strip_prefix(b"LIBARCHIVE.xattr.") {
+const LIBARCHIVE_XATTR_PREFIX: &[u8] = b"LIBARCHIVE.xattr.";
+
+/// Returns `None` unless the pax record is an extended attribute. bsdtar repeats each of
+/// `libarchive_names` in a `SCHILY.xattr` record, with more escapes than GNU tar's.
+fn parse_xattr(
+    key: &[u8],
+    value: &[u8],
+    libarchive_names: &HashSet<&[u8]>,
+) -> Result<Option<(Bytes, Bytes)>> {
+    if let Some(name) = key.strip_prefix(LIBARCHIVE_XATTR_PREFIX) {
         let value = STANDARD_PAD_INDIFFERENT.decode(value);
-        (name, value.with_context(|| format!("{} is not base64", key.escape_ascii()))?)
-    } else {
-        return Ok(None);
+        let value = value.with_context(|| format!("{} is not base64", key.escape_ascii()))?;
+        return Ok(Some((percent_encoding::percent_decode(name).collect(), value.into())));
+    }
+    let name = key.strip_prefix(b"SCHILY.xattr.").filter(|name| !libarchive_names.contains(name));
+    Ok(name.map(|name| (decode_gnu_xattr_name(name), Bytes::copy_from_slice(value))))
+}
+
+/// GNU tar escapes only `=` and `%`.
+fn decode_gnu_xattr_name(mut name: &[u8]) -> Bytes {
+    let decode_byte = || {
+        let byte;
+        (byte, name) = match name {
+            [b'%', b'3', b'D', rest @ ..] => (b'=', rest),
+            [b'%', b'2', b'5', rest @ ..] => (b'%', rest),
+            [first, rest @ ..] => (*first, rest),
+            [] => return None,
+        };
+        Some(byte)
     };
-    Ok(Some((percent_encoding::percent_decode(name).collect(), value.into())))
+    std::iter::from_fn(decode_byte).collect()
 }
 
 /// `text` is in seconds, with any number of decimals.

@@ -198,10 +198,11 @@ fn encoded_attribute_names_of_bsdtar_are_decoded() {
 import tarfile
 with tarfile.open("archive", "w", format=tarfile.PAX_FORMAT) as archive:
     member = tarfile.TarInfo("file")
-    member.pax_headers = {"SCHILY.xattr.user.a%20b": "first", "LIBARCHIVE.xattr.user.c%20d": "c2Vjb25kIQ"}
+    member.pax_headers = {"SCHILY.xattr.user.a%20b": "first", "LIBARCHIVE.xattr.user.a%20b": "Zmlyc3Q",
+        "LIBARCHIVE.xattr.user.c%20d": "c2Vjb25kIQ", "SCHILY.xattr.user.e%20f%2520": "third"}
     archive.addfile(member)'
         stripefold tree import archive tree; getfattr -d tree/file | tail -n +2"#;
-    let expected = "user.a b=\"first\"\nuser.c d=\"second!\"";
+    let expected = "user.a b=\"first\"\nuser.c d=\"second!\"\nuser.e%20f%20=\"third\"";
     assert_eq!(run_cli_script(&cluster.get_mountpoint(0), script), expected);
 }
 
@@ -225,7 +226,11 @@ with tarfile.open("links.tar", "w", format=tarfile.PAX_FORMAT) as archive:
             { head -c 512K small.tar || true; touch $index.started; flock -s lock tail -c +524289 small.tar; } 8<&- |
                 stripefold tree import - $mount/$index 8<&- &
         done
-        until [ $(ls | grep -c started) = 64 ]; do sleep 0.1; done
+        deadline=$((SECONDS + 120))
+        until [ $(ls | grep -c started) = 64 ]; do
+            ((SECONDS < deadline)) || { echo "timed out waiting for 64 imports" >&2; exit 1; }
+            sleep 0.1
+        done
         flock -u 8; wait; ls $mount | wc -l"#;
     let script = format!("mount={:?}; exec 8> lock; flock 8; {script}", cluster.get_mountpoint(0));
     assert_eq!(run_cli_script(local.path(), &script), "mount's memory\n64");

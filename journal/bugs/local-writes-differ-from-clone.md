@@ -23,6 +23,11 @@ Cost: without `CAP_SYS_ADMIN`, on a restricted mount and in a container without 
 snapshot, and its files get new inode numbers. The default mode is unchanged. Root's first job on a mount reads all of the snapshot's
 directories. After `restart-mount` from 0.3.0, new jobs start with a cold view.
 
+The copy caused regressions, which an independent test by a model found. `cp -a` cleared the setgid bit of another owner's directory,
+ignored an attribute that the local file system could not hold, and failed as root of a user namespace at an unmapped owner. A pass after
+`cp` now sets the modes and the mapped owners, and fails the job if a `user.*` attribute is missing. Paths above `PATH_MAX`, and
+ACLs with unmapped ids, still fail a copy.
+
 The original case for the clock has an offset and a timeout of 60 s each, so it now times out during the wait. It passes with an offset of 20 s.
 
 One difference remains for root: a mapping of a descriptor that was opened before a file's first change shows the snapshot's data.

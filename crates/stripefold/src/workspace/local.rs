@@ -15,11 +15,11 @@ use rustix::mount::MoveMountFlags;
 use rustix::time::{ClockId, clock_gettime};
 use stripefold_fuse::commands::CommandChannel;
 use stripefold_protocol::Timestamp;
-use walkdir::WalkDir;
 
 use super::Workspace;
+use super::copy::copy_snapshot;
 use super::overlay::LowerDirectory;
-use super::processes::{Supervisor, execute_command, print_message};
+use super::processes::{Supervisor, print_message};
 use crate::import::to_timestamp;
 
 /// In a workspace that is not kept. It is locked while the workspace is in use.
@@ -85,11 +85,7 @@ impl LocalWorkspace {
                 }
             }
         }
-        let mut command = Command::new("cp");
-        command.arg("-aT").args([&lower_directory.path, &self.get_files_path()]);
-        let status = supervisor.run_child(|| Ok(execute_command(&mut command)))?;
-        ensure!(status == 0, "{command:?} ended with status {status}");
-        let newest_ctime = find_newest_ctime(&lower_directory.path);
+        let newest_ctime = copy_snapshot(supervisor, &lower_directory.path, &self.get_files_path());
         lower_directory.check_not_deleted().and(newest_ctime)
     }
 
@@ -141,13 +137,6 @@ impl Workspace for LocalWorkspace {
     fn release_resources(self: Box<Self>) -> Result<()> {
         if self.lock_file.is_some() { self.remove_directory() } else { Ok(()) }
     }
-}
-
-fn find_newest_ctime(root: &Path) -> Result<Timestamp> {
-    WalkDir::new(root).into_iter().try_fold(Timestamp(0), |newest, entry| {
-        let metadata = entry?.metadata()?;
-        Ok(newest.max(to_timestamp(metadata.ctime(), metadata.ctime_nsec())))
-    })
 }
 
 /// This machine dates the job's files, and the cluster has dated the snapshot's. Before `time`, `make`

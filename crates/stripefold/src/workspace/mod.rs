@@ -3,6 +3,7 @@
 //! The caller's process only forwards signals. Its child, the supervisor, creates and removes the
 //! workspace, and so can do that after a SIGKILL. The job and the publisher are children of that.
 
+mod copy;
 mod durable;
 mod job;
 mod local;

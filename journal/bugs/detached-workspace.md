@@ -4,7 +4,7 @@ An independent test, run by a model, replaced the base with a rename while a job
 detaches a mount with its mount point. The supervisor killed the job up to 1 s later, and until then that path led to the new base.
 
 If the path is on a mount, only a reply or a notification of that mount can move the dentry. The mount therefore marks the job first,
-and refuses its opens and changes. If it cannot see the callers in `/proc`, it refuses the job's uid until the job has ended.
+and refuses its opens and changes.
 
 | Rejected option | Why |
 |---|---|
@@ -12,6 +12,20 @@ and refuses its opens and changes. If it cannot see the callers in `/proc`, it r
 | A read-only mount with writable binds of the siblings | The same, and a sibling's bind follows its rename onto the path |
 | Keep answering the lookup with the old directory | Other processes would miss the rename |
 | Delay the reply until the job is dead | One of its processes can wait uninterruptibly for the same directory lock |
+
+## Regressions of the first guard
+
+An independent test, run by a model, found these.
+
+| Symptom | Cause | Fix |
+|---|---|---|
+| On a mount in its own PID namespace, unrelated processes got `EPERM`, including the second `mv` of a base's replacement | Each caller that `/proc` did not show counted as the job if it could have its uid | Such a mount starts no guard, so its jobs are treated like those on a local path |
+| A rename above the source of a bind mount refused a job whose path was intact | The guard covered all ancestors up to the file system's root | It ends at the root of the caller's mount |
+| A path with mode 711 had no guard | The channel needs read permission | The nearest readable ancestor in that mount starts it |
+| `chmod 711` of the path failed a finished job | The end of the guard reopened the path | That channel is opened at the start |
+
+Tests: `guard_covers_exactly_the_path_of_its_job_needs_root`, `detachment_of_a_hidden_job_refuses_no_other_process_needs_root`, and for
+the open part `known_issue_hidden_job_changes_the_replacement_of_its_path_needs_root`.
 
 ## A path on a local disk
 

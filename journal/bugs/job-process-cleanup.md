@@ -2,15 +2,21 @@
 
 A model found the first through the flaky test `faults_leave_whole_targets_and_no_workspace`. The job ran in the caller's process group,
 with a parent in another group. If the caller's group was orphaned and had a stopped member, the job's exit made the kernel send
-`SIGHUP` to all of it. A job without a terminal now has its own group.
+`SIGHUP` to all of it. The supervisor now leaves the caller's session once it has forked the job, and the kernel ignores a
+parent in another session.
+
+The first fix gave a job without a terminal its own group, and caused two regressions, which an independent test by a model found.
+`COMMAND` was a group leader, so `setsid COMMAND` forked, exited with 0 and published the old output. A signal for the caller's group
+reached only `COMMAND`, so an interrupted bash job ran on and published.
 
 Independent tests by a model showed the second. After `SIGKILL` of the supervisor, only its direct child died. The caller's process is
-now a subreaper too, and kills the rest. If both are killed at once, the kernel kills the job's process group through a pipe with
-`F_SETSIG`. A daemon that has left that group then survives, and so do the children of a job with a terminal. A PID namespace would end
+now a subreaper too, and kills the rest. If both are killed at once, the children of `COMMAND` survive, as in 0.3.0. A pipe with
+`F_SETSIG` ended them for a while, but it needed the job's own group. A PID namespace would end
 those too, but jobs would then have equal process ids, which tools use for unique names in shared directories.
 
 Such a survivor, or any process with a descriptor of a finished `--local-writes` job, read the next snapshot's bytes once the mount had
 updated the view. The mount now counts a view's overlays, and `workspace run` releases one only after inotify has reported its end.
 
 Tests: `command_keeps_its_contract_for_root_and_another_user_needs_root`, `open_directory_of_a_finished_job_shows_no_later_snapshot_needs_root`,
-and for the open part `known_issue_daemon_survives_a_kill_of_both_processes`.
+`job_is_a_member_of_the_process_group_of_its_caller`, and for the open part `known_issue_daemon_survives_a_kill_of_both_processes` and
+`known_issue_child_of_a_job_survives_a_kill_of_both_processes`.

@@ -15,6 +15,8 @@ use crate::commands::DirectoryToken;
 use crate::procfs::ProcessTable;
 use crate::slow_operations::Opcode::{self, *};
 
+/// An attempt fails if an ancestor of the caller exits during it.
+const MAX_ANCESTRY_ATTEMPTS: usize = 4;
 /// A refused LOOKUP would detach the workspaces of other jobs.
 const GUARDED_OPCODES: &[Opcode] = &[
     Setattr,
@@ -35,11 +37,9 @@ const GUARDED_OPCODES: &[Opcode] = &[
 
 #[derive(Clone, Serialize, Deserialize)]
 pub struct JobGuard {
-    /// All processes of the job descend from it. 0 if it is outside the mount's PID namespace.
+    /// All processes of the job descend from it.
     pub supervisor_id: ThreadId,
-    /// `None` if the job can change its uid.
-    pub uid: Option<u32>,
-    /// The parent, name and inode of the mount point and of each ancestor.
+    /// The parent, name and inode of the mount point and of each ancestor below the root of its mount.
     pub entries: Vec<(InodeId, Name, InodeId)>,
 }
 
@@ -111,18 +111,18 @@ impl JobGuards {
         }
     }
 
-    /// True if the request could come from a job whose workspace is detached, and would open or change
-    /// a file. Without `/proc`, only the uid excludes that (I11).
+    /// True if the request comes from a job whose workspace is detached, and would open or change a file.
     pub fn should_refuse(
         &self,
         opcode: Opcode,
         request: &fuser::Request,
         processes: &ProcessTable,
     ) -> bool {
-        let can_be_in_job = |guard: &JobGuard| {
-            let has_uid = guard.uid.zip(request.uid()).is_none_or(|(job_uid, uid)| job_uid == uid);
-            processes.is_descendant(request.pid(), guard.supervisor_id).unwrap_or(has_uid)
+        let is_in_job = |guard: &JobGuard| {
+            (0..MAX_ANCESTRY_ATTEMPTS)
+                .find_map(|_| processes.is_descendant(request.pid(), guard.supervisor_id))
+                .unwrap_or(false)
         };
-        GUARDED_OPCODES.contains(&opcode) && self.0.read().detached.values().any(can_be_in_job)
+        GUARDED_OPCODES.contains(&opcode) && self.0.read().detached.values().any(is_in_job)
     }
 }

@@ -183,10 +183,15 @@ impl ProcessTable {
         }
     }
 
+    /// `None` if `/proc` does not show the thread.
+    pub fn read_parent_id(&self, thread_id: ThreadId) -> Option<ThreadId> {
+        find_field(&self.read_file(thread_id, "status")?, "PPid:")?.parse().ok()
+    }
+
     /// `None` if `/proc` does not show the thread or one of its ancestors.
     pub fn is_descendant(&self, mut thread_id: ThreadId, ancestor_id: ThreadId) -> Option<bool> {
         for _ in 0..MAX_PROCESS_DEPTH {
-            thread_id = find_field(&self.read_file(thread_id, "status")?, "PPid:")?.parse().ok()?;
+            thread_id = self.read_parent_id(thread_id)?;
             if thread_id == 0 || thread_id == ancestor_id {
                 return Some(thread_id != 0);
             }

@@ -3,35 +3,47 @@
 use anyhow::Result;
 use fuser::INodeNo;
 use serde::{Deserialize, Serialize};
-use stripefold_protocol::{InodeId, Name};
+use stripefold_client::LookupReply;
+use stripefold_protocol::{EXECUTE_ACCESS, Errno, Error, InodeId, Name};
 
 use super::{CommandContext, DirectoryToken, MountCommand};
 use crate::job_guards::JobGuard;
 
-/// Guards the caller's descendants until the channel is closed. It runs on their mount point.
+/// Guards the caller's descendants until the channel is closed. It runs on their mount point or on an
+/// ancestor. Returns false, and starts no guard, if `/proc` does not show the caller.
 #[derive(Serialize, Deserialize)]
 pub struct StartJobGuard {
-    /// The components of the mount point's path, which save listing its ancestors.
+    /// The guarded components of the mount point's path: those below the root of the caller's mount.
     pub expected_names: Vec<Name>,
-    /// See [`JobGuard::uid`].
-    pub can_change_uid: bool,
+    /// The path from the channel's directory to the mount point.
+    pub relative_names: Vec<Name>,
 }
 
 impl MountCommand for StartJobGuard {
-    type Reply = ();
+    type Reply = bool;
     const NAME: &'static str = "start-job-guard";
     const IS_MUTATING: bool = false;
 
-    async fn execute(self, context: &CommandContext) -> Result<()> {
-        let CommandContext { adapter, client, directory, token, .. } = context;
+    async fn execute(self, context: &CommandContext) -> Result<bool> {
+        let CommandContext { adapter, client, token, caller_ids: (supervisor_id, _), .. } = context;
+        if adapter.processes.read_parent_id(*supervisor_id).is_none() {
+            return Ok(false);
+        }
+        let mut directory = context.directory;
+        for name in &self.relative_names {
+            context.check_access(directory, EXECUTE_ACCESS).await?;
+            let LookupReply::Found(entry) = client.lookup(directory, name).await? else {
+                return Err(Error::from(Errno::NotFound).into());
+            };
+            directory = entry.attributes.inode.id;
+        }
         let root = InodeId(adapter.invalidator.to_kernel_id(INodeNo::ROOT).0);
-        let entries = client.list_path_entries(root, *directory, &self.expected_names).await?;
-        let (supervisor_id, uid) = context.caller_ids;
-        let uid = (!self.can_change_uid || !context.is_operator && uid != 0).then_some(uid);
-        let guards = adapter.invalidator.get_job_guards();
-        let guard = guards.insert_guard(*token, JobGuard { supervisor_id, uid, entries }, false);
+        let mut entries = client.list_path_entries(root, directory, &self.expected_names).await?;
+        entries.truncate(self.expected_names.len());
+        let guard = JobGuard { supervisor_id: *supervisor_id, entries };
+        let guard = adapter.invalidator.get_job_guards().insert_guard(*token, guard, false);
         adapter.commands.set_job_guard(*token, guard);
-        Ok(())
+        Ok(true)
     }
 }
 

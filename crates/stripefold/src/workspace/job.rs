@@ -15,7 +15,7 @@ use nix::sched::{CloneFlags, unshare};
 use nix::unistd::{Pid, getegid, geteuid};
 use rustix::event::{PollFd, PollFlags};
 use rustix::fs::inotify::{self, CreateFlags, WatchFlags};
-use rustix::fs::{Mode, OFlags, ResolveFlags};
+use rustix::fs::{AtFlags, CWD, Mode, OFlags, ResolveFlags, StatxAttributes, StatxFlags};
 use rustix::io::Errno;
 use rustix::mount::MountPropagationFlags;
 use rustix::thread::CapabilitySet;
@@ -87,7 +87,11 @@ fn describe_detachment(mountpoint: &Path) -> String {
 /// Stops the job once its absolute paths lead past the workspace.
 enum PathGuard {
     /// The mount of the path refuses the job's calls.
-    Mount(CommandChannel),
+    Mount {
+        channel: CommandChannel,
+        /// Opened in advance, because the directory can become unreadable.
+        end_channel: CommandChannel,
+    },
     /// An inotify instance, which becomes readable when the path is moved. `None` if the user has
     /// too many. The supervisor then notices the move at its next regular check.
     Notifications(Option<OwnedFd>),
@@ -95,17 +99,23 @@ enum PathGuard {
 
 impl PathGuard {
     fn start_guard(mountpoint: &Path) -> Result<Self> {
-        let expected_names =
-            mountpoint.iter().flat_map(|name| Name::new(name.as_bytes())).collect();
-        let command = StartJobGuard { expected_names, can_change_uid: can_mount()? };
+        // Renaming the source of a bind mount, or an ancestor of that, does not change the path.
+        let movable_paths = mountpoint.ancestors().take_while(|path| !is_mount_root(path));
+        let names = movable_paths.filter_map(|path| Name::new(path.file_name()?.as_bytes()).ok());
+        let mut names: Vec<_> = names.collect();
+        names.reverse();
         // The user need not be able to read the directory.
-        if let Ok(channel) = CommandChannel::open_directory(mountpoint)
-            && channel.run_command_if_supported(&command)?.is_some()
-        {
-            return Ok(Self::Mount(channel));
+        let readable_ancestor = (mountpoint.ancestors().take(names.len() + 1).enumerate())
+            .find_map(|(depth, path)| Some((depth, CommandChannel::open_directory(path).ok()?)));
+        if let Some((depth, channel)) = readable_ancestor {
+            let relative_names = names[names.len() - depth..].to_vec();
+            let command = StartJobGuard { expected_names: names, relative_names };
+            if channel.run_command_if_supported(&command)? == Some(true) {
+                return Ok(Self::Mount { end_channel: channel.reopen_directory()?, channel });
+            }
         }
         let add_watches = |instance: &OwnedFd| {
-            for directory in mountpoint.ancestors() {
+            for directory in mountpoint.ancestors().filter(|path| !is_mount_root(path)) {
                 _ = inotify::add_watch(instance, directory, WatchFlags::MOVE_SELF);
             }
         };
@@ -126,14 +136,19 @@ impl PathGuard {
     }
 
     fn end_guard(self, mountpoint: &Path) -> Result<()> {
-        let Self::Mount(channel) = self else { return self.check_not_moved(mountpoint) };
-        let command = EndJobGuard(channel.get_token());
-        let result =
-            channel.reopen_directory().and_then(|other| other.run_command_if_supported(&command));
+        let Self::Mount { channel, end_channel } = self else {
+            return self.check_not_moved(mountpoint);
+        };
+        let result = end_channel.run_command_if_supported(&EndJobGuard(channel.get_token()));
         let is_attached = result.with_context(|| describe_detachment(mountpoint))?;
         ensure!(is_attached != Some(false), describe_detachment(mountpoint));
         Ok(())
     }
+}
+
+fn is_mount_root(path: &Path) -> bool {
+    rustix::fs::statx(CWD, path, AtFlags::STATX_DONT_SYNC, StatxFlags::empty())
+        .is_ok_and(|status| status.stx_attributes.contains(StatxAttributes::MOUNT_ROOT))
 }
 
 /// Otherwise the job needs a user namespace.
@@ -174,7 +189,7 @@ pub fn run_job(
     let guard = PathGuard::start_guard(mountpoint)?;
     // The job reports the result of its mount, and waits until the supervisor has opened the view.
     let (mut socket, job_socket) = UnixStream::pair()?;
-    let job = supervisor.start_child(|| {
+    let job = supervisor.start_job(|| {
         let mut socket = job_socket;
         let result = enter_workspace(workspace, mountpoint);
         let message = result.map_or_else(|error| format!("{error:#}"), |()| READY_MESSAGE.into());

@@ -1,7 +1,7 @@
 //! The supervisor process, its children, and the signals that they get.
 
+use std::cell::Cell;
 use std::io::Write;
-use std::os::fd::{AsRawFd, OwnedFd};
 use std::os::unix::process::CommandExt;
 use std::process::Command;
 
@@ -12,7 +12,7 @@ use nix::sys::prctl;
 use nix::sys::signal::Signal::{self, *};
 use nix::sys::signal::{SigHandler, SigSet, SigmaskHow, kill};
 use nix::sys::signalfd::{SfdFlags, SignalFd};
-use nix::unistd::{ForkResult, Pid, getpgrp, getsid, setpgid};
+use nix::unistd::{ForkResult, Pid, getpgrp, setpgid, setsid};
 use rustix::event::{PollFd, PollFlags, Timespec};
 use rustix::process::{WaitId, WaitIdOptions, WaitOptions};
 
@@ -26,8 +26,10 @@ const CHECK_INTERVAL: Timespec = Timespec { tv_sec: 1, tv_nsec: 0 };
 /// It has its own process group, so that it outlives a SIGKILL of the caller's.
 pub struct Supervisor {
     caller: Pid,
-    /// See [`choose_child_group`].
-    child_group: Option<Pid>,
+    /// `None` for a group in an outer PID namespace, which has no id by which to return to it.
+    caller_group: Option<Pid>,
+    /// The only child in the caller's process group.
+    job: Cell<Option<Pid>>,
     caller_mask: SigSet,
     signals: SignalFd,
 }
@@ -77,36 +79,23 @@ pub fn run_supervisor(action: impl FnOnce(&Supervisor) -> Result<i32>) -> ! {
     exit_with_status(forward_signals(action))
 }
 
-/// The process group for the supervisor's children: 0 for a new one, or `None` if all stay in the caller's.
-///
-/// They need the caller's group only for its terminal. If that group is orphaned, the exit of a member
-/// whose parent is in another group sends SIGHUP to all of it, provided that any member is stopped.
-fn choose_child_group() -> Option<Pid> {
-    let group = getpgrp();
-    if std::fs::File::open("/dev/tty").is_err() {
-        return Some(Pid::from_raw(0));
-    }
-    // A group in an outer PID namespace has no id, and that of a session leader is orphaned.
-    (group.as_raw() != 0 && getsid(None) != Ok(group)).then_some(group)
-}
-
 fn forward_signals(action: impl FnOnce(&Supervisor) -> Result<i32>) -> Result<i32> {
     // SAFETY: it installs no handler. An inherited `SIG_IGN` would discard the exit statuses.
     unsafe { nix::sys::signal::signal(SIGCHLD, SigHandler::SigDfl) }?;
     let mask = SigSet::from_iter(FORWARDED_SIGNALS) | SIGCHLD;
     let caller_mask = (mask | SIGTTOU).thread_swap_mask(SigmaskHow::SIG_BLOCK)?;
-    let (caller, child_group) = (Pid::this(), choose_child_group());
+    let (caller, caller_group) = (Pid::this(), Some(getpgrp()).filter(|id| id.as_raw() != 0));
     // The job's processes must not outlive a killed supervisor. Inherited children are not the job's.
     let is_subreaper = !has_children();
     prctl::set_child_subreaper(is_subreaper)?;
     let supervisor = fork_process(|| {
-        if child_group.is_some() {
+        if caller_group.is_some() {
             setpgid(Pid::this(), Pid::this())?;
         }
         prctl::set_child_subreaper(true)?;
         prctl::set_pdeathsig(SIGCHLD)?;
         let signals = SignalFd::with_flags(&mask, SfdFlags::SFD_CLOEXEC | SfdFlags::SFD_NONBLOCK)?;
-        action(&Supervisor { caller, child_group, caller_mask, signals })
+        action(&Supervisor { caller, caller_group, job: Cell::new(None), caller_mask, signals })
     })?;
     let signals = SignalFd::new(&mask)?;
     loop {
@@ -133,21 +122,34 @@ fn forward_signals(action: impl FnOnce(&Supervisor) -> Result<i32>) -> Result<i3
 }
 
 impl Supervisor {
+    /// Starts the job in the caller's process group, and then leaves the caller's session. Call it once.
+    ///
+    /// If that group is orphaned and has a stopped member, the exit of a member whose parent is in
+    /// another group of the same session would send SIGHUP to all of it.
+    pub fn start_job(&self, action: impl FnOnce() -> Result<i32>) -> Result<Pid> {
+        if let Some(group) = self.caller_group {
+            setpgid(Pid::this(), group).context("the caller has exited")?;
+        }
+        let job = self.start_child(self.caller_mask, action)?;
+        setsid().context("cannot leave the caller's session")?;
+        self.job.set(Some(job));
+        Ok(job)
+    }
+
     /// The child also gets the signals that have arrived while the supervisor had none.
-    pub fn start_child(&self, action: impl FnOnce() -> Result<i32>) -> Result<Pid> {
+    fn start_child(&self, mask: SigSet, action: impl FnOnce() -> Result<i32>) -> Result<Pid> {
         let child = fork_process(|| {
-            if let Some(group) = self.child_group {
-                setpgid(Pid::this(), group).context("the caller has exited")?;
-            }
             prctl::set_pdeathsig(SIGKILL)?;
-            self.caller_mask.thread_set_mask()?;
+            mask.thread_set_mask()?;
             action()
         })?;
-        self.forward_pending_signals(child, true).map(|()| child)
+        self.forward_pending_signals(child).map(|()| child)
     }
 
     pub fn run_child(&self, action: impl FnOnce() -> Result<i32>) -> Result<i32> {
-        self.wait_for_child(self.start_child(action)?, Vec::new(), || Ok(()))
+        // It writes its errors to the terminal from a background process group.
+        let child = self.start_child(self.caller_mask | SIGTTOU, action)?;
+        self.wait_for_child(child, Vec::new(), || Ok(()))
     }
 
     /// Calls `check_child` regularly and after each of `events`. Kills all descendants when
@@ -160,24 +162,24 @@ impl Supervisor {
     ) -> Result<i32> {
         events.push(PollFd::new(&self.signals, PollFlags::IN));
         let mut wait_for_status = || loop {
-            self.forward_pending_signals(child, false)?;
+            self.forward_pending_signals(child)?;
             if let Some(status) = reap_children(child)? {
                 return Ok(status);
             }
             check_child()?;
             rustix::io::retry_on_intr(|| rustix::event::poll(&mut events, Some(&CHECK_INTERVAL)))?;
         };
-        let has_own_group = self.child_group == Some(Pid::from_raw(0));
-        let pipe = has_own_group.then(|| create_killing_pipe(child)).transpose();
-        let result = pipe.and_then(|_pipe| wait_for_status());
+        let result = wait_for_status();
         kill_descendants().context("cannot end the job's remaining processes").and(result)
     }
 
     /// `kill` fails if the child has become another user's, and then there is nothing to do but wait.
-    fn forward_pending_signals(&self, child: Pid, is_child_new: bool) -> Result<()> {
+    fn forward_pending_signals(&self, child: Pid) -> Result<()> {
+        let receives_terminal_signals = self.job.get() == Some(child);
         while let Some(info) = self.signals.read_signal()? {
             let signal = Signal::try_from(info.ssi_signo as i32)?;
-            if signal != SIGCHLD && (is_child_new || info.ssi_code != libc::SI_QUEUE) {
+            if signal != SIGCHLD && (!receives_terminal_signals || info.ssi_code != libc::SI_QUEUE)
+            {
                 kill(child, signal).ok();
             }
         }
@@ -186,27 +188,6 @@ impl Supervisor {
         }
         Ok(())
     }
-}
-
-/// The kernel kills the process group `group` when either end is closed, and so also if both processes
-/// of the command are killed at once.
-fn create_killing_pipe(group: Pid) -> Result<[OwnedFd; 2]> {
-    /// `libc` lacks it for glibc.
-    const F_SETSIG: i32 = 10;
-    let (reader, writer) = std::io::pipe()?;
-    let ends = [OwnedFd::from(reader), writer.into()];
-    let settings = [
-        (libc::F_SETOWN, -group.as_raw()),
-        (F_SETSIG, libc::SIGKILL),
-        (libc::F_SETFL, libc::O_ASYNC),
-    ];
-    for end in &ends {
-        for (command, argument) in settings {
-            // SAFETY: the descriptor is open, and these commands take an integer.
-            Errno::result(unsafe { libc::fcntl(end.as_raw_fd(), command, argument) })?;
-        }
-    }
-    Ok(ends)
 }
 
 fn has_children() -> bool {

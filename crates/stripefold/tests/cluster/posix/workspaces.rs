@@ -145,5 +145,35 @@ fn open_directory_of_a_finished_job_shows_no_later_snapshot_needs_root() {
 #[test]
 #[should_panic(expected = "got 'running', expected 'ended'")]
 fn known_issue_daemon_survives_a_kill_of_both_processes() {
-    run_fixture(&TestCluster::start(), "killed_command", "");
+    run_fixture(&TestCluster::start(), "killed_command", "CHILD_LAUNCHER=setsid");
+}
+
+#[test]
+#[should_panic(expected = "got 'running', expected 'ended'")]
+fn known_issue_child_of_a_job_survives_a_kill_of_both_processes() {
+    run_fixture(&TestCluster::start(), "killed_command", "CHILD_LAUNCHER=env");
+}
+
+#[test]
+fn job_is_a_member_of_the_process_group_of_its_caller() {
+    run_fixture(&TestCluster::start(), "process_group", "");
+}
+
+#[test]
+fn guard_covers_exactly_the_path_of_its_job_needs_root() {
+    require_root();
+    run_fixture(&TestCluster::start(), "guarded_path", "");
+}
+
+#[test]
+fn detachment_of_a_hidden_job_refuses_no_other_process_needs_root() {
+    require_root();
+    run_fixture(&TestCluster::start(), "hidden_job", "");
+}
+
+#[test]
+#[should_panic(expected = "got 'job', expected 'next'")]
+fn known_issue_hidden_job_changes_the_replacement_of_its_path_needs_root() {
+    require_root();
+    run_fixture(&TestCluster::start(), "hidden_job", "CHECKS_BASE=1");
 }

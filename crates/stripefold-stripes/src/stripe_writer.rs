@@ -10,6 +10,7 @@ use futures::future::Fuse;
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt, TryStreamExt};
 use metrics::counter;
+use parking_lot::Mutex;
 use stripefold_erasure::EncodedStripe;
 use stripefold_platform::{Backoff, Instant};
 use stripefold_protocol::storage::WriteFragment;
@@ -31,11 +32,19 @@ const MAX_AVOIDED_FAILURE_COUNT: usize = 2;
 const MIN_THROTTLED_LENGTH: usize = 512 << 10;
 /// Limits the queue in front of small requests, and the bytes to rewrite when a node fails.
 const MAX_CONCURRENT_LARGE_UPLOADS: usize = 8;
+/// More would time out together on a slow link, before the first shows its speed.
+const INITIAL_LARGE_UPLOAD_COUNT: usize = 2;
 
 pub struct StripeWriter {
     pub nodes: Arc<StorageNodes>,
     parity_buffers: Arc<BufferPool>,
     upload_permits: Semaphore,
+    uploads: Mutex<LargeUploads>,
+}
+
+struct LargeUploads {
+    permit_count: usize,
+    last_success_time: Instant,
 }
 
 impl StripeWriter {
@@ -44,7 +53,11 @@ impl StripeWriter {
         Self {
             nodes,
             parity_buffers: BufferPool::new(data_capacity / 2, 2 * MAX_CONCURRENT_LARGE_UPLOADS),
-            upload_permits: Semaphore::new(MAX_CONCURRENT_LARGE_UPLOADS),
+            upload_permits: Semaphore::new(INITIAL_LARGE_UPLOAD_COUNT),
+            uploads: Mutex::new(LargeUploads {
+                permit_count: INITIAL_LARGE_UPLOAD_COUNT,
+                last_success_time: Instant::default(),
+            }),
         }
     }
 }
@@ -84,14 +97,46 @@ pub async fn store_stripes<R>(
     writer: &StripeWriter,
     reserve_stripe: impl Fn() -> (StripeId, R) + Copy,
     data: &Bytes,
+    mut deadline: Instant,
+    class: SpaceClass,
+) -> Result<StoredData<R>> {
+    if data.len() < MIN_THROTTLED_LENGTH {
+        return attempt_until_stored(writer, reserve_stripe, data, deadline, class).await;
+    }
+    let (runtime, timeout) =
+        (&writer.nodes.runtime, writer.nodes.cluster.get_settings().request_timeout);
+    let queue_time = runtime.now();
+    let permit = writer.upload_permits.acquire().await.expect("the semaphore is never closed");
+    let (start, last_success_time) = (runtime.now(), writer.uploads.lock().last_success_time);
+    // The wait in a queue that moves is backpressure, and does not count.
+    deadline = deadline + (last_success_time - queue_time);
+    let result = attempt_until_stored(writer, reserve_stripe, data, deadline, class).await;
+    let (duration, mut uploads) = (runtime.now() - start, writer.uploads.lock());
+    if result.is_ok() {
+        uploads.last_success_time = runtime.now();
+    }
+    // A fragment write gets half of `timeout`.
+    if duration > timeout / 4 && uploads.permit_count > 1 {
+        uploads.permit_count -= 1;
+        permit.forget();
+    } else if result.is_ok()
+        && duration < timeout / 8
+        && uploads.permit_count < MAX_CONCURRENT_LARGE_UPLOADS
+    {
+        uploads.permit_count += 1;
+        writer.upload_permits.add_permits(1);
+    }
+    result
+}
+
+async fn attempt_until_stored<R>(
+    writer: &StripeWriter,
+    reserve_stripe: impl Fn() -> (StripeId, R) + Copy,
+    data: &Bytes,
     deadline: Instant,
     mut class: SpaceClass,
 ) -> Result<StoredData<R>> {
     let nodes = &writer.nodes;
-    let _permit = match data.len() {
-        ..MIN_THROTTLED_LENGTH => None,
-        _ => writer.upload_permits.acquire().await.ok(),
-    };
     let (late_sender, mut late_receiver) = mpsc::unbounded();
     let mut attempts: Vec<Attempt> = Vec::new();
     let mut results = FuturesUnordered::new();

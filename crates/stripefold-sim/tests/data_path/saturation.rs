@@ -46,3 +46,16 @@ fn stream_avoids_a_slow_node_without_rewrites() {
         },
     );
 }
+
+#[test]
+fn slow_link_of_the_client_delays_a_stream_and_fails_no_write() {
+    run_test(
+        1,
+        |_| {},
+        async |fixture| {
+            fixture.world.get_network().set_link_rate(&fixture.writer_machine, 2_000_000);
+            let (inode, data) = fixture.write_file(48 * MIB).await;
+            fixture.assert_content(inode, &data).await;
+        },
+    );
+}

@@ -12,4 +12,5 @@ grown or been appended to within 10 s.
 it sends a direct WRITE, no request shows who still holds it, and `fuse_notify_store` sets the size before it copies
 the bytes. Only direct I/O for all readers would close it, which gives up the page cache.
 
-**Test.** `concurrent_readers_of_a_growing_file_see_neither_padding_nor_an_old_size`, whose readers are now all direct.
+**Test.** `concurrent_readers_of_a_growing_file_see_neither_padding_nor_an_old_size`, whose readers are now all direct,
+and `known_issue_sometimes_cached_readers_of_a_growing_file_see_no_padding`.

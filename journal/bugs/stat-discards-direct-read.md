@@ -13,9 +13,13 @@ The periodic check also dropped the pages of a new file once, because an `ftrunc
 left their version unconfirmed.
 
 **What remains.** Pages are still dropped under such a read by another mount's commit to the mapped file, and by the
-kernel itself at an `ftruncate` or another `mmap`. A `read` through an `O_RDWR` descriptor is direct too.
+kernel itself at an `ftruncate` or an `mmap` of a direct descriptor. A read from a
+[growing file](cached-read-returns-padding.md) is now direct too, so that fix widens this fault. It stays, because the zeros
+needed only a reader and an appender.
 
-**Cost.** A `stat` of a mapped file starts a helper, but no longer empties its page cache.
+**Cost.** A `stat` of a mapped file starts a helper, but no longer empties its page cache. The helper opens the
+file, which `inotify` reports and which breaks an `F_SETLEASE` write lease. That is a new fault, but loses no data:
+`known_issue_stat_of_a_mapped_file_causes_no_inotify_event`.
 
 **Test.** `stat_keeps_the_pages_that_a_direct_read_is_filling`, and for what remains
-`known_issue_second_mapping_keeps_the_pages_that_a_direct_read_is_filling`.
+`known_issue_ftruncate_keeps_the_pages_that_a_direct_read_is_filling`.

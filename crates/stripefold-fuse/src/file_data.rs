@@ -108,13 +108,12 @@ impl Adapter {
         is_page_cache_current: bool,
     ) -> FopenFlags {
         // The page cache would split an append at a page boundary, and hold it at an offset that
-        // another mount can take. Any writable handle can get `O_APPEND` later.
+        // another mount can take. For other write-only handles it only adds a copy.
         let is_direct = match open_flags.acc_mode() {
             OpenAccMode::O_RDONLY => false,
             OpenAccMode::O_WRONLY => true,
-            OpenAccMode::O_RDWR => {
-                self.protocol.wait().can_map_direct_handles() || open_flags.0 & libc::O_APPEND != 0
-            }
+            // A direct handle would lose data: each `mmap` of it drops even the pages that a read has pinned.
+            OpenAccMode::O_RDWR => open_flags.0 & libc::O_APPEND != 0,
         };
         // Without coherence, `finish_write` drops only the pages that were read after this open.
         let can_keep_pages = !is_direct || self.is_direct_io_coherent.load(Relaxed);

@@ -81,9 +81,9 @@ impl Plan {
                 max_starvation: Duration::from_millis(*world.choose_item(&[1, 20])),
                 ..KernelOptions::HEALTHY
             })?;
-        options.can_map_direct_handles = options.can_expire
-            && (options.is_direct_io_coherent
-                || options.max_starvation == Duration::from_millis(1));
+        // Derived, since another random choice would change the run of every seed.
+        options.can_map_direct_handles =
+            options.can_expire && (options.is_direct_io_coherent || options.visibility != Mixed);
         Some(options)
     }
 

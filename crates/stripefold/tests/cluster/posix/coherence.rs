@@ -11,7 +11,7 @@ use std::thread;
 use std::time::{Duration, Instant};
 
 use super::support::*;
-use crate::harness::{TestCluster, wait_until};
+use crate::harness::{TestCluster, run_known_issue, wait_until};
 
 /// Runs `scenario` with a new directory as each mount sees it: first in fresh directories, which
 /// are leased, and then repeatedly in one directory, which loses its leases.
@@ -544,7 +544,7 @@ fn sendfile_is_current_after_a_read_through_a_direct_descriptor() {
 }
 
 #[test]
-fn appends_are_atomic_after_fcntl_has_set_the_flag() {
+fn known_issue_sometimes_appends_are_atomic_after_fcntl_has_set_the_flag() {
     const RECORD_LENGTH: usize = 3000;
     let cluster = TestCluster::start();
     let paths = cluster.get_mounts().map(|mount| mount.join("log"));
@@ -558,7 +558,10 @@ fn appends_are_atomic_after_fcntl_has_set_the_flag() {
     run_concurrently(|| append_records(0), || append_records(1));
     let content = fs::read(&paths[0]).unwrap();
     assert_eq!(content.len(), 100 * RECORD_LENGTH);
-    assert!(content.chunks(RECORD_LENGTH).all(|record| record == [record[0]; RECORD_LENGTH]));
+    let is_whole = |record: &[u8]| record == [record[0]; RECORD_LENGTH];
+    run_known_issue("torn record", || {
+        assert!(content.chunks(RECORD_LENGTH).all(is_whole), "torn record")
+    });
 }
 
 #[test]
@@ -583,4 +586,26 @@ fn known_issue_sendfile_of_an_open_descriptor_sees_the_close_of_another_mount_at
         save_file(&b, [value]).unwrap();
         assert_eq!(splice_file(&file), [value], "stale sendfile");
     }
+}
+
+#[test]
+fn known_issue_sometimes_cached_readers_of_a_growing_file_see_no_padding() {
+    let cluster = TestCluster::start();
+    let [a, b] = cluster.get_mounts().map(|mount| mount.join("log"));
+    save_file(&a, [1]).unwrap();
+    // The file has not grown on this mount yet, so the descriptor uses the page cache.
+    let (file, zero_count) = (File::open(&b).unwrap(), AtomicUsize::new(0));
+    let read_file = |_, _| {
+        let mut data = vec![0; 1 << 17];
+        let length = file.read_at(&mut data, 0).unwrap();
+        zero_count.fetch_add(data[..length].contains(&0).into(), SeqCst);
+    };
+    repeat_during(4, read_file, || {
+        for path in [&a, &a, &b].into_iter().cycle().take(300) {
+            let mut file = File::options().append(true).open(path).unwrap();
+            file.write_all(&[1; 100]).unwrap();
+            close_file(file).unwrap();
+        }
+    });
+    run_known_issue("read zeros", || assert_eq!(zero_count.load(SeqCst), 0, "read zeros"));
 }

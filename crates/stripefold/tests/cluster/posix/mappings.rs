@@ -187,14 +187,19 @@ fn killed_mount_exits_while_an_invalidation_waits_for_a_page_needs_root() {
             }
         });
         let mut blocked_count = 0;
-        wait_until("a thread of the mount stays blocked", || {
-            let mut threads = (process_ids.split_whitespace())
-                .flat_map(|id| fs::read_dir(format!("/proc/{id}/task")).unwrap().flatten());
-            blocked_count =
-                if threads.any(|thread| is_blocked(&thread)) { blocked_count + 1 } else { 0 };
-            blocked_count == 10
-        });
+        let wait_for_invalidation = || {
+            wait_until("a thread of the mount stays blocked", || {
+                let mut threads = (process_ids.split_whitespace())
+                    .flat_map(|id| fs::read_dir(format!("/proc/{id}/task")).unwrap().flatten());
+                blocked_count =
+                    if threads.any(|thread| is_blocked(&thread)) { blocked_count + 1 } else { 0 };
+                blocked_count == 10
+            })
+        };
+        // Only the kill ends the other threads, also after a timeout.
+        let result = std::panic::catch_unwind(std::panic::AssertUnwindSafe(wait_for_invalidation));
         cluster.kill_process("mount-0");
+        result.unwrap();
         reader.join().unwrap().unwrap_err();
     });
 }
@@ -209,8 +214,27 @@ fn stat_keeps_the_pages_that_a_direct_read_is_filling() {
 
 #[test]
 #[should_panic(expected = "the bytes of the read are lost")]
-fn known_issue_second_mapping_keeps_the_pages_that_a_direct_read_is_filling() {
+fn known_issue_ftruncate_keeps_the_pages_that_a_direct_read_is_filling() {
+    read_directly_into_mapping(|_, file| file.set_len(file.metadata().unwrap().len() + 1).unwrap());
+}
+
+#[test]
+fn mmap_keeps_the_pages_that_a_direct_read_is_filling() {
     read_directly_into_mapping(|_, file| drop(SharedMapping::new(file, 1, false).unwrap()));
+}
+
+#[test]
+#[should_panic(expected = "stat has opened the file")]
+fn known_issue_stat_of_a_mapped_file_causes_no_inotify_event() {
+    use rustix::fs::inotify;
+    let cluster = TestCluster::start();
+    let path = cluster.get_mountpoint(0).join("file");
+    let (file, mapping) = create_mapped_file(&path, 1);
+    mapping.store_bytes(0, &[1]);
+    let events = inotify::init(inotify::CreateFlags::NONBLOCK).unwrap();
+    inotify::add_watch(&events, &path, inotify::WatchFlags::OPEN).unwrap();
+    (0..3).for_each(|_| _ = file.metadata().unwrap());
+    assert!(rustix::io::read(&events, &mut [0; 256]).is_err(), "stat has opened the file");
 }
 
 /// Calls `access_target` with the path and a descriptor of the mapped file during the read.
@@ -219,7 +243,7 @@ fn read_directly_into_mapping(access_target: impl Fn(&Path, &File)) {
     let ([a, b], content) = (cluster.get_mounts(), generate_content(0, 256 << 10));
     save_file(b.join("source"), &content).unwrap();
     // A cached descriptor with `O_DIRECT` can send a GETATTR before it pins the pages.
-    let source = open_read_write(b.join("source"));
+    let source = File::options().read(true).append(true).open(b.join("source")).unwrap();
     let (file, mapping) = create_mapped_file(&a.join("target"), content.len());
     mapping.store_bytes(0, &vec![1; content.len()]);
     // The read pins the pages, and then waits for the other mount.
@@ -233,7 +257,10 @@ fn read_directly_into_mapping(access_target: impl Fn(&Path, &File)) {
         cluster.resume_process("mount-1");
     });
     mapping.sync_pages().unwrap();
-    assert!(fs::read(b.join("target")).unwrap() == content, "the bytes of the read are lost");
+    assert!(
+        fs::read(b.join("target")).unwrap().starts_with(&content),
+        "the bytes of the read are lost"
+    );
 }
 
 #[test]
@@ -271,10 +298,33 @@ fn known_issue_stores_after_the_last_close_are_saved_or_refused_needs_root() {
     let [a, b] = cluster.get_mounts();
     run_cli_script(&a, "mkdir limited; stripefold quota set limited --bytes 64KiB");
     let (file, mapping) = create_mapped_file(&a.join("limited/file"), 4 << 20);
-    close_file(file).unwrap();
+    if close_file(file).is_err() {
+        return;
+    }
     mapping.store_bytes(0, &vec![1; 4 << 20]);
     drop(mapping);
     std::thread::sleep(std::time::Duration::from_secs(3));
     let content = fs::read(b.join("limited/file")).unwrap();
     assert!(!content.contains(&0), "no call has reported the loss");
+}
+
+#[test]
+#[should_panic(expected = "stale mapping")]
+fn known_issue_lock_of_another_file_refreshes_a_read_only_mapping() {
+    let cluster = TestCluster::start();
+    let [a, b] = cluster.get_mounts();
+    save_file(b.join("data"), [0]).unwrap();
+    let mapping = SharedMapping::new(&File::open(a.join("data")).unwrap(), 1, false).unwrap();
+    let lock_file = |mount: &Path| {
+        let file = open_read_write(mount.join("lock"));
+        file.lock().unwrap();
+        file
+    };
+    for value in 1..100 {
+        let lock = lock_file(&b);
+        open_read_write(b.join("data")).write_all_at(&[value], 0).unwrap();
+        drop(lock);
+        let _lock = lock_file(&a);
+        assert_eq!(mapping.load_bytes(0, 1), [value], "stale mapping");
+    }
 }

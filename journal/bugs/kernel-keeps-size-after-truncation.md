@@ -22,6 +22,9 @@ Two first attempts failed. A helper that returned its result through a channel w
 it lacks the runtime's descriptors. A helper without `CAP_DAC_READ_SEARCH` waited for the lock of the root directory, which
 a LOOKUP held while it waited for the READ's pages. The kernel now ignores the attributes in such a LOOKUP's reply.
 
+The real-mount test then found the old, smaller size after a growth, in 1 of 14 runs. By reading, a late helper's SETATTR
+had undone the notification, so that now waits until the kernel has applied such a reply.
+
 **Cost.** The first use of a file after it has shrunk starts up to four helpers, and can wait 10 ms for one.
 A mount that is no longer at its mountpoint has no helpers, and relies on its replies as before.
 

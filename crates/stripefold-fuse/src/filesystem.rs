@@ -323,7 +323,8 @@ impl Filesystem for RequestHandler {
             return respond!(call, reply, |adapter| {
                 let attributes = adapter.client.get_attributes(id).await?;
                 adapter.prepare_attribute_reply(caller, &attributes.inode).await;
-                Ok(ChangedAttributes(attributes))
+                adapter.record_helper_setattr(id, caller.thread_id);
+                Ok(ChangedAttributes(adapter.client.get_open_attributes(id).unwrap_or(attributes)))
             });
         }
         let size_access = fields.size.filter(|_| handle.is_none()).map(|_| (id, RootAccess::Mode(WRITE_ACCESS)));

@@ -37,6 +37,9 @@ pub struct KernelSize {
     recent_size: u64,
     #[serde(skip)]
     growth_time: Option<Instant>,
+    /// The helper whose SETATTR was answered last.
+    #[serde(skip)]
+    setattr_thread: Option<u32>,
     /// Exists while the size is being lowered.
     #[serde(skip)]
     lock: Weak<tokio::sync::Mutex<()>>,
@@ -44,7 +47,13 @@ pub struct KernelSize {
 
 impl KernelSize {
     pub fn new(max_size: u64) -> Self {
-        Self { max_size, recent_size: 0, growth_time: None, lock: Weak::new() }
+        Self {
+            max_size,
+            recent_size: 0,
+            growth_time: None,
+            setattr_thread: None,
+            lock: Weak::new(),
+        }
     }
 }
 
@@ -70,6 +79,22 @@ impl Adapter {
         self.access_size(inode, |kernel| {
             kernel.max_size = kernel.max_size.max(size);
             kernel.recent_size = kernel.recent_size.max(size);
+        });
+    }
+
+    /// Call before the size for the reply to the SETATTR of the helper `thread_id` is read.
+    pub fn record_helper_setattr(&self, inode: InodeId, thread_id: u32) {
+        self.access_size(inode, |kernel| kernel.setattr_thread = Some(thread_id));
+    }
+
+    /// The kernel applies such a reply even after a notification has raised the size.
+    pub async fn wait_for_helper_setattr(&self, inode: InodeId) {
+        let thread_id = self.access_size(inode, |kernel| kernel.setattr_thread);
+        while thread_id.is_some_and(|id| self.coherence.is_helper(id)) {
+            self.client.get_runtime().sleep(MIN_RETRY_DELAY.get_value()).await;
+        }
+        self.access_size(inode, |kernel| {
+            kernel.setattr_thread.take_if(|id| Some(*id) == thread_id)
         });
     }
 

@@ -132,6 +132,7 @@ impl Adapter {
         self.invalidator.drop_page_range(inode, growth.start..u64::MAX).await?;
         self.record_growth(inode);
         let raise = |size| async move {
+            self.wait_for_helper_setattr(inode).await;
             self.record_size(inode, size);
             self.invalidator.raise_size(inode, size).await?;
             // The size can have been read in between.

@@ -5,12 +5,11 @@ Found by a model in a test of concurrent readers, in 2 of 135,000 reads. A later
 **Cause, from the kernel's source.** `filemap_read` takes its pages first and reads the size afterwards. If the thread loses
 its CPU in between, it pairs the padded last page, which has been dropped meanwhile, with the new size.
 
-**Partial fix.** A read-only descriptor uses direct I/O if the file is empty, is open for writing on this mount, or has
-grown or been appended to within 10 s.
+**It stays open.** The kernel itself drops the page before it sends a direct WRITE, no request shows who still holds it, and
+`fuse_notify_store` sets the size before it copies the bytes. Only direct I/O avoids it.
 
-**What remains.** A descriptor that was opened before any of that keeps the race. The kernel itself drops the page before
-it sends a direct WRITE, no request shows who still holds it, and `fuse_notify_store` sets the size before it copies
-the bytes. Only direct I/O for all readers would close it, which gives up the page cache.
+**Attempt, undone.** Readers of a file that was empty, open for writing or had grown within 10 s used direct I/O. That
+missed older descriptors, and exposed plain reads to the [loss of a direct read into a mapping](stat-discards-direct-read.md).
 
-**Test.** `concurrent_readers_of_a_growing_file_see_neither_padding_nor_an_old_size`, whose readers are now all direct,
-and `known_issue_sometimes_cached_readers_of_a_growing_file_see_no_padding`.
+**Test.** `known_issue_sometimes_concurrent_readers_of_a_growing_file_see_neither_padding_nor_an_old_size`, which still fails
+on an old size.

@@ -13,9 +13,7 @@ The periodic check also dropped the pages of a new file once, because an `ftrunc
 left their version unconfirmed.
 
 **What remains.** Pages are still dropped under such a read by another mount's commit to the mapped file, and by the
-kernel itself at an `ftruncate` or an `mmap` of a direct descriptor. A read from a
-[growing file](cached-read-returns-padding.md) is now direct too, so that fix widens this fault. It stays, because the zeros
-needed only a reader and an appender.
+kernel itself at an `ftruncate` or an `mmap` of a direct descriptor.
 
 **Cost.** A `stat` of a mapped file starts a helper, but no longer empties its page cache. The helper opens the
 file, which `inotify` reports and which breaks an `F_SETLEASE` write lease. That is a new fault, but loses no data:

@@ -15,7 +15,6 @@ use stripefold_protocol::timing::{MAX_NOTIFICATION_DELAY, Tunable};
 use stripefold_protocol::{Errno, Error, InodeId, Result};
 
 use crate::adapter::{Adapter, CallerIds};
-use crate::filesystem::EXECUTION_FLAG;
 use crate::response::OpenedFile;
 
 /// A helper that cannot open handles needs the lock of the root directory, which its caller can hold.
@@ -74,13 +73,6 @@ impl Adapter {
         if flags.0 & libc::O_CREAT == 0 {
             // After a failure, the requests that depend on the size repeat it.
             drop(self.lower_size(inode).await);
-        }
-        if !is_writable
-            && flags.0 & EXECUTION_FLAG == 0
-            && self.protocol.wait().can_map_direct_handles()
-            && self.is_growth_expected(inode)
-        {
-            file.flags |= FopenFlags::FOPEN_DIRECT_IO;
         }
         // OPEN carries no attributes. This makes the kernel fetch them before their next use.
         if !reply.is_size_current || is_writable && self.client.find_mapped_size(inode).is_some() {

@@ -39,7 +39,7 @@ pub const MAX_REQUEST_BYTES: u32 = 1 << 20;
 /// Limits concurrent readahead, page write-back and RELEASE requests.
 pub const MAX_BACKGROUND_REQUESTS: u16 = 256;
 /// The kernel's `__FMODE_EXEC`.
-pub const EXECUTION_FLAG: i32 = 0x20;
+const EXECUTION_FLAG: i32 = 0x20;
 /// The handles of the client start at 1.
 const HELPER_HANDLE: FileHandle = FileHandle(0);
 const MIN_READDIR_ENTRY_BYTES: usize = 32;

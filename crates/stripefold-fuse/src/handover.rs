@@ -53,10 +53,6 @@ impl KernelProtocol {
         }
     }
 
-    pub fn can_map_direct_handles(self) -> bool {
-        self.requested_flags & InitFlags::FUSE_DIRECT_IO_ALLOW_MMAP.bits() != 0
-    }
-
     /// `fuse_in_header` and `fuse_init_in`.
     fn encode_init_request(self) -> Vec<u8> {
         let mut words = [0; 26];

@@ -13,7 +13,7 @@ use futures::future::Shared;
 use serde::{Deserialize, Serialize};
 use stripefold_client::FileHandle;
 use stripefold_coherence::HelperAction;
-use stripefold_platform::{BoxFuture, Instant};
+use stripefold_platform::BoxFuture;
 use stripefold_protocol::timing::Tunable;
 use stripefold_protocol::{Errno, InodeId, Result};
 
@@ -24,8 +24,6 @@ const REFRESH_TIMEOUT: Tunable = Tunable::from_millis(10);
 const MIN_RETRY_DELAY: Tunable = Tunable::from_millis(1);
 /// Each further attempt needs another change of the size.
 const MAX_LOAD_ATTEMPTS: usize = 100;
-/// How long after its growth a file is expected to grow again.
-const GROWTH_PERIOD: Tunable = Tunable::from_secs(10);
 
 /// What is known of the kernel's size of a regular file.
 #[derive(Clone, Serialize, Deserialize)]
@@ -35,8 +33,6 @@ pub struct KernelSize {
     /// The largest size that it has been given since a helper began to read its size.
     #[serde(skip)]
     recent_size: u64,
-    #[serde(skip)]
-    growth_time: Option<Instant>,
     /// The helper whose SETATTR was answered last.
     #[serde(skip)]
     setattr_thread: Option<u32>,
@@ -47,13 +43,7 @@ pub struct KernelSize {
 
 impl KernelSize {
     pub fn new(max_size: u64) -> Self {
-        Self {
-            max_size,
-            recent_size: 0,
-            growth_time: None,
-            setattr_thread: None,
-            lock: Weak::new(),
-        }
+        Self { max_size, recent_size: 0, setattr_thread: None, lock: Weak::new() }
     }
 }
 
@@ -98,21 +88,6 @@ impl Adapter {
         });
     }
 
-    pub fn record_growth(&self, inode: InodeId) {
-        let now = self.client.get_runtime().now();
-        self.access_size(inode, |kernel| kernel.growth_time = Some(now));
-    }
-
-    /// True if `inode` is likely to grow during a read. A cached read takes a page before it reads the size,
-    /// so it can return the padding of a page that was dropped in between.
-    pub fn is_growth_expected(&self, inode: InodeId) -> bool {
-        let growth_time = self.access_size(inode, |kernel| kernel.growth_time);
-        let now = self.client.get_runtime().now();
-        growth_time.is_some_and(|time| now - time < GROWTH_PERIOD.get_value())
-            || self.client.find_open_size(inode) == Some(0)
-            || self.client.is_open_for_writing(inode) && !self.client.has_mapped_pages(inode)
-    }
-
     pub fn is_lowering_size(&self, inode: InodeId) -> bool {
         self.access_size(inode, |kernel| kernel.lock.strong_count() > 0)
     }
@@ -146,7 +121,6 @@ impl Adapter {
 
     /// The kernel derives the `end` of an append from its own size, and then takes it as the new one.
     pub fn record_append(self: &Arc<Self>, inode: InodeId, end: u64) {
-        self.record_growth(inode);
         if self.client.find_open_size(inode) < Some(end) && !self.is_lowering_size(inode) {
             let adapter = self.clone();
             self.client.get_runtime().spawn(async move { drop(adapter.lower_size(inode).await) });

@@ -130,7 +130,6 @@ impl Adapter {
     pub async fn raise_size(&self, inode: InodeId) -> Result<()> {
         let Some(growth) = self.client.find_growth(inode) else { return Ok(()) };
         self.invalidator.drop_page_range(inode, growth.start..u64::MAX).await?;
-        self.record_growth(inode);
         let raise = |size| async move {
             self.wait_for_helper_setattr(inode).await;
             self.record_size(inode, size);

@@ -72,19 +72,15 @@ impl Plan {
     /// Returns `None` unless a workload makes system calls.
     pub fn generate_kernel_options(&self, world: &World) -> Option<KernelOptions> {
         use Visibility::*;
-        let mut options =
-            self.workloads.iter().any(WorkloadKind::needs_kernel).then(|| KernelOptions {
-                visibility: *world.choose_item(&[Full, Full, Mixed, Mixed, NoSystemCalls, Hidden]),
-                can_expire: world.generate_bool(0.9),
-                is_direct_io_coherent: world.generate_bool(0.7),
-                // A longer delay after a reply can outlast the lease of a mount that is paused.
-                max_starvation: Duration::from_millis(*world.choose_item(&[1, 20])),
-                ..KernelOptions::HEALTHY
-            })?;
-        // Derived, since another random choice would change the run of every seed.
-        options.can_map_direct_handles =
-            options.can_expire && (options.is_direct_io_coherent || options.visibility != Mixed);
-        Some(options)
+
+        self.workloads.iter().any(WorkloadKind::needs_kernel).then(|| KernelOptions {
+            visibility: *world.choose_item(&[Full, Full, Mixed, Mixed, NoSystemCalls, Hidden]),
+            can_expire: world.generate_bool(0.9),
+            is_direct_io_coherent: world.generate_bool(0.7),
+            // A longer delay after a reply can outlast the lease of a mount that is paused.
+            max_starvation: Duration::from_millis(*world.choose_item(&[1, 20])),
+            defect: None,
+        })
     }
 
     pub fn generate(world: &World, overrides: &Overrides) -> Self {

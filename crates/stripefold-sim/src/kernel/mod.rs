@@ -52,8 +52,6 @@ pub struct KernelOptions {
     pub visibility: Visibility,
     /// False for a kernel before 6.2.
     pub can_expire: bool,
-    /// False for a kernel before 6.6.
-    pub can_map_direct_handles: bool,
     /// False before protocol 7.46, which keeps the pages that were loaded during a direct write.
     pub is_direct_io_coherent: bool,
     /// The longest time for which a thread gets no CPU.
@@ -65,7 +63,6 @@ impl KernelOptions {
     pub const HEALTHY: Self = Self {
         visibility: Visibility::Full,
         can_expire: true,
-        can_map_direct_handles: true,
         is_direct_io_coherent: true,
         max_starvation: Duration::from_millis(1),
         defect: None,
@@ -126,7 +123,6 @@ impl Kernel {
         );
         let mut offered_flags = InitFlags::all();
         offered_flags.set(InitFlags::FUSE_HAS_EXPIRE_ONLY, options.can_expire);
-        offered_flags.set(InitFlags::FUSE_DIRECT_IO_ALLOW_MMAP, options.can_map_direct_handles);
         let minor_version = if options.is_direct_io_coherent { 46 } else { 45 };
         let flags = kernel.connection.start_session(handler, minor_version, offered_flags);
         let missing_flags = InitFlags::FUSE_WRITEBACK_CACHE | InitFlags::FUSE_ATOMIC_O_TRUNC;

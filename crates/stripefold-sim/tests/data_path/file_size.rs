@@ -23,7 +23,6 @@ fn run_on_busy_file(test: impl AsyncFn(&Thread, &Path, (&SimulatedMount, InodeId
             let inode = other.write_file(&location, &[1]).await.unwrap();
             let options = KernelOptions {
                 visibility: [Visibility::Full, Visibility::Hidden][seed as usize % 2],
-                can_map_direct_handles: seed % 3 > 0,
                 is_direct_io_coherent: seed % 3 > 1,
                 ..KernelOptions::HEALTHY
             };

@@ -17,3 +17,7 @@ space without a limit. So these still become stale:
 
 **Tests.** `fifos_directories_and_path_descriptors_outlast_their_removal`,
 `known_issue_path_descriptor_outlasts_a_removal_by_another_mount`.
+
+**Regression.** At first every removal through the client pinned its inode. The kernel forgets an inode only after its own
+removal, so one by a command kept its space while the kernel cached the name. The simulator's reclamation check showed that. Only the
+kernel's removals pin now.

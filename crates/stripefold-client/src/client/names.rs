@@ -296,27 +296,30 @@ impl Client {
 
     /// Under a write lease, this and [`Self::remove_directory`] return before their commit.
     pub async fn unlink(&self, directory: InodeId, name: &Name) -> Result<()> {
-        self.remove_name(directory, name, false).await
+        self.remove_name(directory, name, false).await.map(drop)
     }
 
     pub async fn remove_directory(&self, directory: InodeId, name: &Name) -> Result<()> {
-        self.remove_name(directory, name, true).await
+        self.remove_name(directory, name, true).await.map(drop)
     }
 
-    async fn remove_name(&self, directory: InodeId, name: &Name, is_directory: bool) -> Result<()> {
+    /// Returns the changed inodes.
+    pub(super) async fn remove_name(
+        &self,
+        directory: InodeId,
+        name: &Name,
+        is_directory: bool,
+    ) -> Result<Vec<Inode>> {
         let metadata = &self.0.metadata;
         metadata.record_usage_release();
         if let Some(inode) = metadata.log_removal(directory, name, is_directory).await {
-            metadata.pin_removed_inode(&inode);
-            return Ok(());
+            return Ok(vec![Arc::unwrap_or_clone(inode)]);
         }
         let create_operation = || match is_directory {
             true => Operation::RemoveDirectory { directory, name: name.clone() },
             false => Operation::Unlink { directory, name: name.clone() },
         };
-        let effects = self.mutate_name(directory, name, create_operation).await?;
-        effects.inodes.iter().for_each(|inode| metadata.pin_removed_inode(inode));
-        Ok(())
+        Ok(self.mutate_name(directory, name, create_operation).await?.inodes)
     }
 }
 

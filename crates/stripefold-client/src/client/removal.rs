@@ -35,7 +35,8 @@ impl Client {
         if inode.kind != FileKind::Directory {
             return self
                 .remove_entry(directory, name, Entry { inode: inode.id, kind: inode.kind })
-                .await;
+                .await
+                .map(drop);
         }
         let create_operation = || Operation::RemoveTree {
             directory,

@@ -2,7 +2,9 @@
 //! that has the name when the change commits.
 
 use stripefold_protocol::metadata::{Operation, RenameMode};
-use stripefold_protocol::{Entry, Errno, Error, FileKind, InodeId, Name, Result, STICKY_BIT};
+use stripefold_protocol::{
+    Entry, Errno, Error, FileKind, Inode, InodeId, Name, Result, STICKY_BIT,
+};
 
 use super::Client;
 use crate::LookupReply;
@@ -33,12 +35,15 @@ impl Client {
         remover: &Remover<'_>,
     ) -> Result<()> {
         let (deadline, mut is_retry) = (self.0.metadata.create_mutation_deadline(), false);
+        // Only after its own removal does the kernel forget an inode that nothing uses.
+        let pin_inodes = |inodes: Vec<Inode>| {
+            inodes.iter().for_each(|inode| self.0.metadata.pin_removed_inode(inode));
+        };
         loop {
             let entry = match self.check_sticky_rule(location, remover, is_retry).await? {
-                Expectation::Anything if is_directory => {
-                    return self.remove_directory(directory, name).await;
+                Expectation::Anything => {
+                    return self.remove_name(directory, name, is_directory).await.map(pin_inodes);
                 }
-                Expectation::Anything => return self.unlink(directory, name).await,
                 Expectation::Absent => return Err(Errno::NotFound.into()),
                 Expectation::Entry(entry) => entry,
             };
@@ -49,7 +54,7 @@ impl Client {
             }
             match Box::pin(self.remove_entry(directory, name, entry)).await {
                 Err(Error::Posix(Errno::Stale)) if self.get_runtime().now() < deadline => {}
-                result => return result,
+                result => return result.map(pin_inodes),
             }
             is_retry = true;
         }
@@ -103,7 +108,7 @@ impl Client {
         directory: InodeId,
         name: &Name,
         entry: Entry,
-    ) -> Result<()> {
+    ) -> Result<Vec<Inode>> {
         self.0.metadata.record_usage_release();
         let create_operation = || match (name.clone(), entry.kind) {
             (name, _) if self.can_expect_entries() => {
@@ -112,9 +117,7 @@ impl Client {
             (name, FileKind::Directory) => Operation::RemoveDirectory { directory, name },
             (name, _) => Operation::Unlink { directory, name },
         };
-        let effects = self.mutate_name(directory, name, create_operation).await?;
-        effects.inodes.iter().for_each(|inode| self.0.metadata.pin_removed_inode(inode));
-        Ok(())
+        Ok(self.mutate_name(directory, name, create_operation).await?.inodes)
     }
 
     pub(super) fn can_expect_entries(&self) -> bool {

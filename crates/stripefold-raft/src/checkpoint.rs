@@ -134,7 +134,8 @@ pub(crate) fn write_checkpoint(node: &Node, group: &GroupCore) -> Result<u64> {
     let size = state.store.get_active_size();
     let changes = state.store.freeze();
     drop(state);
-    node.store.write_checkpoint(group.id, &checkpoint, changes.to_batch(checkpoint.key_space))?;
+    let batch = changes.to_batch(&node.store, checkpoint.key_space);
+    node.store.write_checkpoint(group.id, &checkpoint, batch)?;
     group.applied.write().store.release_frozen();
     node.checkpoints.release_memory(size);
     Ok(index)

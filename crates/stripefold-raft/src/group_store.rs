@@ -13,6 +13,9 @@ use stripefold_protocol::{Error, Result};
 use crate::CacheMisses;
 use crate::overlay_key::OverlayKey;
 use crate::state_store::{KeySpace, StateStore};
+use crate::value_checksum::{
+    CheckedVisitor, compute_checksum, report_damaged_value, scan_intact_values,
+};
 use crate::write_set::RecordedChange;
 
 /// The memory of an overlay element apart from its key and value.
@@ -23,6 +26,14 @@ pub(crate) struct Change {
     value: Option<Bytes>,
     /// The layers below do not hold the key.
     is_new: bool,
+    /// Of the key and the value. The store gets it unverified, so damage stays detectable there.
+    checksum: u32,
+}
+
+impl Change {
+    fn is_intact(&self, key: &[u8]) -> bool {
+        self.value.as_ref().is_none_or(|value| compute_checksum(key, value) == self.checksum)
+    }
 }
 
 fn compute_change_size(key: &[u8], value: &Option<Bytes>) -> usize {
@@ -58,12 +69,14 @@ pub struct GroupStore {
 pub(crate) struct FrozenChanges(Arc<Overlay>);
 
 impl FrozenChanges {
-    pub fn to_batch(&self, key_space: KeySpace) -> WriteBatch {
+    pub fn to_batch(&self, store: &StateStore, key_space: KeySpace) -> WriteBatch {
         let mut buffer = Vec::new();
         self.0
             .iter()
             .map(|(key, change)| {
-                (key_space.add_prefix(key.write_to(&mut buffer)), change.value.clone())
+                let add_trailer = |value| store.add_trailer(key_space, value, change.checksum);
+                let stored = change.value.clone().map(add_trailer);
+                (key_space.add_prefix(key.write_to(&mut buffer)), stored)
             })
             .collect()
     }
@@ -77,19 +90,19 @@ pub struct CapturedRange {
     active: Overlay,
     frozen: Arc<Overlay>,
     store: Arc<StateStore>,
-    key_space: KeySpace,
+    pub(crate) key_space: KeySpace,
     reader: Arc<dyn KeyValueReader>,
 }
 
 impl CapturedRange {
-    pub fn scan(&self, visitor: ScanVisitor<'_>) -> Result<()> {
-        self.scan_from(&self.start, visitor)
-    }
-
     /// `start` must be in the range.
     pub fn scan_from(&self, start: &[u8], visitor: ScanVisitor<'_>) -> Result<()> {
+        scan_intact_values(Some(&self.store), visitor, |visitor| self.scan_checked(start, visitor))
+    }
+
+    pub(crate) fn scan_checked(&self, start: &[u8], visitor: CheckedVisitor<'_>) -> Result<()> {
         let end = self.end.as_deref();
-        let scan_store = |visitor: ScanVisitor<'_>| {
+        let scan_store = |visitor: CheckedVisitor<'_>| {
             self.store.scan_to_end(&*self.reader, self.key_space, start, &mut |key, value| {
                 if end.is_none_or(|end| key < end) {
                     visitor(key, value)
@@ -132,7 +145,10 @@ impl GroupStore {
         if let Some(change) =
             self.active.get(&overlay_key).or_else(|| self.frozen.get(&overlay_key))
         {
-            return Ok(change.value.clone());
+            return match change.is_intact(key) {
+                true => Ok(change.value.clone()),
+                false => Err(report_damaged_value(self.find_state_store(), key)),
+            };
         }
         let (store, key) = match &self.backing {
             Backing::Stored(store, key_space) => (store, key_space.add_prefix(key)),
@@ -165,14 +181,21 @@ impl GroupStore {
         if start >= end {
             return Ok(());
         }
-        let scan_backing = |visitor: ScanVisitor<'_>| match &self.backing {
+        let scan_backing = |visitor: CheckedVisitor<'_>| match &self.backing {
             Backing::Stored(store, key_space) => store.scan(*key_space, start, end, visitor),
             Backing::Empty => Ok(()),
             Backing::Removed => Err(Error::NotLeader { leader: None }),
         };
-        scan_overlay(&self.active, start, Some(end), visitor, |visitor| {
-            scan_overlay(&self.frozen, start, Some(end), visitor, scan_backing)
-        })
+        let scan_layers = |visitor: CheckedVisitor<'_>| {
+            scan_overlay(&self.active, start, Some(end), visitor, |visitor| {
+                scan_overlay(&self.frozen, start, Some(end), visitor, scan_backing)
+            })
+        };
+        scan_intact_values(self.find_state_store(), visitor, scan_layers)
+    }
+
+    fn find_state_store(&self) -> Option<&StateStore> {
+        if let Backing::Stored(store, _) = &self.backing { Some(store) } else { None }
     }
 
     pub fn put(&mut self, key: impl Into<Bytes>, value: impl Into<Bytes>) {
@@ -212,8 +235,8 @@ impl GroupStore {
             if let Some(change) = self.active.remove(&OverlayKey::new(&key)) {
                 self.active_size -= compute_change_size(&key, &change.value);
             }
-            if let Some(Change { value, is_new }) = replaced {
-                self.change_overlay(&key, value, is_new);
+            if let Some(change) = replaced {
+                self.insert_change(&key, change);
             }
             observe(&key, self.get(&key)?.as_deref())?;
         }
@@ -227,19 +250,24 @@ impl GroupStore {
         value: Option<Bytes>,
         is_new: bool,
     ) -> Option<Change> {
-        let is_new = is_new && !self.is_copy;
-        self.active_size += compute_change_size(key, &value);
+        let checksum = value.as_ref().map_or(0, |value| compute_checksum(key, value));
+        self.insert_change(key, Change { value, is_new: is_new && !self.is_copy, checksum })
+    }
+
+    fn insert_change(&mut self, key: &[u8], change: Change) -> Option<Change> {
+        let value = &change.value;
+        self.active_size += compute_change_size(key, value);
         let replaced = match self.active.entry(OverlayKey::new(key)) {
             Entry::Vacant(entry) => {
-                entry.insert(Change { value, is_new });
+                entry.insert(change);
                 return None;
             }
             Entry::Occupied(entry) if value.is_none() && entry.get().is_new => {
-                self.active_size -= compute_change_size(key, &value);
+                self.active_size -= compute_change_size(key, value);
                 entry.remove()
             }
             Entry::Occupied(mut entry) => {
-                entry.insert(Change { value, is_new: entry.get().is_new })
+                entry.insert(Change { is_new: entry.get().is_new, ..change })
             }
         };
         self.active_size -= compute_change_size(key, &replaced.value);
@@ -312,13 +340,13 @@ fn scan_overlay(
     overlay: &Overlay,
     start: &[u8],
     end: Option<&[u8]>,
-    visitor: ScanVisitor<'_>,
-    scan_lower: impl FnOnce(ScanVisitor<'_>) -> Result<()>,
+    visitor: CheckedVisitor<'_>,
+    scan_lower: impl FnOnce(CheckedVisitor<'_>) -> Result<()>,
 ) -> Result<()> {
     let mut changes = overlay.range(create_bounds(start, end)).peekable();
     let mut buffer = Vec::new();
     // Visits the changes up to and including a lower key, or all that remain.
-    let mut merge = |lower: Option<(&[u8], &[u8])>| {
+    let mut merge = |lower: Option<(&[u8], Option<&[u8]>)>| {
         let mut is_replaced = false;
         while let Some(&(key, change)) = changes.peek() {
             let key = key.write_to(&mut buffer);
@@ -328,7 +356,7 @@ fn scan_overlay(
             changes.next();
             is_replaced = lower.is_some_and(|(lower_key, _)| key == lower_key);
             if let Some(value) = &change.value {
-                visitor(key, value)?;
+                visitor(key, change.is_intact(key).then_some(value))?;
             }
         }
         match lower {
@@ -352,6 +380,19 @@ mod tests {
     use proptest::prelude::*;
 
     use super::*;
+
+    #[test]
+    fn damaged_value_of_an_overlay_is_not_read() {
+        let mut store = GroupStore::new_in_memory();
+        store.put("key", "value");
+        store.active.values_mut().for_each(|change| change.value = Some("valud".into()));
+        for _ in 0..2 {
+            assert!(matches!(store.get(b"key"), Err(Error::Corrupt(_))));
+            let result = store.scan(b"a", b"z", &mut |_, value| panic!("read {value:?}"));
+            assert!(matches!(result, Err(Error::Corrupt(_))));
+            store.freeze();
+        }
+    }
 
     proptest! {
         #[test]

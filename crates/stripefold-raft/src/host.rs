@@ -99,6 +99,11 @@ impl RaftHost {
         self.0.node.is_version_3_active.store(true, Ordering::Relaxed);
     }
 
+    /// Call it once no node can return to a program without protocol version 4.
+    pub fn activate_version_4(&self) {
+        self.0.node.store.writes_checksums.store(true, Ordering::Relaxed);
+    }
+
     /// Replaces the addresses of the metadata nodes. May include this node.
     pub fn set_peers(&self, mut addresses: BTreeMap<NodeId, Address>) {
         let node = &self.0.node;
@@ -220,6 +225,7 @@ async fn recover_node(
         runtime: runtime.clone(),
         lifecycle: lifecycle.clone(),
         recent_misses: Default::default(),
+        writes_checksums: Default::default(),
     });
     let checkpoints = store.load_checkpoints()?;
     // What a killed process wrote can still be only in the page cache.

@@ -39,6 +39,7 @@ mod state_store;
 #[cfg(test)]
 mod transfer_tests;
 mod transport;
+mod value_checksum;
 mod witness;
 mod write_set;
 

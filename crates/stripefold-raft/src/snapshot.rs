@@ -21,6 +21,7 @@ use crate::node::Node;
 use crate::packed_pairs::{PackedPairs, append_pair};
 use crate::state_store::{Checkpoint, KeySpace};
 use crate::transport::{Peer, WRITE_TIMEOUT};
+use crate::value_checksum::scan_intact_values;
 use crate::{GroupMembers, GroupStore};
 
 const TARGET_CHUNK_LENGTH: usize = 512 << 10;
@@ -78,19 +79,17 @@ impl SnapshotSource {
     fn read_chunk(&mut self, node: &Node) -> Result<PackedPairs> {
         let mut buffer = Vec::new();
         let start = self.next_key.take().unwrap_or_default();
-        node.store.scan_to_end(
-            &*self.reader,
-            self.checkpoint.key_space,
-            &start,
-            &mut |key, value| {
-                if buffer.len() >= TARGET_CHUNK_LENGTH {
-                    self.next_key = Some(key.to_vec());
-                    return ControlFlow::Break(());
-                }
-                append_pair(&mut buffer, key, value);
-                ControlFlow::Continue(())
-            },
-        )?;
+        let mut add_pair = |key: &[u8], value: &[u8]| {
+            if buffer.len() >= TARGET_CHUNK_LENGTH {
+                self.next_key = Some(key.to_vec());
+                return ControlFlow::Break(());
+            }
+            append_pair(&mut buffer, key, value);
+            ControlFlow::Continue(())
+        };
+        scan_intact_values(Some(&node.store), &mut add_pair, |visitor| {
+            node.store.scan_to_end(&*self.reader, self.checkpoint.key_space, &start, visitor)
+        })?;
         Ok(PackedPairs(buffer.into()))
     }
 

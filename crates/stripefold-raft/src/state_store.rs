@@ -3,20 +3,21 @@
 //! | Key | Value |
 //! |---|---|
 //! | `0u32, group: u32` | the group's [`Checkpoint`] |
-//! | `group + 1: u32, generation: u32, key` | a value of the state machine |
+//! | `group + 1: u32, generation: u32, key` | a value of the state machine, and its [trailer](crate::value_checksum) |
 //!
 //! A key space with [`SEPARATE_BIT`] has a store of its own, which also holds its checkpoint. The
 //! checkpoint in the shared store then only names that key space.
 
 use std::collections::BTreeMap;
 use std::io;
-use std::ops::ControlFlow;
+use std::ops::{ControlFlow, Range};
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::task::Poll;
 
 use bytes::{BufMut, Bytes, BytesMut};
 use serde::{Deserialize, Serialize};
-use stripefold_platform::{KeyValueReader, KeyValueStore, Runtime, ScanVisitor, WriteBatch};
+use stripefold_platform::{KeyValueReader, KeyValueStore, Runtime, WriteBatch};
 use stripefold_protocol::{Error, RaftGroupId, Result, decode, encode};
 
 use crate::GroupMembers;
@@ -25,6 +26,10 @@ use crate::entry::EntryId;
 use crate::lifecycle::Lifecycle;
 use crate::packed_pairs::PackedPairs;
 use crate::separate_stores::SeparateStores;
+use crate::value_checksum::{
+    CheckedVisitor, TRAILER_LENGTH, append_trailer, check_stored_value, compute_checksum,
+    report_damaged_value,
+};
 
 const PREFIX_LENGTH: usize = 8;
 const FIRST_KEY_SPACE: KeySpace = KeySpace(1 << 32);
@@ -75,6 +80,8 @@ pub(crate) struct StateStore {
     pub runtime: Runtime,
     pub lifecycle: Arc<Lifecycle>,
     pub recent_misses: RecentMisses,
+    /// Earlier programs cannot read a value with a trailer.
+    pub writes_checksums: AtomicBool,
 }
 
 impl StateStore {
@@ -115,8 +122,29 @@ impl StateStore {
         self.access_key_space(key_space, |store| store.create_snapshot())
     }
 
+    fn remove_trailer(&self, prefixed_key: &[u8], stored: Option<Bytes>) -> Result<Option<Bytes>> {
+        let Some(mut stored) = stored else { return Ok(None) };
+        let key_space = KeySpace::from_key(prefixed_key).unwrap_or(FIRST_KEY_SPACE);
+        let key = &prefixed_key[PREFIX_LENGTH..];
+        let value = check_stored_value(key_space, key, &stored);
+        stored.truncate(value.ok_or_else(|| report_damaged_value(Some(self), key))?.len());
+        Ok(Some(stored))
+    }
+
+    /// Returns the bytes to store for `value`.
+    pub fn add_trailer(&self, key_space: KeySpace, value: Bytes, checksum: u32) -> Bytes {
+        if !self.writes_checksums.load(Ordering::Relaxed) {
+            return value;
+        }
+        let mut stored = Vec::with_capacity(value.len() + TRAILER_LENGTH);
+        stored.extend_from_slice(&value);
+        append_trailer(&mut stored, key_space, checksum);
+        stored.into()
+    }
+
     pub fn get(&self, prefixed_key: &[u8]) -> Result<Option<Bytes>> {
-        self.convert_result(self.access_store(prefixed_key, |store| store.get(prefixed_key)))
+        let stored = self.access_store(prefixed_key, |store| store.get(prefixed_key));
+        self.remove_trailer(prefixed_key, self.convert_result(stored)?)
     }
 
     pub fn try_get(
@@ -124,9 +152,12 @@ impl StateStore {
         prefixed_key: &[u8],
         may_start_read: bool,
     ) -> Result<Poll<Option<Bytes>>> {
-        self.convert_result(
-            self.access_store(prefixed_key, |store| store.try_get(prefixed_key, may_start_read)),
-        )
+        let stored =
+            self.access_store(prefixed_key, |store| store.try_get(prefixed_key, may_start_read));
+        match self.convert_result(stored)? {
+            Poll::Ready(stored) => self.remove_trailer(prefixed_key, stored).map(Poll::Ready),
+            Poll::Pending => Ok(Poll::Pending),
+        }
     }
 
     pub fn scan(
@@ -134,12 +165,10 @@ impl StateStore {
         key_space: KeySpace,
         start: &[u8],
         end: &[u8],
-        visitor: ScanVisitor<'_>,
+        visitor: CheckedVisitor<'_>,
     ) -> Result<()> {
-        let (start, end) = (key_space.add_prefix(start), key_space.add_prefix(end));
-        self.convert_result(self.access_key_space(key_space, |store| {
-            store.scan(&start, &end, &mut |key, value| visitor(&key[PREFIX_LENGTH..], value))
-        }))
+        let range = key_space.add_prefix(start)..key_space.add_prefix(end);
+        self.access_key_space(key_space, |store| self.scan_range(store, key_space, range, visitor))
     }
 
     /// Visits the keys of `key_space` from `start` in `reader`.
@@ -148,12 +177,23 @@ impl StateStore {
         reader: &dyn KeyValueReader,
         key_space: KeySpace,
         start: &[u8],
-        visitor: ScanVisitor<'_>,
+        visitor: CheckedVisitor<'_>,
     ) -> Result<()> {
-        let (start, end) = (key_space.add_prefix(start), key_space.get_end_key());
-        self.convert_result(
-            reader.scan(&start, &end, &mut |key, value| visitor(&key[PREFIX_LENGTH..], value)),
-        )
+        let range = key_space.add_prefix(start)..key_space.get_end_key();
+        self.scan_range(reader, key_space, range, visitor)
+    }
+
+    fn scan_range(
+        &self,
+        reader: &dyn KeyValueReader,
+        key_space: KeySpace,
+        Range { start, end }: Range<Bytes>,
+        visitor: CheckedVisitor<'_>,
+    ) -> Result<()> {
+        self.convert_result(reader.scan(&start, &end, &mut |key, stored| {
+            let key = &key[PREFIX_LENGTH..];
+            visitor(key, check_stored_value(key_space, key, stored))
+        }))
     }
 
     pub fn write_bulk(&self, key_space: KeySpace, chunks: &[PackedPairs]) -> Result<()> {
@@ -164,7 +204,9 @@ impl StateStore {
                 for (key, value) in chunk.iterate_pairs() {
                     keys.put_u64(key_space.0);
                     keys.put_slice(key);
-                    batch.push((keys.split().freeze(), Some(chunk.0.slice_ref(value))));
+                    let checksum = compute_checksum(key, value);
+                    let stored = self.add_trailer(key_space, chunk.0.slice_ref(value), checksum);
+                    batch.push((keys.split().freeze(), Some(stored)));
                 }
             }
             batch

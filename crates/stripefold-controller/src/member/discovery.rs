@@ -50,6 +50,9 @@ impl Discovery {
         if map.is_version_active(3) {
             self.host.activate_version_3();
         }
+        if map.is_version_active(4) {
+            self.host.activate_version_4();
+        }
     }
 
     /// Fails if another process answers at `address`, or runs as `node` at the address in the map.

@@ -8,7 +8,7 @@ use bytes::Bytes;
 use metrics::counter;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
-use stripefold_platform::{Instant, ScanVisitor};
+use stripefold_platform::Instant;
 use stripefold_protocol::{Error, Result};
 use xxhash_rust::xxh3::Xxh3Default;
 
@@ -18,6 +18,7 @@ use crate::entry::EntryId;
 use crate::group::GroupCore;
 use crate::group_store::CapturedRange;
 use crate::node::Node;
+use crate::value_checksum::CheckedVisitor;
 
 /// The leader ends a range after this many bytes of its store.
 const TARGET_RANGE_SIZE: usize = 2 << 20;
@@ -33,7 +34,7 @@ pub(crate) struct RangeDigest {
     pub start: Bytes,
     /// `None` if the range includes the last key.
     pub end: Option<Bytes>,
-    hash: u128,
+    pub hash: u128,
 }
 
 struct Capture {
@@ -70,8 +71,8 @@ impl CaptureSlot {
 /// Calls `visit` for the keys of `scan` up to `max_size` bytes. Returns the first key beyond that.
 fn scan_up_to(
     max_size: usize,
-    scan: impl FnOnce(ScanVisitor<'_>) -> Result<()>,
-    mut visit: impl FnMut(&[u8], &[u8]),
+    scan: impl FnOnce(CheckedVisitor<'_>) -> Result<()>,
+    mut visit: impl FnMut(&[u8], Option<&[u8]>),
 ) -> Result<Option<Bytes>> {
     let (mut size, mut next_key) = (0, None);
     scan(&mut |key, value| {
@@ -79,7 +80,7 @@ fn scan_up_to(
             next_key = Some(Bytes::copy_from_slice(key));
             return ControlFlow::Break(());
         }
-        size += KEY_OVERHEAD + key.len() + value.len();
+        size += KEY_OVERHEAD + key.len() + value.map_or(0, <[u8]>::len);
         visit(key, value);
         ControlFlow::Continue(())
     })?;
@@ -93,7 +94,7 @@ pub(super) fn choose_range_end(
     start: &[u8],
 ) -> Result<Option<Bytes>> {
     let (store, key_space) = (&node.store, group.applied.read().checkpoint.key_space);
-    let scan = |visitor: ScanVisitor<'_>| {
+    let scan = |visitor: CheckedVisitor<'_>| {
         store.scan_to_end(&*store.create_snapshot(key_space), key_space, start, visitor)
     };
     scan_up_to(TARGET_RANGE_SIZE, scan, |_, _| {})
@@ -101,13 +102,17 @@ pub(super) fn choose_range_end(
 
 fn hash_range(range: &CapturedRange) -> Result<RangeDigest> {
     let (mut hasher, mut key_count) = (Xxh3Default::new(), 0);
-    let hash_pair = |key: &[u8], value: &[u8]| {
+    // No other replica has this substitute for a damaged value, so only this one is replaced.
+    let substitute = range.key_space.0.to_le_bytes();
+    let hash_pair = |key: &[u8], value: Option<&[u8]>| {
+        let value = value.unwrap_or(&substitute);
         hasher.update(&((key.len() as u64) << 32 | value.len() as u64).to_le_bytes());
         hasher.update(key);
         hasher.update(value);
         key_count += 1;
     };
-    let end = scan_up_to(MAX_RANGE_SIZE, |visitor| range.scan(visitor), hash_pair)?;
+    let end =
+        scan_up_to(MAX_RANGE_SIZE, |visitor| range.scan_checked(&range.start, visitor), hash_pair)?;
     counter!("stripefold_raft_compared_keys_total").increment(key_count);
     let (start, end) = (range.start.clone(), end.or_else(|| range.end.clone()));
     Ok(RangeDigest { start, end, hash: hasher.digest128() })

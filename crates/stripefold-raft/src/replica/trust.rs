@@ -100,11 +100,13 @@ impl Trust {
         self.is_verified || (is_stalled && !self.is_disputed())
     }
 
-    /// The state can have been damaged since its last pass, so a snapshot needs a new one.
+    /// The state can have been damaged since its last pass, so a snapshot needs a new one. A
+    /// running verification continues, or repeated requests would keep it from ending.
     pub fn restart_verification(&mut self) {
-        let coverage = &mut self.coverage;
-        (coverage.first_start, coverage.has_wrapped) = (coverage.next_start.clone(), false);
-        self.is_verified = false;
+        if std::mem::take(&mut self.is_verified) {
+            let coverage = &mut self.coverage;
+            (coverage.first_start, coverage.has_wrapped) = (coverage.next_start.clone(), false);
+        }
     }
 
     pub fn record_round(&mut self, start: Instant, end: Instant, is_confirmed: bool) {
@@ -234,5 +236,22 @@ impl Replica {
         }
         self.transfer_leadership(node, trusted)?;
         if trusted == node.id && self.trust.is_disputed() { Ok(()) } else { Err(Error::Busy) }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn repeated_snapshot_requests_do_not_prolong_the_verification() {
+        let mut trust = Trust::new_verified();
+        for (start, end) in [("", Some("a")), ("a", Some("b")), ("b", None)] {
+            trust.restart_verification();
+            assert!(!trust.may_send_snapshot());
+            let (start, end) = (start.into(), end.map(Bytes::from));
+            trust.confirm_range(RangeDigest { start, end, hash: 0 });
+        }
+        assert!(trust.may_send_snapshot());
     }
 }

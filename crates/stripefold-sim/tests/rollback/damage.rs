@@ -1,6 +1,8 @@
 //! Damage is no reason to give up the last copy.
 
+use stripefold_protocol::controller::TrustReplica;
 use stripefold_protocol::metadata::{AttributeChanges, GetShardStatistics};
+use stripefold_sim::{Location, erase_metadata_disks};
 use stripefold_sim_platform::SimulatedDisk;
 
 use crate::*;
@@ -104,41 +106,108 @@ fn one_damaged_node_heals_without_an_operator() {
     }
 }
 
-#[test]
-#[should_panic(expected = "the damage has reached the other replicas")]
-fn known_issue_leader_does_not_replicate_a_damaged_record() {
-    const CONTENT: &[u8] = b"the balance is 0";
-    run_scenario(async |fixture| {
-        let (writer, mut inodes) = (&fixture.writer, Vec::new());
-        for index in 0..12 {
-            let directory = writer.make_directory(InodeId::ROOT, format!("small-{index}")).await;
-            let location = create_location(directory.unwrap(), "file");
-            inodes.push(writer.write_file(&location, CONTENT).await.unwrap());
-        }
-        fixture.world.sleep(REFUSAL_DURATION).await;
-        let shard = inodes[0].get_shard();
-        fixture.cluster.call_leader(shard, &GetShardStatistics { shard }).await.unwrap();
-        let node = fixture.cluster.find_leader(shard).unwrap();
-        node.machine.get_disk().edit_stores(|entries| {
-            for value in entries.values_mut() {
-                let mut bytes = value.to_vec();
-                if let Some(offset) = bytes.windows(CONTENT.len()).position(|part| part == CONTENT)
-                {
-                    bytes[offset] ^= 1;
-                    *value = bytes.into();
-                }
+const CONTENT: &[u8] = b"the balance is 0";
+
+/// Returns files with `CONTENT` in directories of their own, and the leader of the first one.
+async fn write_small_files(fixture: &Fixture) -> (Vec<(Location, InodeId)>, SimulatedNode) {
+    let (writer, mut files) = (&fixture.writer, Vec::new());
+    for index in 0..12 {
+        let directory = writer.make_directory(InodeId::ROOT, format!("small-{index}")).await;
+        let location = create_location(directory.unwrap(), "file");
+        let inode = writer.write_file(&location, CONTENT).await.unwrap();
+        files.push((location, inode));
+    }
+    fixture.world.sleep(REFUSAL_DURATION).await;
+    let shard = files[0].1.get_shard();
+    fixture.cluster.call_leader(shard, &GetShardStatistics { shard }).await.unwrap();
+    (files, fixture.cluster.find_leader(shard).unwrap())
+}
+
+fn flip_bit_of_contents(node: &SimulatedNode) {
+    node.machine.get_disk().edit_stores(|entries| {
+        for value in entries.values_mut() {
+            let mut bytes = value.to_vec();
+            if let Some(offset) = bytes.windows(CONTENT.len()).position(|part| part == CONTENT) {
+                bytes[offset] ^= 1;
+                *value = bytes.into();
             }
-        });
+        }
+    });
+}
+
+async fn check_contents(fixture: &Fixture, files: &[(Location, InodeId)], message: &str) {
+    let reader = fixture.start_mount().await.unwrap();
+    for (location, inode) in files {
+        assert_eq!(reader.lookup(location).await, Ok(Some(*inode)), "{message}");
+        assert!(reader.read_file(*inode).await.unwrap() == CONTENT, "{message}");
+    }
+}
+
+#[test]
+fn leader_does_not_replicate_a_damaged_record() {
+    run_scenario(async |fixture| {
+        let (writer, (files, node)) = (&fixture.writer, write_small_files(&fixture).await);
+        flip_bit_of_contents(&node);
         let changes = AttributeChanges { mode: Some(0o600), ..Default::default() };
-        for &inode in &inodes {
-            writer.client.set_attributes(inode, None, changes).await.unwrap();
+        for (_, inode) in &files {
+            writer.client.set_attributes(*inode, None, changes).await.unwrap();
         }
         writer.client.shut_down().await.unwrap();
         node.machine.kill();
-        let reader = fixture.start_mount().await.unwrap();
-        for inode in inodes {
-            let content = reader.read_file(inode).await.unwrap();
-            assert!(content == CONTENT, "the damage has reached the other replicas");
+        check_contents(&fixture, &files, "the damage has reached the other replicas").await;
+    });
+}
+
+#[test]
+fn leader_does_not_answer_from_a_damaged_record() {
+    for is_from_snapshot in [false, true] {
+        run_scenario(async |fixture| {
+            let (files, _) = write_small_files(&fixture).await;
+            for node in fixture.metadata.iter().filter(|_| is_from_snapshot) {
+                erase_metadata_disks(std::slice::from_ref(node));
+                fixture.world.sleep(REFUSAL_DURATION).await;
+                fixture.cluster.wait_until_healthy(RECOVERY_TIMEOUT).await;
+            }
+            flip_bit_of_contents(&fixture.cluster.find_leader(files[0].1.get_shard()).unwrap());
+            check_contents(&fixture, &files, "the leader has answered from the damage").await;
+            fixture.world.sleep(REFUSAL_DURATION).await;
+            fixture.check_recovery(0..10).await;
+        });
+    }
+}
+
+#[test]
+fn equal_damage_of_two_replicas_does_not_outvote_the_intact_one() {
+    run_scenario(async |fixture| {
+        let (files, _) = write_small_files(&fixture).await;
+        kill_nodes(&fixture.metadata);
+        fixture.metadata[..2].iter().for_each(flip_bit_of_contents);
+        start_nodes(&fixture.metadata);
+        fixture.world.sleep(REFUSAL_DURATION).await;
+        let trusted_node = fixture.cluster.find_node_id(&fixture.metadata[2]).unwrap();
+        for shard in BTreeSet::from_iter(files.iter().map(|(_, inode)| inode.get_shard())) {
+            let request = TrustReplica { group: shard.into(), node: trusted_node };
+            fixture.cluster.call_leader(shard, &request).await.unwrap();
+        }
+        fixture.world.sleep(REFUSAL_DURATION).await;
+        check_contents(&fixture, &files, "the intact replica was replaced").await;
+    });
+}
+
+#[test]
+#[should_panic(expected = "the leader has replaced a name that it had lost")]
+fn known_issue_leader_does_not_replicate_the_loss_of_a_record() {
+    const ENTRY_PREFIX: u8 = 4;
+    run_scenario(async |fixture| {
+        let (files, node) = write_small_files(&fixture).await;
+        fixture.writer.client.shut_down().await.unwrap();
+        node.drop_shard_keys(|prefix| prefix == ENTRY_PREFIX);
+        let mount = fixture.start_mount().await.unwrap();
+        for ((directory, _), _) in &files {
+            assert!(
+                mount.make_directory(*directory, "file").await.is_err(),
+                "the leader has replaced a name that it had lost"
+            );
         }
     });
 }

@@ -1,0 +1,29 @@
+# A leader replicated a damaged record, or answered from one
+
+**Found by** reading, and shown in the simulator: one bit of a file's inline data flips in the leader's store, and a `chmod` then
+gives every replica the wrong bytes.
+
+**Cause.** Only the store's blocks had checksums, which end where a value enters memory. Followers store a write set unseen, so the
+comparison of replicas found nothing.
+
+**Fix.** The Raft layer computes a checksum of key and value when a change enters an overlay, stores it after the value, and verifies it at
+each read. A wrong one stops the node's replicas, as a damaged block does, and the client repeats its request at the next leader. The comparison
+does not stop: it hashes a substitute that no other replica has, so equal damage in two replicas cannot outvote the third.
+
+| Option | Verdict |
+|---|---|
+| A checksum inside each shard record | Rejected. It changes write sets, backups and every decoder, and a flip on the leader before the send would stop all replicas |
+| Followers repeat the leader's reads | Rejected. They read nothing today, and an entry is acknowledged before it is applied |
+| A checksum that is local to the replica | Chosen. No message, digest or backup changes, and it covers the controller too |
+
+A tag marks a value with a checksum. It depends on the replica's random generation, so no older value imitates it, by chance or by design.
+
+**Cost.** 12 bytes per stored value before compression, and a hash per read and per change; the time was not measured. The store gets
+checksums only once protocol version 4 is active. One damaged value that a leader reads replaces all replicas of its node.
+
+**Left.** A value from before version 4 has none until it changes. A checksum cannot show that a key is missing, which would need an
+authenticated index or a second replica's read: `known_issue_leader_does_not_replicate_the_loss_of_a_record`. Decoded tables in memory,
+such as the sessions, are not covered.
+
+**Tests.** `leader_does_not_replicate_a_damaged_record`, which was an expected failure, `leader_does_not_answer_from_a_damaged_record`,
+`equal_damage_of_two_replicas_does_not_outvote_the_intact_one`, `damaged_value_of_an_overlay_is_not_read` and `no_flipped_bit_yields_another_value`.

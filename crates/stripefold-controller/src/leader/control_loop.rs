@@ -83,7 +83,7 @@ impl ControlLoop<'_> {
                 observations.record_downtimes(draft);
             }
             observations.apply_heartbeats(draft, is_record_due);
-            activate_common_version(draft, &observations);
+            activate_common_version(draft, settings, &observations);
             Ok(observations.is_majority_silent(draft, NodeKind::Storage))
         };
         let is_majority_silent = leader.edit_state(observe).await?;

@@ -69,7 +69,7 @@ impl Observations {
         self.get(id)?.heartbeat.as_ref()
     }
 
-    fn get_silence(&self, id: NodeId) -> Duration {
+    pub fn get_silence(&self, id: NodeId) -> Duration {
         self.get(id).map_or(Duration::ZERO, |observation| observation.silence)
     }
 

@@ -53,7 +53,8 @@ pub fn build_status(
     builder.check_replacements();
     builder.check_drains();
     builder.status.warnings.extend(list_settings_warnings(state, observations));
-    builder.status.warnings.extend(super::versions::find_upgrade_warning(state, observations));
+    let upgrade_warning = super::versions::find_upgrade_warning(state, settings, observations);
+    builder.status.warnings.extend(upgrade_warning);
     builder.status.warnings.extend(list_certificate_warnings(state, observations));
     let get_hardware = |id| observations.get(id)?.process?.hardware;
     builder.status.warnings.extend(list_layout_warnings(&state.map, get_hardware));

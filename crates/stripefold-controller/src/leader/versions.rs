@@ -1,13 +1,15 @@
 //! Activates a protocol version once every node supports it.
 
-use stripefold_protocol::{Membership, Node, ProtocolVersions};
+use stripefold_protocol::{Membership, Node, ProtocolVersions, Settings};
 
 use super::observations::Observations;
 use crate::state::ClusterState;
 
-/// A node that is down but not out has `None`, because it could not return after an activation.
+/// A node that is down has `None` for `node_out_timeout`, because it could not return after an
+/// activation. It can be out sooner, since its outages add up.
 fn list_newest_versions<'a>(
     state: &'a ClusterState,
+    settings: &Settings,
     observations: &Observations,
 ) -> Vec<(&'a Node, Option<u16>)> {
     let find_version = |node: &Node| {
@@ -15,13 +17,20 @@ fn list_newest_versions<'a>(
         Some(process?.versions.newest)
     };
     (state.map.nodes.values())
-        .filter(|node| matches!(node.membership, Membership::In | Membership::Draining))
+        .filter(|node| match node.membership {
+            Membership::Out => observations.get_silence(node.id) < settings.node_out_timeout,
+            membership => matches!(membership, Membership::In | Membership::Draining),
+        })
         .map(|node| (&**node, find_version(node)))
         .collect()
 }
 
-pub fn activate_common_version(state: &mut ClusterState, observations: &Observations) {
-    let versions = list_newest_versions(state, observations);
+pub fn activate_common_version(
+    state: &mut ClusterState,
+    settings: &Settings,
+    observations: &Observations,
+) {
+    let versions = list_newest_versions(state, settings, observations);
     if let Some(Some(version)) = versions.into_iter().map(|(_, version)| version).min()
         && Some(version) > state.map.policy.active_version
     {
@@ -41,8 +50,12 @@ pub fn find_version_conflict(state: &ClusterState, versions: ProtocolVersions) -
 }
 
 /// Describes an upgrade that has reached only some nodes.
-pub fn find_upgrade_warning(state: &ClusterState, observations: &Observations) -> Option<String> {
-    let versions = list_newest_versions(state, observations);
+pub fn find_upgrade_warning(
+    state: &ClusterState,
+    settings: &Settings,
+    observations: &Observations,
+) -> Option<String> {
+    let versions = list_newest_versions(state, settings, observations);
     let newest = versions.iter().map(|(_, version)| *version).max()?;
     let version = newest.filter(|_| {
         newest > state.map.policy.active_version && state.map.policy.active_version.is_some()

@@ -8,7 +8,7 @@ clone, `fsck` kept failing without a path.
 **Cause.** A rebuild waits for each committed stripe, and backups and images keep stripes committed.
 
 **Fix.** The rebuild records a stripe as abandoned in its shard once only removed nodes could complete it, and no slot
-waits for it. `fsck` counts a damaged image only for the paths that it makes unreadable. Skipping the stripe without a
+waits for it. `fsck` counts such a loss in an image only for the paths that it makes unreadable. Skipping the stripe without a
 record was rejected, because the next inventory comparison or rebuild would wait for it again. Reporting it as
 uncommitted would have stalled the sweep.
 

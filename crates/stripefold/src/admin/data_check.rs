@@ -12,9 +12,13 @@ use itertools::Itertools;
 use stripefold_protocol::image::{
     FindLazyDirectory, ImageEntry, ImageId, ImageRecord, ImageTarget,
 };
-use stripefold_protocol::{Errno, Error, Extent, Inode, InodeId, Result, Stripe, StripeId};
+use stripefold_protocol::{
+    Errno, Error, Extent, Inode, InodeId, Membership, Node, NodeKind, Result, Stripe, StripeId,
+};
 use stripefold_scratch::{Scratch, ScratchMap};
-use stripefold_stripes::{ImageReader, PackStore, ReferenceAudit, StripeHealth};
+use stripefold_stripes::{
+    FragmentState, ImageReader, PackStore, ReferenceAudit, StripeHealth, visit_image_stripes,
+};
 
 use super::link_check::{LinkChecker, join_path};
 use super::reader::{CONCURRENT_REQUEST_COUNT, ClusterReader};
@@ -34,6 +38,7 @@ pub struct DataCheck<'a> {
     /// Those that were still referenced after they had been read.
     degraded_stripes: RefCell<ScratchMap<StripeId>>,
     unreadable_images: RefCell<ScratchMap<ImageId>>,
+    has_damaged_image: Cell<bool>,
     progress: &'a ProgressBar,
     pub unreadable_file_count: Cell<u64>,
 }
@@ -53,6 +58,7 @@ impl<'a> DataCheck<'a> {
             healths: scratch.create_map().into(),
             degraded_stripes: scratch.create_map().into(),
             unreadable_images: scratch.create_map().into(),
+            has_damaged_image: Cell::new(false),
             progress,
             unreadable_file_count: Cell::new(0),
         }
@@ -65,10 +71,8 @@ impl<'a> DataCheck<'a> {
         Ok((self.healths.borrow().count_rows(), degraded_stripes.count_rows()))
     }
 
-    /// An image keeps the stripes of deleted files too, so its damage counts only where it has a path.
     pub fn is_readable(&self) -> bool {
-        self.unreadable_file_count.get() == 0
-            && (self.can_read_lazy_trees() || self.unreadable_images.borrow().is_empty())
+        self.unreadable_file_count.get() == 0 && !self.has_damaged_image.get()
     }
 
     fn can_read_lazy_trees(&self) -> bool {
@@ -77,19 +81,42 @@ impl<'a> DataCheck<'a> {
 
     /// Finds the images whose lazy directories the walk has to read.
     pub async fn check_images(&self, audit: &ReferenceAudit) -> Result<()> {
-        for row in audit.unreadable_images.iterate_rows() {
-            let (image, error) = row?;
-            self.add_unreadable_image(image, &error)?;
-        }
         self.check_held_stripes(&audit.holds).await?;
+        self.unreadable_images.borrow_mut().flush()?;
+        if audit.unreadable_images.is_empty() {
+            return Ok(());
+        }
+        // An image can have been deleted, and its nodes can have returned, since the audit.
+        let images = ReferenceAudit::read_images(self.reader.cluster, self.scratch).await?.images;
+        for image in audit.unreadable_images.iterate_keys() {
+            let image = image?;
+            if !self.unreadable_images.borrow().contains_key(&image)?
+                && let Some(extents) = images.get(&image)?
+                && let Err(error) =
+                    visit_image_stripes(&self.image_reader, image, &extents, |_| Ok(())).await?
+            {
+                self.report_damaged_image(image, &error.to_string())?;
+                self.unreadable_images.borrow_mut().insert(&image, &())?;
+            }
+        }
         self.unreadable_images.borrow_mut().flush()
     }
 
-    fn add_unreadable_image(&self, image: ImageId, cause: &str) -> Result<()> {
-        if !self.can_read_lazy_trees() {
-            self.print_finding(format!("unreadable: image {image} ({cause})"))?;
+    fn report_damaged_image(&self, image: ImageId, cause: &str) -> Result<()> {
+        self.has_damaged_image.set(true);
+        self.print_finding(format!("damaged: image {image} ({cause})"))
+    }
+
+    /// An image keeps the stripes of deleted files too, so their loss with removed nodes is permanent.
+    async fn is_loss_accepted(&self, stripe: &Stripe) -> Result<bool> {
+        let is_removed = |node: &Arc<Node>| {
+            node.kind == NodeKind::Storage && node.membership == Membership::Removed
+        };
+        if !self.reader.cluster.get_map().nodes.values().any(is_removed) {
+            return Ok(false);
         }
-        self.unreadable_images.borrow_mut().insert(&image, &())
+        let report = self.reader.check_stripe(stripe).await?;
+        Ok(report.count_fragments(FragmentState::Missing) > usize::from(stripe.parity_count))
     }
 
     async fn check_held_stripes(
@@ -108,15 +135,20 @@ impl<'a> DataCheck<'a> {
         }
         // An image can have been deleted meanwhile.
         let holds = ReferenceAudit::read_images(self.reader.cluster, self.scratch).await?.holds;
-        for key in by_stripe.iterate_keys() {
-            let (stripe, image) = key?;
-            match self.find_damage(stripe)? {
+        for row in by_stripe.iterate_rows() {
+            let ((id, image), stripe) = row?;
+            match self.find_damage(id)? {
                 None => {}
-                Some(_) if !holds.contains_key(&(image, stripe))? => {}
+                Some(_) if !holds.contains_key(&(image, id))? => {}
                 Some(StripeHealth::Degraded) => {
-                    self.degraded_stripes.borrow_mut().insert(&stripe, &())?
+                    self.degraded_stripes.borrow_mut().insert(&id, &())?
                 }
-                Some(_) => self.add_unreadable_image(image, &format!("stripe {stripe}"))?,
+                Some(_) => {
+                    if !self.can_read_lazy_trees() || !self.is_loss_accepted(&stripe).await? {
+                        self.report_damaged_image(image, &format!("stripe {id}"))?;
+                    }
+                    self.unreadable_images.borrow_mut().insert(&image, &())?
+                }
             }
         }
         Ok(())

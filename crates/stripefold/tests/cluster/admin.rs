@@ -121,7 +121,7 @@ fn fsck_names_a_lost_file_that_moves_and_is_clean_once_the_clone_lacks_it() {
     let root = cluster.get_mountpoint(0);
     let mut paths = ["source/lost", "a/b/c/d/e/f/lost"].map(|path| root.join(path));
     paths.iter().for_each(|path| fs::create_dir_all(path.parent().unwrap()).unwrap());
-    fs::write(&paths[0], generate_bytes(1, 1 << 20)).unwrap();
+    crate::durability::save_one_stripe(&cluster, "source/lost");
     fs::write(root.join("source/intact"), b"inline").unwrap();
     crate::posix::support::run_cli_script(
         &root,

@@ -75,19 +75,25 @@ fn start_with_one_stripe() -> (TestCluster, Vec<u8>, Vec<String>) {
         .with_setting("request_timeout=5s")
         .with_setting("node_out_timeout=1h")
         .start();
-    let (path, contents) = (cluster.get_mountpoint(0).join("file"), generate_bytes(1, FILE_LENGTH));
+    let (contents, holders) = save_one_stripe(&cluster, "file");
+    (cluster, contents, holders)
+}
+
+/// Saves a file with fragments on six nodes. Returns its contents and those nodes.
+pub fn save_one_stripe(cluster: &TestCluster, name: &str) -> (Vec<u8>, Vec<String>) {
+    let (path, contents) = (cluster.get_mountpoint(0).join(name), generate_bytes(1, FILE_LENGTH));
     // A hedged write can choose a narrower code.
     let mut description = String::new();
     wait_until("the file is one stripe of code 4+2", || {
         save_file(&path, &contents).unwrap();
-        description = run_command(&mut cluster.create_command(&["admin", "inspect", "/file"]));
+        description = run_command(&mut cluster.create_command(&["admin", "inspect", name]));
         description.contains("code 4+2") && description.matches("stripe").count() == 1
     });
     let holders =
         description.lines().filter_map(|line| line.split_once(" on ")?.1.strip_suffix(": ok"));
     let holders: Vec<_> = holders.map(String::from).collect();
     assert_eq!(holders.len(), 6, "{description}");
-    (cluster, contents, holders)
+    (contents, holders)
 }
 
 fn assert_read_fails(cluster: &TestCluster) {
@@ -156,4 +162,19 @@ fn read_fails_with_three_corrupt_fragments_and_fsck_names_the_file() {
     let report = run_failing_command(&mut cluster.create_command(&["admin", "fsck"]));
     assert!(report.contains("lost: 1048576 of 1048576 bytes of \"/file\""), "{report}");
     assert!(report.contains("0 namespace errors, 1 unreadable files"), "{report}");
+}
+
+#[test]
+fn fsck_fails_for_a_damaged_image_that_makes_no_path_unreadable() {
+    let (cluster, contents, holders) = start_with_one_stripe();
+    crate::posix::support::run_cli_script(
+        &cluster.get_mountpoint(0),
+        "mkdir source; mv file source; echo inline > source/intact
+        stripefold tree clone source clone; rm source/file clone/file; sync source clone",
+    );
+    run_command(&mut cluster.create_command(&["admin", "fsck"]));
+    (0..3).for_each(|index| corrupt_fragment(&cluster, &holders[index], &contents, index));
+    let report = run_failing_command(&mut cluster.create_command(&["admin", "fsck"]));
+    assert!(report.contains("damaged: image "), "{report}");
+    assert!(report.contains("0 namespace errors, 0 unreadable files"), "{report}");
 }

@@ -3,6 +3,7 @@
 use std::io::{ErrorKind, Write};
 
 use lsm_tree::compaction::MoveDown;
+use rustix::fs::{FallocateFlags, fallocate};
 use rustix::mount::{MountFlags, UnmountFlags};
 
 use super::*;
@@ -99,8 +100,13 @@ fn deletions_return_their_space_when_the_live_tables_exceed_the_free_space_needs
     }
     let is_flushed = || store.engine.get_view().get_backlog().memtable_count == 0;
     wait_until(|| is_flushed() && disk.get_available_bytes() > 9 << 20);
-    let filler = vec![0; disk.get_available_bytes() as usize - (3 << 20)];
-    std::fs::write(disk.0.path().join("filler"), filler).unwrap();
+    let filler = std::fs::File::create(disk.0.path().join("filler")).unwrap();
+    // A compaction can take space between the measurement and the allocation, which is atomic on tmpfs.
+    wait_until(|| {
+        let available_bytes = disk.get_available_bytes();
+        available_bytes > 9 << 20
+            && fallocate(&filler, FallocateFlags::empty(), 0, available_bytes - (3 << 20)).is_ok()
+    });
     let deleted_numbers = (0..KEY_COUNT).step_by(4);
     store.write(deleted_numbers.map(|number| (format_key(number), None)).collect()).unwrap();
     wait_until(|| store.get_disk_bytes() < u64::from(KEY_COUNT) * 850);

@@ -12,7 +12,7 @@ use stripefold_protocol::timing::Tunable;
 const MIN_HEDGE_DELAY: Tunable = Tunable::from_millis(10);
 /// These two apply until the first response of a class arrives.
 const INITIAL_HEDGE_DELAY: Tunable = Tunable::from_millis(40);
-const INITIAL_GAP_LIMIT: Tunable = Tunable::from_secs(1);
+const INITIAL_GAP_LIMIT: Tunable = Tunable::from_secs(2);
 const MIN_STALL_DELAY: Tunable = Tunable::from_millis(50);
 /// Applies to a read that has no other read to be compared with.
 const SINGLE_READ_STALL_DELAY: Tunable = Tunable::from_secs(2);
@@ -26,6 +26,9 @@ const REQUEST_COST: usize = 16 << 10;
 /// Small, because a thousand clients can start at once.
 const INITIAL_BUDGET: usize = 128 << 10;
 const MAX_BUDGET: usize = 16 << 20;
+/// Long responses earn the bytes of many short hedges, so the number of hedges has its own limit.
+const RESPONSES_PER_HEDGE: usize = 100;
+const MAX_SAVED_HEDGE_COUNT: usize = 32;
 const MAX_SMALL_REQUEST_LENGTH: usize = 64 << 10;
 const MARGIN_STEP: Tunable = Tunable::from_millis(10);
 const MAX_MARGIN: Tunable = Tunable::from_secs(2);
@@ -95,6 +98,8 @@ pub struct HedgePolicy {
     samples: [Option<LatencySample>; LatencySample::CLASS_COUNT],
     /// In bytes.
     budget: usize,
+    /// The responses that no hedge has been charged to.
+    response_credit: usize,
     /// The margin at the time of the last false alarm.
     margin: DecayingLatency,
     /// The longest recent silence of a node during a bulk request.
@@ -112,6 +117,7 @@ impl Default for HedgePolicy {
             estimates: Default::default(),
             samples: Default::default(),
             budget: INITIAL_BUDGET,
+            response_credit: MAX_SAVED_HEDGE_COUNT * RESPONSES_PER_HEDGE,
             silences: Vec::new(),
             queue_delay: Default::default(),
             margin: Default::default(),
@@ -261,12 +267,18 @@ impl HedgePolicy {
     /// A request for `length` bytes was answered.
     pub fn earn_budget(&mut self, length: usize) {
         self.budget = (self.budget + (length + REQUEST_COST) / BUDGET_DIVISOR).min(MAX_BUDGET);
+        self.response_credit =
+            (self.response_credit + 1).min(MAX_SAVED_HEDGE_COUNT * RESPONSES_PER_HEDGE);
     }
 
     /// The hedge consists of `request_count` requests for `length` bytes each.
     pub fn try_spend_hedge(&mut self, request_count: usize, length: usize) -> bool {
         let cost = request_count * (length + REQUEST_COST);
-        self.budget.checked_sub(cost).map(|rest| self.budget = rest).is_some()
+        let rests = self
+            .budget
+            .checked_sub(cost)
+            .zip(self.response_credit.checked_sub(RESPONSES_PER_HEDGE));
+        rests.map(|rests| (self.budget, self.response_credit) = rests).is_some()
     }
 }
 
@@ -284,7 +296,12 @@ mod tests {
                     request_count * usize::from(policy.try_spend_hedge(request_count, length));
                 policy.earn_budget(length);
             }
-            assert!((390..=410).contains(&added_count), "{added_count}");
+            let hedge_count = added_count / request_count;
+            assert!(
+                added_count <= 410 && hedge_count <= 100 + MAX_SAVED_HEDGE_COUNT,
+                "{added_count}"
+            );
+            assert!(added_count >= 390 || hedge_count >= 100, "{added_count}");
         }
     }
 

@@ -84,6 +84,13 @@ fn saturating_reads_are_not_amplified() {
 }
 
 #[test]
+fn queue_of_over_a_second_before_the_first_response_causes_no_decodes() {
+    run_on_large_cluster(DEFAULT_TIMEOUT, async |fixture| {
+        assert!(measure_byte_ratio(fixture, 180_000).await <= 1.1);
+    });
+}
+
+#[test]
 fn saturated_node_stays_up_without_heartbeats_while_it_serves_clients() {
     run_on_large_cluster(DEFAULT_TIMEOUT, async |fixture| {
         let file = fixture.write_file(4 * MIB).await;

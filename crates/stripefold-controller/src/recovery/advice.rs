@@ -39,6 +39,8 @@ pub enum RecoveryStep {
     RepairShards,
     CreateCluster,
     AddNodes,
+    /// All nodes run, and still cannot repair some fragments.
+    CheckFiles,
     Wait,
 }
 
@@ -250,6 +252,10 @@ impl fmt::Display for RecoveryStep {
             Self::AddNodes => write!(
                 output,
                 "add a node for each that is lost for good, unless one is free to rebuild onto"
+            ),
+            Self::CheckFiles => write!(
+                output,
+                "run `stripefold admin fsck`, and restore or delete the files that it reports as lost"
             ),
             Self::Wait => write!(output, "run `stripefold wait`"),
         }

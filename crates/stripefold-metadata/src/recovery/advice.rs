@@ -28,6 +28,12 @@ pub async fn advise_recovery(
             _ => vec![RecoveryStep::Wait],
         };
     }
+    if node_steps.is_empty()
+        && commands == [RecoveryStep::Wait]
+        && status.is_some_and(|status| status.usage.damaged_fragment_count > 0)
+    {
+        commands.insert(0, RecoveryStep::CheckFiles);
+    }
     if let ([RecoveryStep::StartNodes(_), ..], [RecoveryStep::Wait]) =
         (&node_steps[..], &commands[..])
     {

@@ -131,3 +131,30 @@ fn scrub_verifies_a_new_fragment_within_one_interval() {
         },
     );
 }
+
+#[test]
+fn client_load_does_not_delay_the_scrub_beyond_its_interval() {
+    run_scenario(
+        |settings| {
+            settings.scrub_interval = Duration::from_secs(6);
+            settings.min_rebuild_rate = bytesize::ByteSize::mib(1);
+        },
+        async |fixture| {
+            // Each node stores 22 times what it may read per second at that rate.
+            for _ in 0..30 {
+                fixture.write_file(4 << 20).await.unwrap();
+            }
+            let disk = fixture.nodes[0].machine.get_disk();
+            let mut segments = disk.list_files();
+            segments.retain(|name| name.starts_with("fragments-0"));
+            disk.flip_bit(&segments[segments.len() - 2], 100_000);
+            assert_eq!(count_damaged_fragments(fixture).await, 1);
+            // One interval, and 4 s for the repair, which has the same rate.
+            for _ in 0..100 {
+                fixture.write_file(70_000).await.unwrap();
+                fixture.cluster.get_world().sleep(Duration::from_millis(100)).await;
+            }
+            assert_eq!(count_damaged_fragments(fixture).await, 0);
+        },
+    );
+}

@@ -3,6 +3,8 @@
 use std::time::Duration;
 
 use futures::future::join_all;
+use stripefold_controller::recovery::RecoveryStep;
+use stripefold_metadata::recovery::advise_recovery;
 use stripefold_protocol::controller::Health;
 use stripefold_protocol::{InodeId, NodeKind, Role};
 use stripefold_sim::{SimulatedNode, create_location, generate_content};
@@ -164,6 +166,9 @@ fn unrepairable_fragments_are_reported_also_after_a_restart() {
                 let status = fixture.cluster.get_status().await.unwrap();
                 assert_eq!(status.health, Health::Unavailable, "{:?}", status.problems);
                 assert!(status.problems.concat().contains("admin fsck"), "{:?}", status.problems);
+                let advice =
+                    advise_recovery(fixture.cluster.get_admin(), Some(&status), None).await;
+                assert_eq!(advice.unwrap()[0], RecoveryStep::CheckFiles);
                 fixture.nodes.iter().for_each(SimulatedNode::start);
             }
         },

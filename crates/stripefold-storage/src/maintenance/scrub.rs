@@ -64,6 +64,9 @@ async fn verify_cycle(node: &Node, duration: Duration) {
         node.store.index.lock_summary().cursors.scrub_start = range.start;
         let share = length as f64 / live_bytes.max(length).max(1) as f64;
         next_time = next_time + duration.mul_f64(share);
+        // The pacer's rate can be too low for the schedule, so it limits only the catching up.
+        let budget = node.pacer.wait_for_budget(Activity::Scrub, length);
+        drop(node.runtime.run_with_timeout(duration.mul_f64(share / 2.0), budget).await);
         node.runtime.sleep_until(next_time).await;
     }
 }
@@ -77,7 +80,6 @@ async fn verify_page(node: &Node, range: Range<LogPosition>) -> Result<(LogPosit
     let list = |reader: Reader<'_>| reader.index.list_positions(range, PAGE_LENGTH, PAGE_BYTES);
     let entries = node.store.run_reader(list).await?;
     let length = entries.iter().map(IndexEntry::get_disk_length).sum();
-    node.pacer.wait_for_budget(Activity::Scrub, length).await;
     let mut suspects = entries.clone();
     let find_suspects = |reader: Reader<'_>| {
         suspects.retain(|entry| reader.read_verified_payload(entry).is_err());

@@ -12,6 +12,9 @@ Options that were rejected by reading:
 - Exiting. A process with a thread in the disk driver does not end, and it would not return with its disk.
 - A limit on the age of a write. A long queue is overload, not failure.
 
+The first version took a disk of 600 kB/s for a hung one, as another independent test showed: a batch of 8 MiB needed over 10 s. A batch
+now holds about what the disk synced per second in the previous one (`slow_disks_with_long_queues_keep_their_nodes_up`).
+
 Cost: one sync per 2 s on an idle node, so its disk does not spin down. A file system that is frozen for over 10 s serves no reads.
 
 Tests: `idle_node_with_a_hung_disk_is_rebuilt_and_returns_with_its_disk`, `overloaded_and_full_disks_keep_their_nodes_up`,

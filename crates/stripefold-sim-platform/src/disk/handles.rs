@@ -3,6 +3,7 @@
 use std::io::{self, ErrorKind};
 use std::sync::Arc;
 use std::task::Poll;
+use std::time::Duration;
 
 use bytes::Bytes;
 use futures::future::BoxFuture;
@@ -49,8 +50,10 @@ impl DiskHandle {
     async fn wait_for_sync(&self) -> io::Result<(u64, bool)> {
         let executor = &self.process.executor;
         let (operation_number, deadline) = {
-            let state = self.begin_operation()?;
-            let start = executor.now().max(state.stall_end);
+            let mut state = self.begin_operation()?;
+            let length = std::mem::take(&mut state.unsynced_bytes);
+            let seconds = state.write_rate.map_or(0.0, |rate| length as f64 / rate as f64);
+            let start = executor.now().max(state.stall_end) + Duration::from_secs_f64(seconds);
             (state.operation_count, start + executor.generate_duration(&state.sync_latency))
         };
         Sleep::until(executor, deadline).await;
@@ -186,6 +189,7 @@ impl DiskFile for FileHandle {
             changes.push(Change::Write(end, buffer.clone()));
             end += buffer.len() as u64;
         }
+        self.disk.lock_state()?.unsynced_bytes += end - offset;
         self.apply_changes(end, changes)
     }
 

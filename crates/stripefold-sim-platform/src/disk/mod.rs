@@ -49,6 +49,8 @@ struct DiskState {
     cache_miss_probability: f64,
     stall_end: Duration,
     read_stall_end: Duration,
+    write_rate: Option<u64>,
+    unsynced_bytes: u64,
     failing_file_ids: BTreeSet<u64>,
     operation_count: u64,
     sync_count: u64,
@@ -95,6 +97,8 @@ impl SimulatedDisk {
             cache_miss_probability: 0.0,
             stall_end: Duration::ZERO,
             read_stall_end: Duration::ZERO,
+            write_rate: None,
+            unsynced_bytes: 0,
             failing_file_ids: BTreeSet::new(),
             operation_count: 0,
             sync_count: 0,
@@ -131,6 +135,12 @@ impl SimulatedDisk {
     /// The default is 0.1 to 1 ms.
     pub fn set_sync_latency(&self, latency: RangeInclusive<Duration>) {
         self.state.lock().sync_latency = latency;
+    }
+
+    /// A sync also takes the time to transfer the bytes that were written since the previous one.
+    pub fn set_write_rate(&self, bytes_per_second: u64) {
+        let mut state = self.state.lock();
+        (state.write_rate, state.unsynced_bytes) = (Some(bytes_per_second), 0);
     }
 
     /// The share of a store's `try_get` calls that are pending. The default is 0.

@@ -219,3 +219,29 @@ fn lack_of_a_resource_sets_no_metadata_disk_aside() {
         },
     );
 }
+
+#[test]
+fn slow_disks_with_long_queues_keep_their_nodes_up() {
+    run_scenario(
+        |settings| settings.segment_size = bytesize::ByteSize::mib(64),
+        async |fixture| {
+            let cluster = &fixture.cluster;
+            fixture.nodes.iter().for_each(|node| node.machine.get_disk().set_write_rate(400_000));
+            let content = generate_content(0, 4 << 20);
+            let write_file = async |index: u64| {
+                let (name, location) =
+                    (format!("writer-{index}"), create_location(InodeId::ROOT, index.to_string()));
+                // A write can exceed `request_timeout` at this rate.
+                drop(cluster.add_mount(&name).await.write_file(&location, &content).await);
+                fixture.sleep_seconds(20).await;
+            };
+            tokio::select! {
+                biased;
+                _ = cluster.get_admin().wait_for_map(|map| map.nodes.values().any(|node| !node.is_up)) => {
+                    panic!("a node is down")
+                }
+                _ = join_all((0..12).map(write_file)) => assert_eq!(get_health(fixture).await, Health::Ok),
+            }
+        },
+    );
+}

@@ -90,6 +90,7 @@ impl Store {
             runtime,
             disk,
             watchdog,
+            batch_limit_bytes: writer::MIN_BATCH_LIMIT_BYTES,
             log,
             index,
             limits,

@@ -15,6 +15,9 @@ use super::watchdog::{Watchdog, write_probe};
 
 /// Limits the time that a write waits for the batch before it.
 const MAX_BATCH_BYTES: u64 = 8 << 20;
+/// A slow disk gets batches that it syncs in about a second, but of at least this length. A longer
+/// sync would look like a hung disk (I12).
+pub const MIN_BATCH_LIMIT_BYTES: u64 = 512 << 10;
 const MAX_BATCH_LENGTH: usize = 1024;
 /// Restored fragments that queue behind a slow sync share the next one, up to this length.
 const MAX_RESTORE_BATCH_BYTES: u64 = 2 << 20;
@@ -67,6 +70,7 @@ pub struct Writer {
     pub log: SegmentLog,
     pub index: Arc<Index>,
     pub limits: SpaceLimits,
+    pub batch_limit_bytes: u64,
     pub client_queue: mpsc::Receiver<Submission>,
     pub background_queue: mpsc::Receiver<Submission>,
     /// Background plans that do not read the index, so that several can end one batch.
@@ -140,7 +144,7 @@ impl Writer {
                 Ok(()) => replies.push(submission.reply),
                 Err(error) => drop(submission.reply.send(Err(error))),
             };
-        let max_bytes = MAX_BATCH_BYTES.min(self.limits.segment_size / 2);
+        let max_bytes = self.batch_limit_bytes.min(self.limits.segment_size / 2);
         for _ in 0..MAX_BATCH_LENGTH {
             let next = client.take().or_else(|| self.client_queue.try_recv().ok());
             let Some(submission) = next else { break };
@@ -166,12 +170,16 @@ impl Writer {
             self.log.start_segment().await?;
         }
         if !batch.records.is_empty() {
+            let start = self.runtime.now();
             let positions = self.log.append(&batch.buffers).await?;
             self.log.sync().await?;
             let lengths = batch.buffers.iter().map(|parts| measure_parts(parts) as u32);
             for ((position, length), record) in positions.iter().zip(lengths).zip(&batch.records) {
                 self.index.apply_record(*position, length, record)?;
             }
+            let bytes_per_second = batch.length as f64 / (self.runtime.now() - start).as_secs_f64();
+            self.batch_limit_bytes =
+                (bytes_per_second as u64).clamp(MIN_BATCH_LIMIT_BYTES, MAX_BATCH_BYTES);
         }
         self.index.lock_summary().cursors.applied = self.log.get_end();
         Ok(())

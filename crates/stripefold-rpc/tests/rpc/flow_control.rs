@@ -82,6 +82,17 @@ fn bulk_requests_over_the_budget_wait() {
 }
 
 #[test]
+fn server_is_not_silent_while_a_bulk_request_waits_for_the_budget() {
+    simulate(|Fixture { client, address, .. }| async move {
+        let (request, payload) =
+            (Increment(Duration::from_secs(15)), Bytes::from(vec![0; 1 << 20]));
+        let calls = (0..70)
+            .map(|_| client.call_with_payload(&address, &request, vec![payload.clone()], TIMEOUT));
+        assert_eq!(FuturesUnordered::from_iter(calls).map(Result::unwrap).count().await, 70);
+    });
+}
+
+#[test]
 fn responses_to_admitted_requests_are_limited() {
     simulate(|Fixture { client, address, .. }| async move {
         let calls = (0..300).map(|_| client.call(&address, &ReadBlock, TIMEOUT));
@@ -109,10 +120,8 @@ fn clients_that_stop_within_a_frame_release_the_budget() {
             connections.push(connection);
         }
         world.sleep(Duration::from_secs(1)).await;
-        let write = || client.call_with_payload(&address, &Echo(1), vec!["bulk".into()], TIMEOUT);
-        assert!(write().await.is_err(), "the budget is not exhausted");
-        world.sleep(Duration::from_secs(15)).await;
-        write().await.unwrap();
+        client.call_with_payload(&address, &Echo(1), vec!["bulk".into()], TIMEOUT).await.unwrap();
+        assert_eq!(world.now().as_secs(), 15, "the call must wait for the end of those frames");
     });
 }
 

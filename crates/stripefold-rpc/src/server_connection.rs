@@ -39,6 +39,8 @@ const REQUEST_OVERHEAD: usize = 2048;
 const MAX_SMALL_REQUEST_LENGTH: usize = 64 << 10;
 /// While long requests arrive, a pong at this interval lets the peer tell a slow link from silence.
 const PROGRESS_INTERVAL: Duration = Duration::from_millis(10);
+/// While a request waits for the budget, the interval grows with the wait up to this.
+const MAX_PROGRESS_INTERVAL: Duration = Duration::from_millis(250);
 /// During congestion, a response waits this long for others to share its packet.
 const COALESCING_DURATION: Duration = Duration::from_millis(2);
 
@@ -102,7 +104,20 @@ async fn read_frame(
             None => Some((connection_permit, None)),
         }
     };
-    let admission = admission.await;
+    // Pings queue behind this request, so the peer would take the wait for silence.
+    let report_wait = async {
+        let mut interval = PROGRESS_INTERVAL;
+        loop {
+            runtime.sleep(interval).await;
+            on_bulk_progress();
+            interval = (interval * 9 / 8).min(MAX_PROGRESS_INTERVAL);
+        }
+    };
+    let admission = tokio::select! {
+        biased;
+        admission = admission => admission,
+        never = report_wait => never,
+    };
     let timeout = if server_budget.is_some() { BODY_TIMEOUT } else { IDLE_TIMEOUT };
     let on_progress = || {
         if header.get_body_length() > MAX_SMALL_REQUEST_LENGTH {

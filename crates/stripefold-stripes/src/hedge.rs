@@ -18,7 +18,7 @@ const MIN_STALL_DELAY: Tunable = Tunable::from_millis(50);
 const SINGLE_READ_STALL_DELAY: Tunable = Tunable::from_secs(2);
 /// A write may take this long, plus a multiple of the time of its stripe's other fragments.
 const MIN_STRAGGLER_DELAY: Tunable = Tunable::from_millis(2500);
-const STRAGGLER_FACTOR: u32 = 4;
+pub const STRAGGLER_FACTOR: u32 = 4;
 /// Hedges of slow requests add at most this fraction to the cost of the answered requests.
 const BUDGET_DIVISOR: usize = 25;
 /// The cost of a request beyond its bytes.

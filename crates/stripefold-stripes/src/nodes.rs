@@ -6,7 +6,8 @@
 
 use std::convert::Infallible;
 use std::pin::pin;
-use std::sync::{Arc, Weak};
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::sync::{Arc, OnceLock, Weak};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -23,7 +24,7 @@ use stripefold_rpc::ClusterClient;
 use tokio::sync::{Notify, Semaphore};
 
 use crate::fragment_reader::Redirects;
-use crate::hedge::{HedgePolicy, MAX_FAULTY_DOMAIN_COUNT, RequestClass};
+use crate::hedge::{HedgePolicy, MAX_FAULTY_DOMAIN_COUNT, RequestClass, STRAGGLER_FACTOR};
 use crate::outage::StorageOutage;
 use crate::placement::GroupAffinity;
 
@@ -34,6 +35,8 @@ const MAX_FIRST_CHECK_DELAY: Tunable = Tunable::from_millis(25);
 const SILENT_CHECK_COUNT: u32 = 4;
 /// A read on a connection that makes progress may take this multiple of `request_timeout`.
 const QUEUED_READ_TIMEOUT_FACTOR: u32 = 8;
+/// Exceeds the time for a full queue on the slowest disk that does not count as hung.
+const MAX_QUEUED_WRITE_DURATION: Duration = Duration::from_secs(2 * 3600);
 /// After this time, the disk of the holder that a cache node waits for can be stalled.
 const MAX_CACHE_FILL_DELAY: Tunable = Tunable::from_millis(500);
 const PROBE_TIMEOUT: Tunable = Tunable::from_secs(2);
@@ -132,9 +135,26 @@ pub struct Call<'a> {
     pub length: usize,
     /// A hedge consists of this many requests of the same length.
     pub hedge_request_count: usize,
-    /// When the first write of the same stripe started. `None` for a read.
-    pub stripe_start: Option<Instant>,
+    /// `None` for a read.
+    pub stripe_write: Option<&'a StripeWrite>,
     pub deadline: Instant,
+}
+
+/// What the fragment writes of one attempt share.
+#[derive(Default)]
+pub struct StripeWrite {
+    pub start: Instant,
+    /// The time after which at most m nodes were still pending.
+    pub common_latency: OnceLock<Duration>,
+    /// A node with a pending write still answered after an eighth of `request_timeout`.
+    pub has_queued: AtomicBool,
+}
+
+impl StripeWrite {
+    /// False if the queues of the stripe's other nodes explain a write's `delay`.
+    fn is_outlier(&self, delay: Duration) -> bool {
+        self.common_latency.get().is_some_and(|latency| delay >= *latency * STRAGGLER_FACTOR)
+    }
 }
 
 impl<'a> Call<'a> {
@@ -152,7 +172,7 @@ impl<'a> Call<'a> {
             class,
             length,
             hedge_request_count,
-            stripe_start: None,
+            stripe_write: None,
             deadline,
         }
     }
@@ -160,14 +180,14 @@ impl<'a> Call<'a> {
     pub fn for_write(
         node: &'a Arc<Node>,
         stripe: &Stripe,
-        start: Instant,
+        stripe_write: &'a StripeWrite,
         deadline: Instant,
     ) -> Self {
         let length = stripe.get_fragment_length() as usize;
         let (class, hedge_request_count) =
             (RequestClass::for_write(length), stripe.get_fragment_count());
-        let stripe_start = Some(start);
-        Self { node, upstream: None, class, length, hedge_request_count, stripe_start, deadline }
+        let stripe_write = Some(stripe_write);
+        Self { node, upstream: None, class, length, hedge_request_count, stripe_write, deadline }
     }
 }
 
@@ -316,8 +336,8 @@ impl StorageNodes {
         result
     }
 
-    /// A read outlasts its timeout while the responses in front of it arrive, because another
-    /// attempt would only queue the same bytes again.
+    /// A read outlasts its timeout while the responses in front of it arrive, and a write while its
+    /// node answers, because another attempt would only queue the same bytes again.
     async fn send_request<R: Request>(
         self: &Arc<Self>,
         call: &Call<'_>,
@@ -328,8 +348,9 @@ impl StorageNodes {
         let request_timeout = self.cluster.get_settings().request_timeout;
         // Half of the time is left for another attempt.
         let timeout = (call.deadline - start).min(request_timeout / 2);
+        let is_read = call.class.is_read();
         let expiry = async {
-            if !call.class.is_read() {
+            if !is_read && !self.are_hung_disks_silent() {
                 return self.runtime.sleep_until(start + timeout).await;
             }
             let interval = request_timeout / 32;
@@ -342,20 +363,29 @@ impl StorageNodes {
                 self.runtime.sleep_until(check_time).await;
                 let recent_time = Instant(self.runtime.now().0.saturating_sub(request_timeout / 4));
                 if !self.has_received_since(call.node, recent_time)
-                    || (call.upstream.is_none()
+                    || (is_read
+                        && call.upstream.is_none()
                         && self.measure_reordering(call.node, start) >= max_reordering)
                 {
                     return;
                 }
             }
         };
-        let (rpc, max_duration) =
-            (self.cluster.get_rpc(), request_timeout * QUEUED_READ_TIMEOUT_FACTOR);
+        let max_duration = match is_read {
+            true => request_timeout * QUEUED_READ_TIMEOUT_FACTOR,
+            false => MAX_QUEUED_WRITE_DURATION,
+        };
+        let rpc = self.cluster.get_rpc();
         tokio::select! {
             biased;
             result = rpc.call_with_payload(&call.node.address, request, payload, max_duration) => result,
             () = expiry => Err(Error::Timeout),
         }
+    }
+
+    /// True if a node that answers also completes writes, because it would close its server otherwise.
+    fn are_hung_disks_silent(&self) -> bool {
+        self.cluster.get_map().is_version_active(4)
     }
 
     /// How long after `start` the latest request began that `node` has answered. A connection keeps
@@ -414,6 +444,12 @@ impl StorageNodes {
             let overload_margin = self.state.lock().policy.get_overload_margin(now);
             if self.has_received_since(call.node, previous_check) {
                 self.report_traffic(call.node.id, now - start);
+                if let Some(write) = call.stripe_write
+                    && previous_check - start >= self.cluster.get_settings().request_timeout / 8
+                    && self.are_hung_disks_silent()
+                {
+                    write.has_queued.store(true, Relaxed);
+                }
             } else if now >= probe_time {
                 self.start_probe(call.node);
                 probe_time = now + overload_margin / 2;
@@ -432,12 +468,14 @@ impl StorageNodes {
                 {
                     return "stalled";
                 }
-            } else if self.state.lock().policy.is_stalled(
-                call.class,
-                call.stripe_start.unwrap_or(start),
-                reordering,
-                now,
-            ) {
+            } else if call.stripe_write.is_none_or(|write| write.is_outlier(reordering))
+                && self.state.lock().policy.is_stalled(
+                    call.class,
+                    call.stripe_write.map_or(start, |write| write.start),
+                    reordering,
+                    now,
+                )
+            {
                 self.update_node(call.node.id, |state| {
                     state.impaired_until = now + DISK_PENALTY.get_value()
                 });

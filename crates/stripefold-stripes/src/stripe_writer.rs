@@ -3,6 +3,7 @@
 use std::collections::BTreeSet;
 use std::pin::pin;
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 
 use bytes::Bytes;
 use futures::channel::mpsc;
@@ -21,11 +22,13 @@ use stripefold_protocol::{
 use tokio::sync::Semaphore;
 
 use crate::buffer_pool::{BufferPool, PooledBuffer};
-use crate::nodes::{Call, StorageNodes};
+use crate::nodes::{Call, StorageNodes, StripeWrite};
 use crate::placement::{Placement, SpaceClass, choose_other_placement, choose_placement};
 
 const PLACEMENT_RETRY_DELAY: Tunable = Tunable::from_millis(20);
 const MAX_CONCURRENT_ATTEMPTS: usize = 4;
+/// How often the loss of an attempt that has waited in the nodes' queues postpones the deadline.
+const MAX_POSTPONEMENT_COUNT: usize = 8;
 /// More nodes that refuse a write point to overload, which a narrower stripe would increase.
 const MAX_AVOIDED_FAILURE_COUNT: usize = 2;
 /// Shorter uploads do not queue behind streams for `upload_permits`.
@@ -88,6 +91,7 @@ impl<R> StoredData<R> {
 
 struct Attempt {
     id: u32,
+    write: Arc<StripeWrite>,
     late_nodes: Vec<NodeId>,
 }
 
@@ -133,7 +137,7 @@ async fn attempt_until_stored<R>(
     writer: &StripeWriter,
     reserve_stripe: impl Fn() -> (StripeId, R) + Copy,
     data: &Bytes,
-    deadline: Instant,
+    mut deadline: Instant,
     mut class: SpaceClass,
 ) -> Result<StoredData<R>> {
     let nodes = &writer.nodes;
@@ -145,9 +149,21 @@ async fn attempt_until_stored<R>(
     let (mut next_id, mut backoff) = (0, Backoff::FOREGROUND);
     let mut next_attempt_time = Instant::default();
     let mut last_error = Error::Timeout;
+    let (timeout, mut postponement_count) = (nodes.cluster.get_settings().request_timeout, 0);
+    // The wait in a queue is backpressure, so it leaves time for another attempt.
+    let mut postpone_deadline = |deadline: &mut Instant, attempt: &Attempt| {
+        let now = nodes.runtime.now();
+        if attempt.write.has_queued.load(Relaxed)
+            && now + timeout / 4 > *deadline
+            && postponement_count < MAX_POSTPONEMENT_COUNT
+        {
+            (*deadline, postponement_count) = (now + timeout / 4, postponement_count + 1);
+        }
+    };
     loop {
         let now = nodes.runtime.now();
-        if now >= deadline {
+        // A running attempt ends by its own timeouts.
+        if now >= deadline && attempts.is_empty() {
             // A write that was only too slow is no outage.
             if choose_placement(nodes, data.len(), &[], &class).is_err() {
                 Box::pin(nodes.record_write_failure()).await;
@@ -155,7 +171,8 @@ async fn attempt_until_stored<R>(
             return Err(last_error);
         }
         let needs_attempt = |attempts: &[Attempt]| {
-            attempts.len() < MAX_CONCURRENT_ATTEMPTS
+            now < deadline
+                && attempts.len() < MAX_CONCURRENT_ATTEMPTS
                 && attempts.iter().all(|attempt| !attempt.late_nodes.is_empty())
         };
         if needs_attempt(&attempts) && now >= next_attempt_time {
@@ -169,13 +186,15 @@ async fn attempt_until_stored<R>(
                     }
                     let (id, late_sender) = (next_id, &late_sender);
                     next_id += 1;
-                    attempts.push(Attempt { id, late_nodes: Vec::new() });
+                    let write = Arc::new(StripeWrite { start: now, ..Default::default() });
+                    attempts.push(Attempt { id, write: write.clone(), late_nodes: Vec::new() });
                     let report_late = move |node| drop(late_sender.unbounded_send((id, node)));
                     let result = write_stripes(
                         writer,
                         reserve_stripe,
                         data,
                         placement,
+                        write,
                         deadline,
                         report_late,
                     );
@@ -197,7 +216,8 @@ async fn attempt_until_stored<R>(
                 }
             }
         }
-        let wake_time = if needs_attempt(&attempts) { next_attempt_time } else { deadline };
+        let (is_attempt_due, wake_time) =
+            (needs_attempt(&attempts), next_attempt_time.min(deadline));
         tokio::select! {
             biased;
             Some((id, result)) = results.next() => {
@@ -206,7 +226,9 @@ async fn attempt_until_stored<R>(
                     Err(failure) => failure,
                 };
                 tracing::debug!(%node, %error, "fragment write failed");
-                attempts.retain(|attempt| attempt.id != id);
+                for attempt in attempts.extract_if(.., |attempt| attempt.id == id) {
+                    postpone_deadline(&mut deadline, &attempt);
+                }
                 match &error {
                     Error::Invalid(_) | Error::Unauthorized(_) | Error::Posix(Errno::ReadOnly) => return Err(error),
                     Error::StaleEpoch(group) => {
@@ -228,11 +250,15 @@ async fn attempt_until_stored<R>(
                 last_error = error;
             }
             Some((id, node)) = late_receiver.next() => {
-                let attempt = attempts.iter_mut().find(|attempt| attempt.id == id);
-                attempt.into_iter().for_each(|attempt| attempt.late_nodes.push(node));
+                if let Some(attempt) = attempts.iter_mut().find(|attempt| attempt.id == id) {
+                    if attempt.late_nodes.is_empty() {
+                        postpone_deadline(&mut deadline, attempt);
+                    }
+                    attempt.late_nodes.push(node);
+                }
             }
             // The timer is created only if the other branches are pending.
-            () = async { nodes.runtime.sleep_until(wake_time.min(deadline)).await } => {}
+            () = async { nodes.runtime.sleep_until(wake_time).await }, if is_attempt_due => {}
         }
     }
 }
@@ -243,10 +269,11 @@ async fn write_stripes<R>(
     reserve_stripe: impl Fn() -> (StripeId, R),
     data: &Bytes,
     placement: Placement,
+    stripe_write: Arc<StripeWrite>,
     deadline: Instant,
     report_late: impl Fn(NodeId) + Copy,
 ) -> Result<StoredData<R>, (NodeId, Error)> {
-    let (nodes, start) = (&writer.nodes, writer.nodes.runtime.now());
+    let (nodes, start) = (&writer.nodes, stripe_write.start);
     let mut pending_nodes = Vec::new();
     let max_length = usize::from(placement.get_data_count()) * MAX_FRAGMENT_LENGTH as usize;
     let (mut stripes, mut reservations, mut writes) = (Vec::new(), Vec::new(), Vec::new());
@@ -264,7 +291,7 @@ async fn write_stripes<R>(
         for (fragment_index, slot) in (0..).zip(stripe.iterate_slots()) {
             let node = placement.get_holder(slot);
             let group_epoch = placement.group.epoch;
-            let call = Call::for_write(node, &stripe, start, deadline);
+            let call = Call::for_write(node, &stripe, &stripe_write, deadline);
             let latency_sample = nodes.take_latency_sample(call.class);
             let request = WriteFragment {
                 node: node.id,
@@ -286,7 +313,6 @@ async fn write_stripes<R>(
     }
     let (mut writes, mut straggler_timer) =
         (FuturesUnordered::from_iter(writes), pin!(Fuse::terminated()));
-    let mut has_started_timer = false;
     while !pending_nodes.is_empty() {
         tokio::select! {
             biased;
@@ -302,9 +328,9 @@ async fn write_stripes<R>(
             },
         }
         let parity_count = usize::from(placement.group.code.parity_count);
-        if !has_started_timer && pending_nodes.iter().collect::<BTreeSet<_>>().len() <= parity_count
+        if pending_nodes.iter().collect::<BTreeSet<_>>().len() <= parity_count
+            && stripe_write.common_latency.set(nodes.runtime.now() - start).is_ok()
         {
-            has_started_timer = true;
             straggler_timer.set(nodes.wait_for_stragglers(start).fuse());
         }
     }

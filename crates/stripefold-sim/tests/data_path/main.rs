@@ -13,4 +13,5 @@ mod prefetch;
 mod requests;
 mod saturation;
 mod semantics;
+mod slow_disks;
 mod space;

@@ -17,7 +17,7 @@ use bytes::Bytes;
 use stripefold_disk::Segments;
 use stripefold_platform::{NodePlatform, Runtime};
 use stripefold_protocol::{Error, PlacementGroupId, Result, Settings, StripeId};
-use tokio::sync::{Semaphore, mpsc, oneshot};
+use tokio::sync::{mpsc, oneshot};
 
 pub use index::Index;
 pub use reader::Reader;
@@ -33,7 +33,6 @@ use writer::{Submission, Writer};
 pub const MAX_PLAN_BYTES: u64 = 512 << 10;
 pub const MAX_PLAN_LENGTH: usize = 256;
 
-const MAX_QUEUED_CLIENT_BYTES: usize = 256 << 20;
 const CLIENT_QUEUE_LENGTH: usize = 1 << 16;
 const BACKGROUND_QUEUE_LENGTH: usize = 16;
 
@@ -48,7 +47,6 @@ pub struct Store {
     client_queue: mpsc::Sender<Submission>,
     background_queue: mpsc::Sender<Submission>,
     restore_queue: mpsc::Sender<Submission>,
-    client_bytes: Semaphore,
 }
 
 pub struct ClientWrite {
@@ -82,7 +80,6 @@ impl Store {
             client_queue: client_sender,
             background_queue: background_sender,
             restore_queue: restore_sender,
-            client_bytes: Semaphore::new(MAX_QUEUED_CLIENT_BYTES),
         };
         let (runtime, index) = (store.runtime.clone(), store.index.clone());
         let (disk, watchdog) = (platform.disk.clone(), store.watchdog.clone());
@@ -117,15 +114,11 @@ impl Store {
         self.runtime.run_blocking(job).await
     }
 
-    /// Returns when the fragment is durable. Fails with `Busy` if the queue is full or the epoch
-    /// is fenced.
+    /// Returns when the fragment is durable. Fails with `Busy` if the epoch is fenced.
+    ///
+    /// The server's request budget limits the queue. A refusal would waste the stripe's other fragments.
     pub async fn write_fragment(&self, write: ClientWrite) -> Result<()> {
-        let permit = self.client_bytes.try_acquire_many(write.payload.len() as u32);
-        let _permit = permit.map_err(|_| Error::Busy)?;
-        let (reply, result) = oneshot::channel();
-        let plan = Box::new(|index: &Index, batch: &mut Batch| write.plan_records(index, batch));
-        self.client_queue.try_send(Submission { plan, reply }).map_err(|_| Error::Busy)?;
-        result.await.map_err(|_| Error::Busy)?
+        submit_plan(&self.client_queue, |index, batch| write.plan_records(index, batch)).await
     }
 
     /// Returns when the records of a background plan are durable and applied.

@@ -1,11 +1,16 @@
 //! The segment log on a simulated disk.
 
-use std::sync::Arc;
+use std::io;
 use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::{Arc, OnceLock, mpsc};
+use std::time::Duration;
 
 use bytes::Bytes;
-use stripefold_disk::{LogEvent, LogOptions, LogPosition, RECORD_HEADER_LENGTH, SegmentLog};
-use stripefold_platform::NodePlatform;
+use futures::future::BoxFuture;
+use stripefold_disk::{
+    LogEvent, LogOptions, LogPosition, RECORD_HEADER_LENGTH, SegmentLog, Segments,
+};
+use stripefold_platform::{Disk, DiskFile, DiskSpace, KeyValueStore, NodePlatform};
 use stripefold_protocol::{Errno, Error, Result, Role};
 use stripefold_sim_platform::{CrashKind, Machine, Simulation};
 
@@ -236,5 +241,66 @@ fn append_to_a_recycled_segment_overwrites_its_last_page() {
         let (bytes, end) = (file.read_at(0, 8192).unwrap(), log.get_end().offset as usize);
         assert!(bytes[end..4096].iter().all(|byte| *byte == 0));
         assert!(bytes[4096..].iter().any(|byte| *byte != 0));
+    });
+}
+
+/// Has another thread try a cached read from `segments` whenever a file is being opened.
+struct ReadingDisk {
+    inner: Arc<dyn Disk>,
+    segments: OnceLock<Segments>,
+    read_count: AtomicU64,
+}
+
+impl Disk for ReadingDisk {
+    fn open_file(&self, name: &str) -> io::Result<Arc<dyn DiskFile>> {
+        if let Some(segments) = self.segments.get().cloned() {
+            let (sender, receiver) = mpsc::channel();
+            let position = LogPosition { segment: u64::MAX, offset: 0 };
+            std::thread::spawn(move || sender.send(segments.read_cached_range(position, 0, 1)));
+            receiver.recv_timeout(Duration::from_secs(30)).expect("the cached read is blocked");
+            self.read_count.fetch_add(1, Ordering::Relaxed);
+        }
+        self.inner.open_file(name)
+    }
+    fn list_files(&self) -> io::Result<Vec<String>> {
+        self.inner.list_files()
+    }
+    fn rename_file(&self, source: &str, target: &str) -> io::Result<()> {
+        self.inner.rename_file(source, target)
+    }
+    fn remove_file(&self, name: &str) -> io::Result<()> {
+        self.inner.remove_file(name)
+    }
+    fn sync_directory(&self) -> BoxFuture<'_, io::Result<()>> {
+        self.inner.sync_directory()
+    }
+    fn open_store(&self, name: &str) -> io::Result<Arc<dyn KeyValueStore>> {
+        self.inner.open_store(name)
+    }
+    fn list_stores(&self) -> io::Result<Vec<String>> {
+        self.inner.list_stores()
+    }
+    fn remove_store(&self, name: &str) -> io::Result<()> {
+        self.inner.remove_store(name)
+    }
+    fn get_space(&self) -> io::Result<DiskSpace> {
+        self.inner.get_space()
+    }
+}
+
+#[test]
+fn opening_a_segment_blocks_no_cached_read() {
+    Simulation::new(0).run(async |world| {
+        let machine = world.add_machine("node");
+        let positions = append_records(&mut reopen_log(&machine).await.0, 400).await;
+        let mut platform = machine.start(Role::Node);
+        let (segments, read_count) = Default::default();
+        let disk = Arc::new(ReadingDisk { inner: platform.disk, segments, read_count });
+        platform.disk = disk.clone();
+        let (log, _) = open_log(platform, positions[399]).await.unwrap();
+        let segments = disk.segments.get_or_init(|| log.get_segments().clone());
+        segments.get_file_length(positions[0].segment).unwrap();
+        segments.read_record(positions[0]).unwrap();
+        assert_eq!(disk.read_count.load(Ordering::Relaxed), 2);
     });
 }

@@ -5,7 +5,7 @@ use std::io;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use parking_lot::Mutex;
+use parking_lot::{Mutex, RwLock};
 use stripefold_platform::{Disk, DiskFile, Runtime};
 use stripefold_protocol::{Error, Result};
 
@@ -20,7 +20,10 @@ const OPEN_FILE_LIMIT: usize = 256;
 pub struct Segments {
     disk: Arc<dyn Disk>,
     options: LogOptions,
+    /// Cached reads take this lock, so no holder waits for the disk.
     table: Arc<Mutex<SegmentTable>>,
+    /// Shared while a file is opened, because opening would create a removed file again.
+    removal_lock: Arc<RwLock<()>>,
     pub(super) spare: Spare,
 }
 
@@ -43,7 +46,8 @@ impl Segments {
         options: LogOptions,
     ) -> Result<Self> {
         let spare = Spare::new(runtime.clone(), disk.clone(), options);
-        let segments = Self { disk, options, table: Arc::default(), spare };
+        let (table, removal_lock) = Default::default();
+        let segments = Self { disk, options, table, removal_lock, spare };
         for file_name in segments.disk.list_files()? {
             if segments.spare.is_spare_name(&file_name) {
                 segments.disk.remove_file(&file_name)?;
@@ -81,11 +85,7 @@ impl Segments {
 
     /// Leaves the set of open files as it is, so it suits a pass over all segments.
     pub fn get_file_length(&self, number: u64) -> Result<u64> {
-        let table = self.table.lock();
-        let segment = table.segments.get(&number).ok_or_else(|| describe_absence(number))?;
-        let file = self.disk.open_file(&segment.identity.format_file_name(self.options))?;
-        drop(table);
-        Ok(file.get_length()?)
+        Ok(self.open_file(number)?.get_length()?)
     }
 
     /// Returns the payload of a record after verifying its checksum.
@@ -123,6 +123,7 @@ impl Segments {
     /// Durable on return. An absent segment is ignored, and the last one is refused.
     pub async fn remove_segment(&self, number: u64) -> Result<()> {
         let segment = {
+            let _guard = self.removal_lock.write();
             let mut table = self.table.lock();
             if table.segments.keys().next_back() == Some(&number) {
                 return Err(Error::Invalid(format!("log segment {number} receives appends")));
@@ -138,14 +139,18 @@ impl Segments {
     }
 
     pub(super) fn open_segment(&self, number: u64) -> Result<(SegmentIdentity, Arc<dyn DiskFile>)> {
-        // The lock excludes a removal, after which opening would create the file again.
+        if let Some(Segment { identity, file: Some(file) }) =
+            self.table.lock().segments.get(&number)
+        {
+            return Ok((*identity, file.clone()));
+        }
+        let file = self.open_file(number)?;
         let table = &mut *self.table.lock();
         let segment = table.segments.get_mut(&number).ok_or_else(|| describe_absence(number))?;
         let identity = segment.identity;
         if let Some(file) = &segment.file {
             return Ok((identity, file.clone()));
         }
-        let file = self.disk.open_file(&identity.format_file_name(self.options))?;
         segment.file = Some(file.clone());
         table.open_numbers.push_back(number);
         if table.open_numbers.len() > OPEN_FILE_LIMIT
@@ -155,6 +160,13 @@ impl Segments {
             segment.file = None;
         }
         Ok((identity, file))
+    }
+
+    fn open_file(&self, number: u64) -> Result<Arc<dyn DiskFile>> {
+        let _guard = self.removal_lock.read();
+        let identity = self.table.lock().segments.get(&number).map(|segment| segment.identity);
+        let name = identity.ok_or_else(|| describe_absence(number))?.format_file_name(self.options);
+        Ok(self.disk.open_file(&name)?)
     }
 
     fn read_file(&self, position: LogPosition, offset: u64, length: usize) -> Result<Bytes> {

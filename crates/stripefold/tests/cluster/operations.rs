@@ -35,6 +35,8 @@ impl HelperMount {
 impl Drop for HelperMount {
     fn drop(&mut self) {
         drop(Command::new("fusermount3").arg("-uzq").arg(&self.mountpoint).status());
+        // This detaches the copies in mount namespaces that other processes have created meanwhile.
+        drop(fs::remove_dir(&self.mountpoint));
         wait_until("the mount's process exits", || list_leftovers(&self.mountpoint).is_empty());
     }
 }

@@ -9,7 +9,7 @@ cluster, and most of the accepted data was dropped.
 **Fix.** The wait counts only from the last upload that succeeded. A client starts with two concurrent large uploads, adds
 one after each that took under an eighth of `request_timeout`, and removes one after each that took over a quarter.
 
-**What remains.** By calculation, writes still time out below about 10 Mbit/s, or if a link that carries eight uploads
-falls below 40 Mbit/s at once.
+**What remains.** A fragment must arrive within 15 s. By calculation, writes fail below about 3.5 Mbit/s at 4+2.
 
-**Test.** `slow_link_of_the_client_delays_a_stream_and_fails_no_write`.
+**Test.** `slow_link_of_the_client_delays_a_stream_and_fails_no_write`. It fails with `Timeout` after 21 s if the wait in the
+queue counts again.

@@ -16,3 +16,4 @@ After three failed rounds, a node transfers each group whose other voters have a
 clients ignores the result. The cost is four requests and 18 KiB per second and node, from protocol version 4 on.
 
 **Tests.** `node_that_only_connects_outward_hands_over_its_groups` and `node_that_drops_large_packets_hands_over_its_groups`.
+Both fail with the mutant `keep-groups-while-unreachable`.

@@ -67,8 +67,9 @@ async fn write_files_for(cluster: &SimulatedCluster, mount: &SimulatedMount, dur
     while world.now() < end {
         for index in 0..12 {
             let name = format!("{}-{index}", world.now().as_micros());
-            let directory = mount.make_directory(InodeId::ROOT, &name).await.unwrap();
-            mount.write_file(&create_location(directory, "file"), &[1; 3000]).await.unwrap();
+            let directory = mount.make_directory(InodeId::ROOT, &name).await;
+            let location = create_location(directory.expect("[failed call]"), "file");
+            mount.write_file(&location, &[1; 3000]).await.expect("[failed call]");
         }
         world.sleep(Duration::from_secs(1)).await;
     }

@@ -17,7 +17,7 @@ impl Kernel {
         call: HelperCall,
     ) -> io::Result<()> {
         self.preempt_thread().await;
-        let thread = Thread::with_visibility(&self, Visibility::Full);
+        let thread = Thread::create_helper(&self);
         let (id, proc_path) = (thread.id, format!("1/task/{}", thread.id));
         let _registration = (call.register_thread)(HelperThread { id, proc_path });
         let inode = thread.open_node(node, call.path).await.map_err(io::Error::other)?;

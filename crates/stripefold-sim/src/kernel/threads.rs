@@ -45,6 +45,7 @@ pub struct ThreadState {
     request_count: u64,
     next_delay: Duration,
     is_preempted: bool,
+    is_helper: bool,
     /// The kernel function in which it waits for a lock.
     wait_channel: &'static str,
 }
@@ -71,7 +72,13 @@ impl Thread {
         Self::with_visibility(kernel, visibility)
     }
 
-    pub(super) fn with_visibility(kernel: &Arc<Kernel>, visibility: Visibility) -> Self {
+    pub(super) fn create_helper(kernel: &Arc<Kernel>) -> Self {
+        let thread = Self::with_visibility(kernel, Visibility::Full);
+        thread.access_state(|state| state.is_helper = true);
+        thread
+    }
+
+    fn with_visibility(kernel: &Arc<Kernel>, visibility: Visibility) -> Self {
         let id = kernel.next_thread_id.fetch_add(1, Relaxed);
         kernel.threads.lock().insert(id, ThreadState { visibility, ..ThreadState::default() });
         Self { kernel: kernel.clone(), id }
@@ -110,6 +117,10 @@ impl Thread {
             reply
         });
         let result = reply.await;
+        assert!(
+            result != Err(Errno::Interrupted.into()) || self.access_state(|state| state.is_helper),
+            "[wrong error] a thread without a signal got EINTR"
+        );
         let delay = self.access_state(|state| std::mem::take(&mut state.next_delay));
         self.access_state(|state| state.is_preempted = true);
         self.kernel.world.sleep(delay).await;

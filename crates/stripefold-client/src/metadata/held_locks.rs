@@ -5,6 +5,7 @@ use std::collections::BTreeMap;
 use std::pin::pin;
 use std::sync::Arc;
 use std::task::Poll;
+use std::time::Duration;
 
 use parking_lot::RwLock;
 use stripefold_platform::Instant;
@@ -13,6 +14,9 @@ use stripefold_protocol::{Error, Result};
 use tokio::sync::Notify;
 
 use super::{Metadata, Session};
+
+/// A call checks its leader more often than this, unless the process is paused.
+const MAX_POLL_GAP: Duration = Duration::from_secs(1);
 
 #[derive(Default)]
 pub(super) struct LockSessions {
@@ -103,29 +107,37 @@ impl Metadata {
     }
 
     /// Runs `send`, whose request must be idempotent. A call repeats its request until its deadline,
-    /// so it is cancelled when a term of the locks ends, and starts again after their verification.
+    /// so it is not polled from the end of a term of the locks until their verification.
     pub(super) async fn send_under_locks<T, F: Future<Output = Result<T>>>(
         self: &Arc<Self>,
         deadline: Instant,
         send: impl Fn() -> F,
     ) -> Result<T> {
+        let runtime = self.get_runtime();
+        // After the check of the sessions, because a fenced client drops its dependencies.
+        let can_send =
+            || self.find_unverified_lock_session().is_none() && self.find_fence().is_none();
+        let (mut call, mut poll_time) = (pin!(send()), runtime.now());
         loop {
-            // After the check of the sessions, because a fenced client drops its dependencies.
-            let can_send =
-                || self.find_unverified_lock_session().is_none() && self.find_fence().is_none();
-            let outcome = {
-                let mut call = pin!(send());
-                std::future::poll_fn(|task| match can_send() {
-                    true => call.as_mut().poll(task).map(Some),
-                    false => Poll::Ready(None),
-                })
-                .await
-            };
-            match outcome {
-                Some(result) => return result,
-                // An earlier attempt can have taken effect, and only this error says so.
-                None => Box::pin(self.verify_locks(deadline)).await.map_err(|_| Error::Timeout)?,
+            let outcome = std::future::poll_fn(|task| match can_send() {
+                true => {
+                    poll_time = runtime.now();
+                    call.as_mut().poll(task).map(Some)
+                }
+                false => Poll::Ready(None),
+            });
+            if let Some(result) = outcome.await {
+                return result;
             }
+            // A reply can have arrived during a pause, and its session can no longer repeat it.
+            let (mut verification_deadline, gap) = (deadline, runtime.now() - poll_time);
+            match gap > MAX_POLL_GAP {
+                true => verification_deadline = deadline + gap,
+                // In an outage the call can hold the lock of the probes, which other calls need.
+                false => call.set(send()),
+            }
+            // An earlier attempt can have taken effect, and only this error says so.
+            Box::pin(self.verify_locks(verification_deadline)).await.map_err(|_| Error::Timeout)?;
         }
     }
 }

@@ -3,6 +3,7 @@
 use std::pin::pin;
 use std::time::Duration;
 
+use futures::channel::oneshot;
 use futures::poll;
 use stripefold_protocol::metadata::{FileLock, LockClass, LockMode};
 use stripefold_protocol::{Errno, Result};
@@ -234,6 +235,29 @@ fn holder_keeps_a_lock_that_nobody_took_after_its_session() {
 }
 
 #[test]
+fn reply_that_arrives_during_a_pause_of_a_holder_is_used() {
+    let mut applied_count = 0;
+    for delay in (1..16).map(|index| index * Duration::from_micros(200)) {
+        run_default_scenario(async |scenario @ Scenario { a, b, .. }| {
+            let (holder, _) = open_on_both(scenario).await;
+            set_lock(a, &holder, LockClass::Flock, LockMode::Exclusive).await.unwrap();
+            let (client, location) = (a.client.clone(), create_location(ROOT, "removed"));
+            a.write_file(&location, b"").await.unwrap();
+            let ((sender, receiver), name) = (oneshot::channel(), location.1.clone());
+            let unlink = async move { drop(sender.send(client.unlink(ROOT, &name).await)) };
+            a.client.get_runtime().spawn(unlink);
+            scenario.sleep(delay).await;
+            a.machine.pause();
+            scenario.sleep(AFTER_SESSION_TIMEOUT).await;
+            applied_count += usize::from(b.lookup(&location).await == Ok(None));
+            a.machine.resume();
+            assert_eq!(receiver.await.unwrap(), Ok(()), "[availability] paused after {delay:?}");
+        });
+    }
+    assert!((1..15).contains(&applied_count), "no pause directly follows the request");
+}
+
+#[test]
 fn lock_that_passes_after_its_unlock_fences_no_mount_with_saved_changes() {
     run_default_scenario(async |scenario| {
         let Scenario { a, b, .. } = scenario;
@@ -286,7 +310,7 @@ fn lock_whose_reply_outlasts_its_session_is_taken_again() {
 }
 
 #[test]
-#[should_panic(expected = "deadlock")]
+#[should_panic(expected = "the deadlock is not detected")]
 fn known_issue_one_request_of_a_deadlock_fails() {
     run_default_scenario(async |scenario @ Scenario { a, b, .. }| {
         let (first, second) = open_on_both(scenario).await;

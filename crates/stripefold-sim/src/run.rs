@@ -180,8 +180,6 @@ async fn verify_all_mounts(
         let warm_mount = client.mount.lock().take().filter(|mount| !has_lost_changes(mount));
         if let Some(warm_mount) = warm_mount.filter(|_| client.machine.is_running()) {
             verify_workloads(load, &warm_mount).await;
-            // A mount that is only dropped would be a silent owner of its trees.
-            drop(warm_mount.client.shut_down().await);
         }
     }
     mount

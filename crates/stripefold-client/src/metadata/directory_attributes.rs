@@ -145,7 +145,7 @@ impl Metadata {
         self.drain_inode_log(shard, &[directory]).await?;
         let request =
             GetPartitionReport { shard, directory, cache: self.get_cache_id(), is_prefetch: false };
-        let reply = self.query_shard(shard, &request).await?;
+        let reply = self.query_tree(shard, &request).await?;
         let (index, report) = (reply.index, reply.value);
         Ok(self.access_cache(shard, |cache| Report {
             inode: report.inode.map(|inode| {

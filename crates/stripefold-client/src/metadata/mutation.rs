@@ -98,7 +98,19 @@ impl Metadata {
         let mut result = self.drain_other_logs(shard, operation).await.map(|()| Effects::default());
         if result.is_ok() {
             self.hide_previous_names(shard, operation);
-            result = self.retry_mutation(session, operation, deadline).await;
+            let mut first_deadline = Some(deadline);
+            let mut attempt = || {
+                let deadline = first_deadline.take();
+                let deadline = deadline.unwrap_or_else(|| self.create_mutation_deadline());
+                self.retry_mutation(session, operation, deadline)
+            };
+            result = match operation {
+                // For these `Busy` has other causes.
+                Operation::ChangeOwnership { .. } | Operation::ChangeImage { .. } => {
+                    attempt().await
+                }
+                _ => self.wait_for_silent_owner(attempt).await,
+            };
         }
         record_mutation(false);
         result

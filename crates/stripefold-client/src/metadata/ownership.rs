@@ -1,11 +1,14 @@
 //! Takes and returns the ownership of trees.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use stripefold_protocol::metadata::{LeaseKey, Operation, OwnershipChange};
-use stripefold_protocol::{Error, InodeId, Result, ShardId};
+use stripefold_protocol::{Errno, Error, InodeId, Result, ShardId};
 
 use super::Metadata;
+
+const OWNER_POLL_INTERVAL: Duration = Duration::from_millis(500);
 
 impl Metadata {
     pub async fn change_ownership(
@@ -35,6 +38,25 @@ impl Metadata {
             _ => {}
         }
         result.map(drop)
+    }
+
+    /// Repeats `attempt` while a silent owner makes it fail with `Busy`. That ends when the owner returns,
+    /// with its session, or with a takeover.
+    pub(super) async fn wait_for_silent_owner<T, F: Future<Output = Result<T>>>(
+        &self,
+        mut attempt: impl FnMut() -> F,
+    ) -> Result<T> {
+        let mut total_delay = Duration::ZERO;
+        loop {
+            let result = attempt().await;
+            if !matches!(result, Err(Error::Posix(Errno::Busy)))
+                || total_delay >= 2 * self.cluster.get_settings().session_timeout
+            {
+                return result;
+            }
+            self.get_runtime().sleep(OWNER_POLL_INTERVAL).await;
+            total_delay += OWNER_POLL_INTERVAL;
+        }
     }
 
     pub fn request_owned_lease(self: &Arc<Self>, shard: ShardId, directory: InodeId) {

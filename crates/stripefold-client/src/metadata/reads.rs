@@ -52,6 +52,18 @@ impl Metadata {
         check_fence().map(|()| reply)
     }
 
+    /// Like `query_shard`, for a read that a silent owner can block.
+    pub(super) async fn query_tree<R, T>(
+        self: &Arc<Self>,
+        shard: ShardId,
+        request: &R,
+    ) -> Result<Versioned<T>>
+    where
+        R: Request<Response = Versioned<T>>,
+    {
+        self.wait_for_silent_owner(|| self.query_shard(shard, request)).await
+    }
+
     pub(super) fn record_split(self: &Arc<Self>, directory: InodeId, partitions: &[ShardId]) {
         self.access_cache(directory.get_shard(), |cache| {
             cache.set_partitions(directory, partitions)
@@ -120,11 +132,11 @@ impl Metadata {
             })
         };
         if !(directory.is_some_and(is_busy) && self.cluster.get_map().is_version_active(3)) {
-            return Ok(self.query_shard(shard, &request).await?.map_value(|value| (value, None)));
+            return Ok(self.query_tree(shard, &request).await?.map_value(|value| (value, None)));
         }
         let request_time = self.get_runtime().now();
         let start = self.limit_term(request_time, request_time);
-        let reply = self.query_shard(shard, &add_lease(request)).await?;
+        let reply = self.query_tree(shard, &add_lease(request)).await?;
         Ok(reply.map_value(|(value, is_leased)| (value, is_leased.then_some(start))))
     }
 
@@ -303,7 +315,7 @@ impl Metadata {
             return Ok(page);
         }
         self.drain_inode_log(shard, &[inode]).await?;
-        let reply = self.query_shard(shard, &GetExtents { inode, start, end }).await?;
+        let reply = self.query_tree(shard, &GetExtents { inode, start, end }).await?;
         let page = Arc::new(reply.value);
         self.access_cache(shard, |cache| {
             self.insert_inode(cache, page.inode.clone(), reply.index);
@@ -320,7 +332,7 @@ impl Metadata {
         if let Some(xattrs) = self.access_cache(shard, |cache| cache.find_xattrs(inode)) {
             return Ok(xattrs);
         }
-        let reply = self.query_shard(shard, &GetXattrs { inode: id }).await?;
+        let reply = self.query_tree(shard, &GetXattrs { inode: id }).await?;
         let xattrs = Xattrs::from(reply.value);
         self.access_cache(shard, |cache| cache.insert_xattrs(id, xattrs.clone(), reply.index));
         Ok(xattrs)
@@ -344,7 +356,7 @@ impl Metadata {
         };
         let mut lazy_inode_count = u64::MAX;
         let mut reply = loop {
-            match self.query_shard(shard, &request).await {
+            match self.query_tree(shard, &request).await {
                 Err(error)
                     if error.is_transient()
                         && self

@@ -1,11 +1,13 @@
 //! One mount owns a tree and claims names there, while other mounts claim the same names and take
-//! the tree over when they are refused. While the ownership lasts a name never has two winners, and it
+//! the tree over when they have to wait. While the ownership lasts a name never has two winners, and it
 //! never has two that go on to publish. No tree stays busy after its owner's session.
 
 use std::collections::BTreeMap;
+use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures::future::{join, join_all};
 use parking_lot::Mutex;
 use stripefold_client::Inspector;
 use stripefold_platform::BoxFuture;
@@ -177,12 +179,23 @@ impl OwnedTrees {
                 false => verify_name(mount, job, location).await,
             }
         };
-        let result = use_name().await;
-        if world.generate_bool(if result == Err(Errno::Busy.into()) { 0.3 } else { 0.02 }) {
-            take_over(mount, job).await?;
-            return use_name().await;
+        let lease_term = mount.client.get_cluster().get_settings().lease_term;
+        let mut call = pin!(use_name());
+        // A call that waits for longer has probably met a silent owner.
+        let result = world.get_runtime().run_with_timeout(lease_term, &mut call).await;
+        let should_take_over = world.generate_bool(if result.is_err() { 0.3 } else { 0.02 });
+        let takeover = join_all(should_take_over.then(|| take_over(mount, job)));
+        let first_use = async {
+            match result {
+                Ok(result) => result,
+                Err(_) => call.await,
+            }
+        };
+        let (result, mut takeovers) = join(first_use, takeover).await;
+        match takeovers.pop().transpose()? {
+            Some(()) => result.and(use_name().await),
+            None => result,
         }
-        result
     }
 }
 
@@ -193,7 +206,7 @@ impl Workload for OwnedTrees {
                 true => self.run_job(mount).await,
                 false => self.contend_for_name(mount).await,
             };
-            // Another mount is silent or has taken the tree over.
+            // Another mount has taken the tree over.
             if result == Err(Errno::Busy.into()) { Ok(()) } else { result }
         })
     }
@@ -201,21 +214,10 @@ impl Workload for OwnedTrees {
     fn verify_state<'a>(&'a self, mount: &'a SimulatedMount) -> BoxFuture<'a, Result<()>> {
         Box::pin(async move {
             let jobs = self.jobs.lock().clone();
-            let session_timeout = mount.client.get_cluster().get_settings().session_timeout;
-            let deadline = mount.world.now() + 2 * session_timeout;
             for job in jobs {
                 let locations: Vec<_> = job.lock().winners.keys().cloned().collect();
                 for location in locations {
-                    while let Err(error) = verify_name(mount, &job, &location).await {
-                        if error != Errno::Busy.into() {
-                            return Err(error);
-                        }
-                        assert!(
-                            mount.world.now() < deadline,
-                            "[availability] {location:x?} stays busy"
-                        );
-                        mount.world.sleep(Duration::from_secs(1)).await;
-                    }
+                    verify_name(mount, &job, &location).await?;
                 }
                 // The session of an owner that has died before its first claim can still exist.
                 match take_over(mount, &job).await {

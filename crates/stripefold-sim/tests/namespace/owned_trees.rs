@@ -1,5 +1,7 @@
 //! Owned trees.
 
+use std::pin::pin;
+
 use stripefold_protocol::Errno;
 use stripefold_protocol::metadata::{OwnershipChange, RenameMode};
 use stripefold_sim::OpenHandle;
@@ -32,6 +34,12 @@ async fn heal_network(scenario: &Scenario) {
 
 async fn assert_create_fails(mount: &SimulatedMount, location: &Location, expected: Errno) {
     assert_eq!(mount.create_exclusively(location).await.err(), Some(expected.into()));
+}
+
+async fn assert_pending(scenario: &Scenario, call: impl Future) {
+    let runtime = scenario.cluster.get_world().get_runtime();
+    let result = runtime.run_with_timeout(2 * LEASE_TERM, call).await;
+    assert!(result.is_err(), "[exactly once] a call has ended while the owner is silent");
 }
 
 #[test]
@@ -71,14 +79,17 @@ fn silent_owner_keeps_its_names_until_it_returns() {
     run_default_scenario(async |scenario| {
         let (tree, location) = own_tree(scenario).await;
         let file = create_while_cut_off(scenario, &location);
-        assert_create_fails(&scenario.b, &location, Errno::Busy).await;
-        assert_eq!(scenario.b.lookup(&location).await, Err(Errno::Busy.into()));
+        let mut calls = pin!(futures::future::join(
+            assert_create_fails(&scenario.b, &location, Errno::Exists),
+            scenario.b.lookup(&location)
+        ));
+        assert_pending(scenario, &mut calls).await;
         // A takeover needs the path of the root.
         assert_eq!(scenario.b.lookup(&create_location(ROOT, "tree")).await, Ok(Some(tree)));
         scenario.b.get_attributes(tree).await.unwrap();
         heal_network(scenario).await;
+        assert_eq!(calls.await.1, Ok(Some(file.inode)));
         file.close().await.unwrap();
-        assert_create_fails(&scenario.b, &location, Errno::Exists).await;
     });
 }
 
@@ -110,13 +121,17 @@ fn takeover_ends_the_write_leases_of_the_former_owner() {
 }
 
 #[test]
-#[should_panic(expected = "Busy")]
-fn known_issue_tree_of_a_dead_owner_is_available_after_a_lease_term() {
+fn calls_in_the_tree_of_a_dead_owner_succeed() {
     run_default_scenario(async |scenario @ Scenario { a, b, .. }| {
         let (_, location) = own_tree(scenario).await;
         a.machine.kill();
         scenario.sleep(2 * LEASE_TERM).await;
-        assert_eq!(b.lookup(&location).await, Ok(None));
+        let (lookup, listing, mkdir) = futures::join!(
+            b.lookup(&location),
+            b.list_directory(location.0),
+            b.make_directory(location.0, "new")
+        );
+        assert_eq!((lookup, listing.err(), mkdir.err()), (Ok(None), None, None));
     });
 }
 
@@ -129,8 +144,8 @@ fn ownership_ends_with_the_session_of_a_dead_owner() {
         let moved_inode = a.write_file(&source, b"saved").await.unwrap();
         a.rename(&source, &result, RenameMode::Replace).await.unwrap();
         a.machine.kill();
-        assert_eq!(b.lookup(&log).await, Err(Errno::Busy.into()));
-        assert_eq!(b.lookup(&result).await, Err(Errno::Busy.into()));
+        assert_pending(scenario, b.lookup(&log)).await;
+        assert_pending(scenario, b.lookup(&result)).await;
         for id in [tree, log.0, moved_inode] {
             let inspector = create_inspector(cluster);
             let blockers = inspector.list_blockers(&inspector.peek_inode(id).await.unwrap()).await;

@@ -48,18 +48,22 @@ fn o_excl_creates_are_written_back_only_in_an_owned_tree() {
 }
 
 #[test]
-fn tree_of_a_silent_owner_is_busy_until_a_takeover() {
-    let cluster = TestCluster::configure().with_setting("lease_term=1s").start();
+fn calls_in_the_tree_of_a_silent_owner_wait_until_a_takeover() {
+    let cluster = TestCluster::configure()
+        .with_setting("lease_term=1s")
+        .with_setting("session_timeout=10min")
+        .start();
     let [a, b] = cluster.get_mounts().map(|mount| mount.join("workspace"));
     fs::create_dir(&a).unwrap();
     run_command(&mut build_tree_command("own", &a));
     save_file(a.join("saved"), "saved").unwrap();
     cluster.pause_process("mount-0");
-    wait_until("the tree is busy", || {
-        let result = File::create_new(b.join("lock")).and_then(|_| fs::remove_file(b.join("lock")));
-        result.is_err_and(|error| error.raw_os_error() == Some(libc::EBUSY))
-    });
+    let lock = b.join("lock");
+    let creator = std::thread::spawn(|| File::create_new(lock));
+    std::thread::sleep(std::time::Duration::from_secs(4));
+    assert!(!creator.is_finished(), "{:?}", creator.join());
     run_command(&mut build_tree_command("take-over", &b));
+    creator.join().unwrap().unwrap();
     assert_eq!(fs::read_to_string(b.join("saved")).unwrap(), "saved");
     save_file(b.join("new"), "new").unwrap();
     cluster.resume_process("mount-0");

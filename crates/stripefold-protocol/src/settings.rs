@@ -113,10 +113,13 @@ pub struct Settings {
     // Client namespace.
     /// Limits a client's cached names, attributes and extent maps.
     pub metadata_cache_size: ByteSize,
-    /// In a directory that one client uses alone, creates without `O_EXCL`, removals and attribute
-    /// changes return before their commit. Turn it off if each must be durable when it returns
-    /// (journal/operation-log.md).
+    /// In an owned tree, most changes of names and attributes return before their commit. Turn it off
+    /// if each must be durable when it returns (journal/operation-log.md).
     pub exclusive_leases: bool,
+    /// Extends that to each directory that one client uses alone, which makes `rm -rf` there about 25
+    /// times faster. It is off because other clients miss the last changes of a silent one. Turn it on
+    /// where they never use the same directories (journal/bugs/silent-mount-hid-completed-changes.md).
+    pub unowned_write_back: bool,
     /// How long a file system call retries before it fails with `EIO`.
     #[serde(with = "humantime_serde")]
     pub request_timeout: Duration,
@@ -157,6 +160,7 @@ impl Default for Settings {
 
             metadata_cache_size: ByteSize::mib(128),
             exclusive_leases: true,
+            unowned_write_back: false,
             request_timeout: Duration::from_secs(20),
         }
     }

@@ -25,6 +25,9 @@ pub struct Overrides {
     /// Runs no workload. Damages disks at random, and follows the advice of `stripefold status`.
     #[arg(long, conflicts_with_all = ["workloads", "faults", "procedure"])]
     pub recovery_state: bool,
+    /// Turns that setting on in each seed, instead of in 30% of them.
+    #[arg(long)]
+    pub unowned_write_back: bool,
     /// Odd seeds vary the tuning constants whose FILE:LINE contains this text, by default all.
     #[arg(long, default_value = "", hide_default_value = true)]
     pub tuning_filter: String,
@@ -112,6 +115,7 @@ impl Plan {
             disk_cache_directory: world.generate_bool(0.4).then(|| "/cache".into()),
             disk_cache_size: ByteSize::mib(*world.choose_item(&[2, 32])),
             exclusive_leases: world.generate_bool(0.9),
+            unowned_write_back: overrides.unowned_write_back || world.generate_bool(0.3),
             ..Settings::default()
         };
         let storage_node_count = code.get_width() + world.generate_in_range(0..=2);

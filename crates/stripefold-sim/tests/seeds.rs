@@ -5,8 +5,12 @@ use std::ops::Range;
 use stripefold_sim::{Overrides, Procedure, run_seed};
 
 fn run_seeds(seeds: Range<u64>, procedure: Option<Procedure>) {
+    run_seeds_with(seeds, &Overrides { procedure, ..Overrides::default() });
+}
+
+fn run_seeds_with(seeds: Range<u64>, overrides: &Overrides) {
     for seed in seeds {
-        let result = run_seed(seed, &Overrides { procedure, ..Overrides::default() });
+        let result = run_seed(seed, overrides);
         let report = result.unwrap_or_else(|failure| panic!("seed {seed} failed {failure}"));
         assert!(report.step_count > report.failed_step_count, "seed {seed}: {report:?}");
     }
@@ -20,6 +24,16 @@ fn seeds_0_to_14_keep_the_promises() {
 #[test]
 fn seeds_15_to_29_keep_the_promises() {
     run_seeds(15..30, None);
+}
+
+#[test]
+fn seeds_0_to_14_keep_the_promises_of_unowned_write_back() {
+    run_seeds_with(0..15, &Overrides { unowned_write_back: true, ..Overrides::default() });
+}
+
+#[test]
+fn seeds_15_to_29_keep_the_promises_of_unowned_write_back() {
+    run_seeds_with(15..30, &Overrides { unowned_write_back: true, ..Overrides::default() });
 }
 
 #[test]

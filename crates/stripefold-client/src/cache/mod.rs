@@ -53,14 +53,17 @@ pub(crate) struct CacheContext {
     runtime: Runtime,
     pub kernel: OnceLock<Arc<dyn KernelCache>>,
     pub refusals: Refusals,
+    /// See [`stripefold_protocol::Settings::unowned_write_back`].
+    has_unowned_write_back: bool,
     byte_count: Arc<AtomicUsize>,
     kernel_lease_count: AtomicU64,
 }
 
 impl CacheContext {
-    pub fn new(runtime: Runtime) -> Self {
+    pub fn new(runtime: Runtime, has_unowned_write_back: bool) -> Self {
         Self {
             runtime,
+            has_unowned_write_back,
             kernel: OnceLock::new(),
             refusals: Refusals::default(),
             byte_count: Arc::default(),

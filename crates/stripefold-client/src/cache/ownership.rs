@@ -28,14 +28,22 @@ impl ShardCache {
         grant.owned_tree.is_some_and(|root| self.owned_trees.contains(&root))
     }
 
-    /// Requests the write lease of `directory` if it seems to be in an owned tree.
-    pub fn request_owned_lease(&mut self, directory: InodeId) {
+    /// Uses the cached parents. Only a grant proves the ownership.
+    fn seems_owned(&self, directory: InodeId) -> bool {
         let ancestors = std::iter::successors(Some(directory), |id| {
             self.find_parent(*id).filter(|parent| parent != id)
         });
-        if self.has_owned_trees()
+        self.has_owned_trees()
             && ancestors.take(MAX_ANCESTOR_COUNT).any(|id| self.owned_trees.contains(&id))
-        {
+    }
+
+    pub fn can_use_write_lease(&self, directory: InodeId) -> bool {
+        self.context.has_unowned_write_back || self.seems_owned(directory)
+    }
+
+    /// Requests the write lease of `directory` if it seems to be in an owned tree.
+    pub fn request_owned_lease(&mut self, directory: InodeId) {
+        if self.seems_owned(directory) {
             self.request_write_lease(directory);
         }
     }

@@ -25,7 +25,9 @@ impl ShardCache {
             is_owned &= self.is_owned_grant(grant);
             self.is_overlay_valid(directory).then_some(())?;
         }
-        if is_excluding && (!is_owned || self.log.has_unowned_operations()) {
+        if !is_owned && (is_excluding || !self.context.has_unowned_write_back)
+            || is_excluding && self.log.has_unowned_operations()
+        {
             return None;
         }
         let end = Some(self.log.get_end() + 1).filter(|_| self.log.can_append())?;

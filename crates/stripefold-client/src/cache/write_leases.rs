@@ -60,6 +60,7 @@ impl ShardCache {
     pub fn record_removal(&mut self, directory: InodeId) {
         let key = LeaseKey::Exclusive(directory);
         if self.is_removing()
+            && self.can_use_write_lease(directory)
             && !self.has_lease(key)
             && !self.is_lease_requested(key)
             && !self.is_backing_off(key)
@@ -134,7 +135,10 @@ impl ShardCache {
     pub(super) fn request_write_lease(&mut self, directory: InodeId) {
         let key = LeaseKey::Exclusive(directory);
         // The operations of a lease that has ended must not pass as those of a new one.
-        if self.log.overlay.has_directory(directory) || self.is_backing_off(key) {
+        if self.log.overlay.has_directory(directory)
+            || self.is_backing_off(key)
+            || !self.can_use_write_lease(directory)
+        {
             return;
         }
         if directory.get_shard() == self.shard {

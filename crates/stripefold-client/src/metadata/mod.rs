@@ -126,13 +126,14 @@ impl Metadata {
         let runtime = cluster.get_runtime().clone();
         let (stop_sender, stopped) = oneshot::channel();
         let id = runtime.generate_u64();
+        let cache_context = CacheContext::new(runtime, cluster.get_settings().unowned_write_back);
         let metadata = Arc::new(Self {
             clock: ChangeClock::new(ClusterClock::new(cluster.clone())),
             cluster,
             shards: LazyTable::new(),
             cache_id: AtomicU64::new(id),
             identity: Mutex::new(ClientIdentity { id: ClientId(id), ..Default::default() }),
-            cache_context: Arc::new(CacheContext::new(runtime)),
+            cache_context: Arc::new(cache_context),
             renewals: Renewals::default(),
             min_renewal_time: Mutex::default(),
             next_lapse_check: RwLock::default(),

@@ -100,7 +100,10 @@ pub(crate) async fn create_workload(
         WorkloadKind::Locks => Arc::new(records::Records::new(root, mount, true).await?),
         WorkloadKind::Namespace => Arc::new(namespace::Namespace::new(root)),
         WorkloadKind::Contention => Arc::new(contention::Contention::new(root, mount).await?),
-        WorkloadKind::KernelNames => KernelNames::new(root, mount, true).await?.into_workload(),
+        WorkloadKind::KernelNames => {
+            let should_sync = mount.client.get_cluster().get_settings().unowned_write_back;
+            KernelNames::new(root, mount, should_sync).await?.into_workload()
+        }
         WorkloadKind::KernelFiles => kernel::KernelFiles::new().into_workload(),
         WorkloadKind::KernelJobs => KernelJobs::default().into_workload(),
         WorkloadKind::Exclusive => Arc::new(exclusive::Exclusive::new(root)),

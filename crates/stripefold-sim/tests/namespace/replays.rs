@@ -1,7 +1,7 @@
 //! Logged changes whose lease has ended: they are replayed, or else the mount is fenced.
 
 use stripefold_protocol::clients::FenceReason;
-use stripefold_protocol::metadata::RenameMode;
+use stripefold_protocol::metadata::{OwnershipChange, RenameMode};
 use stripefold_protocol::{Errno, NodeKind, Result, Scope};
 
 use crate::evictions::create_inspector;
@@ -218,20 +218,61 @@ fn chmod_of_a_failed_commit_replaces_no_later_one() {
     });
 }
 
+fn use_default_write_back(settings: &mut Settings) {
+    settings.unowned_write_back = Settings::default().unowned_write_back;
+}
+
+/// Cuts `a` off, and lets it unlink the first of `files`.
+async fn check_unlink_of_silent_mount(Scenario { cluster, a, b }: &Scenario, files: &[Location]) {
+    cluster.get_world().get_network().isolate_machine(&a.machine);
+    if a.remove_without_sync(&files[0], FileKind::Regular).await.is_ok() {
+        assert_eq!(b.lookup(&files[0]).await, Ok(None), "another mount misses an unlink");
+    }
+}
+
 #[test]
-#[should_panic(expected = "misses an unlink")]
-fn known_issue_other_mounts_see_an_unlink_of_a_silent_mount() {
-    run_default_scenario(async |Scenario { cluster, a, b }| {
-        let (_, files) = create_leased_directory(a, "tree").await;
+fn other_mounts_see_an_unlink_of_a_silent_mount() {
+    run_scenario(1, use_default_write_back, async |scenario| {
+        let (_, files) = create_leased_directory(&scenario.a, "tree").await;
+        check_unlink_of_silent_mount(scenario, &files).await;
+    });
+}
+
+#[test]
+fn only_owned_trees_have_write_back_by_default() {
+    run_scenario(1, use_default_write_back, async |Scenario { cluster, a, .. }| {
+        let (tree, files) = create_leased_directory(a, "tree").await;
+        a.client.change_ownership(tree, OwnershipChange::Own).await.unwrap();
+        let subdirectory = a.make_directory(tree, "subdirectory").await.unwrap();
+        unlink_locally(a, &files[0]);
+        unlink_locally(a, &create_files(a, subdirectory, "file", 1).await[0]);
+        a.client.sync_all().await.unwrap();
+        let parent = a.lookup(&create_location(ROOT, "tree")).await.unwrap().unwrap();
+        a.list_directory(parent).await.unwrap();
+        let outer_files = create_files(a, parent, "outer", 16).await;
+        for file in &outer_files[1..] {
+            a.remove_without_sync(file, FileKind::Regular).await.unwrap();
+        }
+        a.client.change_ownership(tree, OwnershipChange::Release).await.unwrap();
         cluster.get_world().get_network().isolate_machine(&a.machine);
-        if a.remove_without_sync(&files[0], FileKind::Regular).await.is_ok() {
-            assert_eq!(b.lookup(&files[0]).await, Ok(None), "another mount misses an unlink");
+        for file in [&outer_files[0], &files[1]] {
+            assert!(a.remove_without_sync(file, FileKind::Regular).now_or_never().is_none());
         }
     });
 }
 
 #[test]
-#[should_panic(expected = "fenced")]
+#[should_panic(expected = "another mount misses an unlink")]
+fn known_issue_other_mounts_see_an_unlink_of_an_owner_whose_session_has_ended() {
+    run_scenario(1, use_default_write_back, async |scenario @ Scenario { a, .. }| {
+        let (tree, files) = create_leased_directory(a, "tree").await;
+        a.client.change_ownership(tree, OwnershipChange::Own).await.unwrap();
+        check_unlink_of_silent_mount(scenario, &files).await;
+    });
+}
+
+#[test]
+#[should_panic(expected = "the split has fenced the mount")]
 fn known_issue_log_is_replayed_after_a_split_of_its_directory() {
     let configure = |settings: &mut Settings| settings.directory_split_entries = 64;
     run_scenario(1, configure, async |scenario @ Scenario { cluster, a, b }| {
@@ -242,6 +283,8 @@ fn known_issue_log_is_replayed_after_a_split_of_its_directory() {
         create_files(b, directory, "other", 128).await;
         scenario.sleep(LEASE_TERM).await;
         cluster.get_world().get_network().heal_partitions();
-        a.client.sync_all().await.unwrap();
+        let result = a.client.sync_all().await;
+        assert_eq!(a.client.find_fence(), None, "the split has fenced the mount");
+        result.unwrap();
     });
 }

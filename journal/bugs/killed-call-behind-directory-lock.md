@@ -12,4 +12,5 @@ signal ends. The cost: during such a stall, walks through that directory no long
 Not built: releasing the lock with `ESTALE`, since the change may have been sent; and asking the shard of the stalled
 name, since one unavailable shard would then block all walks through the root.
 
-Test: `fatal_signal_ends_a_create_behind_another_create_in_an_outage`.
+Test: `fatal_signal_ends_a_create_behind_another_create_in_an_outage`, and for the rest
+`known_issue_sometimes_fatal_signal_ends_a_create_that_starts_together_with_another`.

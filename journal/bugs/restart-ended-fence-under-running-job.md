@@ -10,6 +10,8 @@ open. The restart then reports that. Refusing it in the old process would miss a
 ending a fence would break the documented procedure.
 
 The mount cannot see other programs between their calls, so the operator still has to stop those. A process of 0.3.0 does not pass
-its fence on.
+its fence on. Refusing the processes that predate the restart would refuse the operator's shell and each daemon, and still admit the
+script's next command, which is a new process.
 
-**Tests.** `restart_ends_no_fence_under_a_running_job_needs_linux_6_9`, `fence_outlasts_a_restart_while_the_lost_lock_is_held`.
+**Tests.** `restart_ends_no_fence_under_a_running_job_needs_linux_6_9`, `fence_outlasts_a_restart_while_the_lost_lock_is_held`,
+`known_issue_restart_ends_no_fence_under_a_plain_script_needs_linux_6_9`.

@@ -73,7 +73,9 @@ fn hidden_callers_wait_for_no_timeout() {
 
 #[test]
 fn starved_threads_restore_no_stale_name() {
-    run_seeds(12, Plan { kernel: STARVED, ..HEALTHY });
+    let counters = CounterTotals::default();
+    metrics::with_local_recorder(&counters, || run_seeds(12, Plan { kernel: STARVED, ..HEALTHY }));
+    assert!(counters.get_total("stripefold_fuse_repeated_changes_total") > 0, "no repetition");
 }
 
 #[test]
@@ -99,23 +101,28 @@ fn kernel_without_expiry_gives_no_stale_answer() {
     run_seeds(3, Plan { kernel: KernelOptions { can_expire: false, ..STARVED }, ..HEALTHY });
 }
 
+fn check_defect_is_caught(defect: Defect, visibility: Visibility) {
+    let kernel = KernelOptions { defect: Some(defect), visibility, ..STARVED };
+    let failure = (0..500).find_map(|seed| {
+        let plan = vary_plan(seed, Plan { kernel, ..HEALTHY });
+        Some((seed, Simulation::new(seed).try_run(|world| run_workload(world, plan)).err()?))
+    });
+    let (seed, failure) = failure.unwrap_or_else(|| panic!("{defect:?} is not caught"));
+    eprintln!("{defect:?}: seed {seed}");
+    assert!(failure.contains("[stale answer]") || failure.contains("[wrong error]"), "{failure}");
+}
+
 #[test]
-fn model_catches_deliberate_bugs() {
-    for (defect, visibility) in [
-        (Defect::UnreadableThreadIsIdle, Visibility::Lost),
-        (Defect::RemovalOnlyExpires, Visibility::Full),
-        (Defect::InvalidationTakesNoLock, Visibility::Full),
-    ] {
-        let kernel = KernelOptions { defect: Some(defect), visibility, ..STARVED };
-        let failure = (0..500).find_map(|seed| {
-            let plan = vary_plan(seed, Plan { kernel, ..HEALTHY });
-            Some((seed, Simulation::new(seed).try_run(|world| run_workload(world, plan)).err()?))
-        });
-        let (seed, failure) = failure.unwrap_or_else(|| panic!("{defect:?} is not caught"));
-        eprintln!("{defect:?}: seed {seed}");
-        assert!(
-            failure.contains("[stale answer]") || failure.contains("[wrong error]"),
-            "{failure}"
-        );
-    }
+fn model_catches_deliberate_bug_in_thread_states() {
+    check_defect_is_caught(Defect::UnreadableThreadIsIdle, Visibility::Lost);
+}
+
+#[test]
+fn model_catches_deliberate_bug_in_removals() {
+    check_defect_is_caught(Defect::RemovalOnlyExpires, Visibility::Full);
+}
+
+#[test]
+fn model_catches_deliberate_bug_in_locking() {
+    check_defect_is_caught(Defect::InvalidationTakesNoLock, Visibility::Full);
 }

@@ -4,9 +4,9 @@ use std::time::Duration;
 
 use futures::future::{join, join_all};
 use stripefold_protocol::metadata::RenameMode;
-use stripefold_protocol::{Errno, FileKind, InodeId, Name, Result};
+use stripefold_protocol::{Errno, Error, FileKind, InodeId, Name, Result};
 use stripefold_sim::kernel::{KernelOptions, Path, Thread, Visibility};
-use stripefold_sim::{ClusterOptions, SimulatedCluster, SimulatedMount};
+use stripefold_sim::{ClusterOptions, SimulatedCluster, SimulatedMount, create_location};
 use stripefold_sim_platform::{Simulation, World};
 
 const ROUND_COUNT: usize = 24;
@@ -109,4 +109,58 @@ fn pause_of_a_mount_loses_no_exchange() {
             Simulation::new(seed).run(|world| run_rounds(world, visibility, true));
         }
     }
+}
+
+/// Counts the opens that get `ESTALE` while another mount keeps exchanging the names of two files.
+async fn count_stale_opens(world: World, visibility: Visibility) -> usize {
+    let cluster = SimulatedCluster::start(&world, ClusterOptions::default()).await;
+    let writer = cluster.add_mount("writer").await;
+    let directory = writer.make_directory(InodeId::ROOT, "directory").await.unwrap();
+    let names = ["first", "second"];
+    let locations = names.map(|name| create_location(directory, name));
+    for location in &locations {
+        writer.make_node(location, FileKind::Regular).await.unwrap();
+    }
+    let options = KernelOptions { visibility, ..KernelOptions::HEALTHY };
+    let mount = cluster.with_kernel(Some(options)).add_mount("opener").await;
+    let end_time = world.now() + Duration::from_secs(6);
+    let exchange_names = async {
+        while world.now() < end_time {
+            writer.rename(&locations[0], &locations[1], RenameMode::Exchange).await.unwrap();
+            world.sleep(world.generate_duration(Duration::ZERO..=Duration::from_millis(10))).await;
+        }
+    };
+    let open_files = async |_| {
+        let (thread, mut stale_count) = (Thread::new(mount.get_kernel()), 0);
+        let directory = thread.resolve_directory("directory").await.unwrap();
+        while world.now() < end_time {
+            let path = Path::new(&directory, world.choose_item(&names));
+            match thread.open_file(&path, *world.choose_item(&[0, libc::O_CREAT])).await {
+                Err(Error::Posix(Errno::Stale)) => stale_count += 1,
+                result => drop(result.unwrap()),
+            }
+            world.sleep(world.generate_duration(Duration::ZERO..=Duration::from_millis(5))).await;
+        }
+        stale_count
+    };
+    join(join_all((0..3).map(open_files)), exchange_names).await.0.into_iter().sum()
+}
+
+fn check_racing_opens(visibility: Visibility) {
+    for seed in 0..crate::get_seed_count(2) {
+        let count = Simulation::new(seed).run(|world| count_stale_opens(world, visibility));
+        assert_eq!(count, 0, "[wrong error] opens got ESTALE with {visibility:?}, seed {seed}");
+    }
+}
+
+#[test]
+fn opens_with_a_thread_id_outlast_remote_renames() {
+    use Visibility::*;
+    [Full, UnknownSystemCalls, Hidden].into_iter().for_each(check_racing_opens);
+}
+
+#[test]
+#[should_panic(expected = "opens got ESTALE with OtherNamespace")]
+fn known_issue_opens_without_a_thread_id_outlast_remote_renames() {
+    check_racing_opens(Visibility::OtherNamespace);
 }

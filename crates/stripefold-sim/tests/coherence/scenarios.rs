@@ -270,3 +270,35 @@ fn late_revalidation_does_not_restore_an_expired_name() {
         check_presence(&reader, &old, false).await;
     });
 }
+
+#[test]
+#[should_panic(expected = "[stale answer] the late reply has outlasted its lease")]
+fn known_issue_reply_to_a_starved_thread_of_a_stopped_mount_ends_with_its_lease() {
+    Simulation::new(1).run(|world| async move {
+        let cluster = SimulatedCluster::start(&world, ClusterOptions::default()).await;
+        let writer = cluster.add_mount("writer").await;
+        let inode = writer.make_directory(InodeId::ROOT, "directory").await.unwrap();
+        let mount = cluster.with_kernel(Some(KernelOptions::HEALTHY)).add_mount("reader").await;
+        let [starved, other] = [(); 2].map(|()| Thread::new(mount.get_kernel()));
+        let directory = other.resolve_directory("directory").await.unwrap();
+        // The kernel's attributes time out, while the lease stays in use.
+        for _ in 0..30 {
+            world.sleep(Duration::from_millis(200)).await;
+            mount.client.get_attributes(inode).await.unwrap();
+        }
+        starved.delay_next_reply(Duration::from_secs(4));
+        let change_mode = async {
+            world.sleep(Duration::from_millis(50)).await;
+            mount.machine.pause();
+            let changes = AttributeChanges { mode: Some(0o700), ..Default::default() };
+            writer.client.set_attributes(inode, None, changes).await.unwrap();
+        };
+        futures::join!(starved.stat_inode(&directory), change_mode).0.unwrap();
+        let resume_mount = async {
+            world.sleep(Duration::from_millis(100)).await;
+            mount.machine.resume();
+        };
+        let mode = futures::join!(other.stat_inode(&directory), resume_mount).0.unwrap().mode;
+        assert_eq!(mode, 0o700, "[stale answer] the late reply has outlasted its lease");
+    });
+}

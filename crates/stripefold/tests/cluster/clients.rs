@@ -68,12 +68,20 @@ fn lock_holder_is_listed_logged_and_evicted() {
 
 #[test]
 fn slow_operation_names_a_silent_lease_holder_and_escapes_the_path() {
-    let cluster = TestCluster::configure().with_storage_nodes(6).start();
+    // The rest of the term has to outlast the threshold of the log and its search for a blocker.
+    let cluster =
+        TestCluster::configure().with_storage_nodes(6).with_setting("lease_term=12s").start();
     let name = OsStr::from_bytes(b"a\n\x1b[2J\"\xff\xc3\xa9");
     let [a, b] = cluster.get_mounts().map(|mountpoint| mountpoint.join(name));
     fs::create_dir(&b).unwrap();
-    warm_caches(|| assert!(!a.join("new").exists()));
+    fs::metadata(&a).unwrap();
     let client = find_client(&cluster, 0);
+    let lookups = r#"stripefold_rpc_client_requests_total{method="Lookup"#;
+    wait_until("mount-0 has the lease", || {
+        let count = cluster.read_metric("mount-0", lookups);
+        assert!(!a.join("new").exists());
+        cluster.read_metric("mount-0", lookups) == count
+    });
     cluster.pause_process("mount-0");
     fs::create_dir(b.join("new")).unwrap();
     cluster.resume_process("mount-0");

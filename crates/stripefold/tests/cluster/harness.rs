@@ -21,7 +21,8 @@ use stripefold_protocol::controller::Health;
 use tempfile::TempDir;
 
 pub const EXECUTABLE: &str = env!("CARGO_BIN_EXE_stripefold");
-const ISOLATION_SCRIPT: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/cluster/isolate-mount");
+pub const ISOLATION_SCRIPT: &str =
+    concat!(env!("CARGO_MANIFEST_DIR"), "/tests/cluster/isolate-mount");
 /// The limit of every wait, chosen for a heavily loaded machine.
 pub const WAIT_TIMEOUT: Duration = Duration::from_secs(120);
 const LOG_TAIL_LINE_COUNT: usize = 15;

@@ -62,6 +62,11 @@ fn mount_under_hidepid_is_coherent_needs_root() {
 }
 
 #[test]
+fn mount_without_ptrace_that_opens_file_handles_is_coherent_needs_root() {
+    run_isolated_tests("no-ptrace", "export STRIPEFOLD_TEST_DROPPED_CAPABILITIES=-sys_ptrace");
+}
+
+#[test]
 fn kernel_caches_names_only_for_visible_threads() {
     let cluster = TestCluster::configure().with_mounts(1).start();
     let path = cluster.get_mountpoint(0).join("absent");
@@ -88,10 +93,11 @@ fn block_mount_exits_as_the_last_process_of_its_namespace_needs_root_needs_host(
     let mountpoint = create_directory();
     let script = r#"
         unshare --mount "$STRIPEFOLD" mount --config-dir config "$MOUNTPOINT" >&2 &
-        until grep -q " $MOUNTPOINT .* fuseblk.stripefold " /proc/$!/mountinfo; do kill -0 $!; sleep 0.05; done
-        until watchdog=$(grep -ls "^PPid:.$!$" /proc/[0-9]*/status); [ "$watchdog" ]; do sleep 0.05; done
+        sleep_before_timeout() { ((SECONDS < 120)) || { echo "timed out waiting for $1" >&2; kill -KILL $!; exit 1; }; sleep 0.05; }
+        until grep -q " $MOUNTPOINT .* fuseblk.stripefold " /proc/$!/mountinfo; do kill -0 $!; sleep_before_timeout "a fuseblk mount"; done
+        until watchdog=$(grep -ls "^PPid:.$!$" /proc/[0-9]*/status); [ "$watchdog" ]; do sleep_before_timeout "the watchdog"; done
         kill -KILL ${watchdog//[^0-9]}
-        until grep -q zombie $watchdog; do sleep 0.05; done
+        until grep -q zombie $watchdog; do sleep_before_timeout "the watchdog's exit"; done
         kill -KILL $!
         wait $! || echo $?"#;
     let mut command = build_shell_command(cluster.get_state_directory(), script);

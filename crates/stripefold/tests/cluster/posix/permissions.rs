@@ -147,7 +147,12 @@ fn sticky_directory_protects_a_file_that_another_mount_has_just_created_needs_ro
     repeat_during(1, replace_name, || {
         run_as_user(2001, || {
             let path = a.join("sticky/name");
-            for _ in (0..).filter_map(|_| File::create_new(&path).ok()).take(50) {
+            for _ in 0..50 {
+                let deadline = std::time::Instant::now() + crate::harness::WAIT_TIMEOUT;
+                while let Err(error) = File::create_new(&path) {
+                    assert_eq!(error.raw_os_error(), Some(libc::EEXIST));
+                    assert!(std::time::Instant::now() < deadline, "{path:?} is never free");
+                }
                 std::thread::sleep(std::time::Duration::from_millis(10));
                 std::fs::remove_file(&path).unwrap();
             }

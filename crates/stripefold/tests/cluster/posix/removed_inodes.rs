@@ -76,7 +76,7 @@ fn path_descriptor_outlasts_a_removal_from_a_sticky_directory_needs_root() {
 }
 
 #[test]
-#[should_panic(expected = "Stale")]
+#[should_panic(expected = "the descriptor is stale")]
 fn known_issue_path_descriptor_outlasts_a_removal_by_another_mount() {
     let cluster = start_cluster();
     let [a, b] = cluster.get_mounts();
@@ -84,5 +84,7 @@ fn known_issue_path_descriptor_outlasts_a_removal_by_another_mount() {
     let file = open_with_flags(&a.join("file"), libc::O_PATH);
     fs::remove_file(b.join("file")).unwrap();
     wait_for_purge(&a, &b);
-    assert_eq!(file.metadata().unwrap().nlink(), 0);
+    let result = file.metadata().map_err(|error| error.raw_os_error());
+    assert!(!matches!(result, Err(Some(libc::ESTALE))), "the descriptor is stale");
+    assert_eq!(result.unwrap().nlink(), 0);
 }

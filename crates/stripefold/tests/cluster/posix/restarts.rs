@@ -111,27 +111,30 @@ fn lost_lock_and_unreported_error_stay() {
         .with_setting("lease_term=1s")
         .start();
     let [a, b] = cluster.get_mounts();
-    let names = ["fenced", "failed", "resumed"];
-    let [fenced, failed, resumed] = names.map(|name| open_read_write(a.join(name)));
-    [&fenced, &failed, &resumed].iter().for_each(|file| file.lock().unwrap());
+    let names = ["fenced", "failed", "resumed", "unused"];
+    let files = names.map(|name| open_read_write(a.join(name)));
+    let [fenced, failed, resumed, unused] = &files;
+    files.iter().for_each(|file| file.lock().unwrap());
     failed.write_all_at(b"lost", 0).unwrap();
     cluster.pause_process("mount-0");
     names.iter().for_each(|name| open_read_write(b.join(name)).lock().unwrap());
     cluster.resume_process("mount-0");
     let write_and_close =
         |mut file: &File| file.write_all(b"stale").and_then(|()| close_file(file.try_clone()?));
-    assert_errno(write_and_close(&resumed), libc::EIO);
+    assert_errno(write_and_close(resumed), libc::EIO);
     assert_errno(close_file(failed.try_clone().unwrap()), libc::EIO);
 
     assert!(run_failing_command(&mut build_restart_command(&a)).contains("stays fenced"));
-    assert_errno(write_and_close(&fenced), libc::EIO);
+    assert_errno(write_and_close(fenced), libc::EIO);
     assert_errno(save_file(a.join("journal"), "stale"), libc::EIO);
 
-    [&fenced, &failed, &resumed].iter().for_each(|file| file.unlock().unwrap());
+    files.iter().for_each(|file| file.unlock().unwrap());
     restart_mount(&a);
     assert_errno(failed.sync_all(), libc::EIO);
-    assert_errno(write_and_close(&fenced), libc::EIO);
-    assert_eq!(run_script(&b, "cat fenced failed resumed"), "");
+    assert_errno(write_and_close(fenced), libc::EIO);
+    // No earlier write has left an error on this descriptor.
+    assert_errno(write_and_close(unused), libc::EIO);
+    assert_eq!(run_script(&b, "cat fenced failed resumed unused"), "");
 }
 
 #[test]

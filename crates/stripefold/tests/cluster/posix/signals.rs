@@ -2,13 +2,14 @@
 
 use std::fs;
 use std::io::Write;
+use std::os::unix::fs::PermissionsExt;
 use std::os::unix::process::ExitStatusExt;
 use std::process::{Child, Command, Stdio};
 use std::thread;
 use std::time::Duration;
 
 use super::support::*;
-use crate::harness::{TestCluster, wait_until};
+use crate::harness::*;
 
 const METADATA_NODES: [&str; 3] = ["metadata-0", "metadata-1", "metadata-2"];
 
@@ -83,4 +84,56 @@ fn fatal_signal_ends_a_create_behind_another_create_in_an_outage() {
     kill_blocked_process(&mut start_create("second"));
     METADATA_NODES.iter().for_each(|name| cluster.resume_process(name));
     assert!(lock_holder.wait().unwrap().success());
+}
+
+/// Kills `child` in an outage of the metadata nodes, and ends the outage.
+fn exits_during_outage(cluster: &TestCluster, child: &mut Child) -> bool {
+    thread::sleep(Duration::from_secs(1));
+    assert!(child.try_wait().unwrap().is_none(), "the call has not blocked");
+    child.kill().unwrap();
+    thread::sleep(Duration::from_secs(5));
+    let has_exited = child.try_wait().unwrap().is_some();
+    METADATA_NODES.iter().for_each(|name| cluster.resume_process(name));
+    child.wait().unwrap();
+    has_exited
+}
+
+#[test]
+fn known_issue_sometimes_fatal_signal_ends_a_create_that_starts_together_with_another() {
+    let cluster = TestCluster::configure()
+        .with_setting("request_timeout=10min")
+        .with_setting("lease_term=60s")
+        .start();
+    let directory = cluster.get_mountpoint(0).join("directory");
+    fs::create_dir(&directory).unwrap();
+    warm_caches(|| assert!(list_names(&directory).is_empty()));
+    METADATA_NODES.iter().for_each(|name| cluster.pause_process(name));
+    let [mut lock_holder, mut queued] = ["first", "second"].map(|name| {
+        thread::sleep(Duration::from_millis(50));
+        Command::new("mkdir").arg(directory.join(name)).spawn().unwrap()
+    });
+    let has_exited = exits_during_outage(&cluster, &mut queued);
+    assert!(lock_holder.wait().unwrap().success());
+    let symptom = "the killed process waits for the directory lock";
+    run_known_issue(symptom, || assert!(has_exited, "{symptom}"));
+}
+
+#[test]
+#[should_panic(expected = "the killed process waits for the cluster")]
+fn known_issue_fatal_signal_ends_a_call_from_another_pid_namespace_needs_root() {
+    require_root();
+    let directory = create_directory();
+    let executable = directory.path().join("isolate-mount");
+    let script = format!(
+        "#!/bin/sh\nexport STRIPEFOLD_TEST_ISOLATION=pid-namespace STRIPEFOLD_TEST_EXECUTABLE={EXECUTABLE:?}
+        exec {ISOLATION_SCRIPT:?} \"$@\""
+    );
+    fs::write(&executable, script).unwrap();
+    fs::set_permissions(&executable, fs::Permissions::from_mode(0o755)).unwrap();
+    let builder = TestCluster::configure().with_executable(&executable);
+    let cluster = builder.with_setting("request_timeout=10min").start();
+    METADATA_NODES.iter().for_each(|name| cluster.pause_process(name));
+    let mut child =
+        Command::new("mkdir").arg(cluster.get_mountpoint(0).join("new")).spawn().unwrap();
+    assert!(exits_during_outage(&cluster, &mut child), "the killed process waits for the cluster");
 }

@@ -2,6 +2,7 @@
 
 use std::io;
 use std::sync::Arc;
+use std::time::Duration;
 
 use futures::future::BoxFuture;
 use parking_lot::RwLock;
@@ -13,6 +14,7 @@ use rustls::pki_types::{ServerName, UnixTime};
 use rustls::server::WebPkiClientVerifier;
 use rustls::server::danger::ClientCertVerifier;
 use rustls::{ClientConfig, RootCertStore, ServerConfig};
+use socket2::SockRef;
 use stripefold_platform::{Connection, IncomingConnection, Listener, Network};
 use stripefold_protocol::{CertificateStatus, Role, Scope};
 use tokio::net::{TcpListener, TcpSocket, TcpStream};
@@ -28,6 +30,9 @@ use crate::resolver::Resolver;
 const LISTEN_BACKLOG: u32 = 8192;
 /// The bytes per write system call.
 const WRITE_BUFFER_LENGTH: usize = 256 << 10;
+/// The kernel discards a request that makes no progress for this long, even if its process has died. It
+/// would otherwise deliver a change after a partition, when its lock has passed to another client.
+const RETRANSMISSION_TIMEOUT: Duration = Duration::from_secs(12);
 
 #[derive(Clone)]
 pub struct TlsNetwork {
@@ -154,6 +159,7 @@ impl Network for TlsNetwork {
             let addresses = network.resolver.resolve_address(&address).await?;
             let socket = TcpStream::connect(&addresses[..]).await?;
             socket.set_nodelay(true)?;
+            SockRef::from(&socket).set_tcp_user_timeout(Some(RETRANSMISSION_TIMEOUT))?;
             let socket = InteractiveSocket::new(socket);
             let name = ServerName::try_from(get_role_dns_name(Role::Node));
             let configuration = network.get_configuration();

@@ -19,6 +19,12 @@ struct Fixture {
     server_certificate_id: u64,
 }
 
+/// No other socket takes the port of a loopback address that only this test uses.
+fn choose_address() -> String {
+    let host = format!("127.1.{}.{}", rand::random::<u8>(), rand::random_range(1..255));
+    TcpListener::bind((host, 0)).unwrap().local_addr().unwrap().to_string()
+}
+
 impl Fixture {
     async fn start(server_role: Role) -> Self {
         let runtime = Runtime::from_tokio(tokio::runtime::Handle::current());
@@ -27,9 +33,7 @@ impl Fixture {
         let server_certificate_id = credentials.get_identity().certificate_id;
         let network = TlsNetwork::create(&credentials).unwrap();
         let authority = CertificateAuthority::from_pem(&authority.to_pem()).unwrap();
-        // No other socket takes the port of a loopback address that only this test uses.
-        let host = format!("127.1.{}.{}", rand::random::<u8>(), rand::random_range(1..255));
-        let address = TcpListener::bind((host, 0)).unwrap().local_addr().unwrap().to_string();
+        let address = choose_address();
         let router = create_router(&runtime);
         let server = Server::start(runtime.clone(), network, CLUSTER_ID, &address, router);
         let server = server.await.unwrap();
@@ -212,4 +216,19 @@ async fn peer_with_further_protocol_versions_is_served() {
     let mut response = vec![0; 18];
     connection.reader.read_exact(&mut response).await.unwrap();
     assert_eq!(response, [greeting(&[2, 0, 2, 0]), pong_kind].concat());
+}
+
+#[tokio::test]
+async fn kernel_discards_the_bytes_that_it_cannot_deliver() {
+    let authority = CertificateAuthority::generate(CLUSTER_ID).unwrap();
+    let network = TlsNetwork::create(&authority.issue(Role::Node, "node").unwrap()).unwrap();
+    let address = choose_address();
+    let mut listener = network.listen(&address).await.unwrap();
+    let accept = async { listener.accept().await.unwrap().handshake.await };
+    let (client, server) = futures::join!(network.connect(&address), accept);
+    let (mut client, _server) = (client.unwrap(), server.unwrap());
+    // The server's full receive buffer stands for a partition.
+    let write = async { while client.writer.write_all(&[0; 4096]).await.is_ok() {} };
+    let result = tokio::time::timeout(Duration::from_secs(60), write).await;
+    assert!(result.is_ok(), "the kernel still tries to deliver the bytes");
 }

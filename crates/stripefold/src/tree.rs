@@ -10,6 +10,7 @@ use indicatif::{ProgressBar, ProgressFinish, ProgressStyle};
 use nix::unistd::{Group, User};
 use stripefold_fuse::commands::{
     ChangeOwnership, CloneTree, CloneTreeWithOptions, CommandChannel, Progress, RemoveTree,
+    TakeOverSubdirectory,
 };
 use stripefold_protocol::Name;
 use stripefold_protocol::metadata::OwnershipChange;
@@ -56,7 +57,9 @@ impl TreeCommand {
                 .with_context(|| format!("cannot clone {source:?} to {target:?}")),
             Self::Own { path } => change_ownership(&path, OwnershipChange::Own),
             Self::Release { path } => change_ownership(&path, OwnershipChange::Release),
-            Self::TakeOver { path } => change_ownership(&path, OwnershipChange::TakeOver),
+            // The second way also works for a mount's root and an earlier release, and names the error.
+            Self::TakeOver { path } => take_over_through_parent(&path)
+                .or_else(|_| change_ownership(&path, OwnershipChange::TakeOver)),
             Self::Import { source, target } => {
                 crate::import::import_tree(&resolve_snapshot_path(&source)?, &target)
             }
@@ -120,6 +123,13 @@ fn send_clone_command(
         name => channel.run_command(&CloneTreeWithOptions { source, name, owner }, report_progress),
     };
     result.map_err(|error| add_refused_path(error, &reference.path))
+}
+
+fn take_over_through_parent(path: &Path) -> Result<()> {
+    rustix::fs::access(path, rustix::fs::Access::WRITE_OK)?;
+    let tree = CommandChannel::open_directory(path)?;
+    let parent = CommandChannel::open_directory(&path.join(".."))?;
+    parent.run_command(&TakeOverSubdirectory(tree.get_token()), drop)
 }
 
 pub(crate) fn change_ownership(path: &Path, change: OwnershipChange) -> Result<()> {

@@ -14,4 +14,5 @@ The tester's script requires that second `backup create` to succeed, so it now s
 
 **Cost.** No backup can be taken between a rollback or restore and its repair.
 
-**Test.** `no_backup_is_created_before_the_repair` in the simulator.
+**Test.** `no_backup_is_created_before_the_repair` and, with the script's rollback of all disks,
+`no_backup_is_created_between_a_rollback_and_its_repair` in the simulator.

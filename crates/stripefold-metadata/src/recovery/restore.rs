@@ -7,7 +7,7 @@ use futures::future::join_all;
 use futures::{StreamExt, TryStreamExt, stream};
 use stripefold_controller::recovery::{RecoveryOptions, install_backup_map, recover_groups};
 use stripefold_protocol::history::get_timeline;
-use stripefold_protocol::{Error, Result, ShardId, Stripe, StripeId};
+use stripefold_protocol::{Error, Membership, Node, NodeKind, Result, ShardId, Stripe, StripeId};
 use stripefold_rpc::ClusterClient;
 use stripefold_scratch::{Scratch, ScratchMap};
 use stripefold_stripes::{FragmentState, StripeChecker, StripeHealth};
@@ -78,6 +78,11 @@ pub async fn restore_backup(
     })?;
     check_retention(&manifest, states)?;
     let mut released_ids = list_deleted_backups(cluster, &backup_stripes).await?;
+    let intact_backups =
+        states.iter().filter(|state| !state.needs_repair).flat_map(|state| &state.backups);
+    for (id, _) in intact_backups.filter(|(_, backup)| backup.status != BackupStatus::Releasing) {
+        released_ids.remove(id);
+    }
     for (shard, BackupRecords(records)) in &backups {
         let state = states.get(usize::from(shard.0));
         let is_released = |id: &&u64| state.is_some_and(|state| has_released(state, **id));
@@ -173,19 +178,23 @@ fn check_retention(Manifest { id, .. }: &Manifest, states: &[RecoveryState]) -> 
 }
 
 /// Each of `stripes` has the backups that keep it. They were released if the storage nodes have
-/// deleted it. A stripe whose disks were lost leaves fragments on the others.
+/// deleted it. Once a storage node is lost, a stripe without fragments proves nothing (I10).
 async fn list_deleted_backups(
     cluster: &ClusterClient,
     stripes: &ScratchMap<StripeId, (Stripe, Vec<u64>)>,
 ) -> Result<BTreeSet<u64>> {
+    let is_lost = |node: &Node| {
+        node.kind == NodeKind::Storage
+            && matches!(node.membership, Membership::Out | Membership::Removed)
+    };
+    if cluster.get_map().nodes.values().any(|node| is_lost(node)) {
+        return Ok(BTreeSet::new());
+    }
     let checker = StripeChecker::new(cluster, true);
     let checks = stream::iter(stripes.iterate_rows()).map(async |row| {
         let (_, (stripe, ids)) = row?;
         let report = checker.check_stripe(&stripe).await?;
-        let missing_count = report.count_fragments(FragmentState::Missing);
-        let is_deleted = report.get_health() == StripeHealth::Lost
-            && missing_count + report.count_fragments(FragmentState::Unreachable)
-                == report.fragments.len();
+        let is_deleted = report.count_fragments(FragmentState::Missing) == report.fragments.len();
         Ok::<_, Error>(BTreeSet::from_iter(ids.into_iter().filter(|_| is_deleted)))
     });
     checks.buffer_unordered(MAX_CONCURRENT_CHECK_COUNT).try_concat().await

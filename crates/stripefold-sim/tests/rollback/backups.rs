@@ -359,6 +359,27 @@ fn no_backup_is_created_before_the_repair() {
 }
 
 #[test]
+fn no_backup_is_created_between_a_rollback_and_its_repair() {
+    run_scenario(async |fixture| {
+        fixture.create_backup().await;
+        let old_disks = copy_disks(&fixture.metadata);
+        fixture.write_files(&fixture.writer, 10..20).await;
+        let (_, new_file) = fixture.create_backup().await;
+        fixture.world.sleep(SECOND).await;
+        fixture.writer.machine.kill();
+        restore_disks(&fixture.metadata, &old_disks);
+        start_nodes(&fixture.metadata);
+        fixture.accept_rollback(false).await.unwrap();
+        let result = create_backup(fixture.cluster.get_admin(), Vec::new()).await;
+        let mut operator = stripefold_sim::Operator::new(&fixture.cluster);
+        operator.backups.push(new_file);
+        operator.follow_advice().await;
+        fixture.check_recovery(0..20).await;
+        assert!(result.unwrap_err().to_string().contains("admin repair"));
+    });
+}
+
+#[test]
 fn restore_on_empty_disks_releases_again_the_backups_whose_stripes_are_deleted() {
     run_scenario(async |fixture| {
         let (admin, (oldest_id, _)) = (fixture.cluster.get_admin(), fixture.create_backup().await);

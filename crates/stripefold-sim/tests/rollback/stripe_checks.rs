@@ -1,7 +1,8 @@
 //! The verdicts on which `fsck`, a restore and a repair rely.
 
-use stripefold_protocol::Stripe;
+use stripefold_metadata::recovery::{list_backups, restore_backup};
 use stripefold_protocol::controller::Administer;
+use stripefold_protocol::{ErasureCode, Stripe};
 use stripefold_stripes::{StripeChecker, StripeHealth};
 
 use crate::*;
@@ -96,4 +97,35 @@ fn accepted_loss_ends_although_a_backup_keeps_the_lost_stripes() {
         world.sleep(REFUSAL_DURATION).await;
         cluster.wait_until_healthy(RECOVERY_TIMEOUT).await;
     });
+}
+
+#[test]
+fn restore_keeps_an_older_backup_that_has_lost_a_whole_stripe() {
+    let mut options = ClusterOptions { storage_node_count: 9, ..Default::default() };
+    options.settings.node_out_timeout = 4 * SECOND;
+    options.settings.erasure_code = Some(ErasureCode { data_count: 2, parity_count: 2 });
+    for should_erase_metadata in [false, true] {
+        run_scenario_with_options(options.clone(), async |fixture| {
+            let Fixture { world, cluster, writer, .. } = &fixture;
+            let ((_, nodes), (older_id, _)) =
+                (create_stripe(&fixture).await, fixture.create_backup().await);
+            writer.unlink(&create_location(InodeId::ROOT, "large")).await.unwrap();
+            world.sleep(3 * REFUSAL_DURATION).await;
+            let (_, file) = fixture.create_backup().await;
+            let ids = Vec::from_iter(nodes.iter().filter_map(|node| cluster.find_node_id(node)));
+            kill_nodes(&nodes);
+            world.sleep(REFUSAL_DURATION).await;
+            for id in ids {
+                cluster.administer(Administer::AbandonNode(id)).await.unwrap();
+            }
+            cluster.wait_until_healthy(RECOVERY_TIMEOUT).await;
+            if should_erase_metadata {
+                stripefold_sim::erase_metadata_disks(&fixture.metadata);
+            }
+            let options = RecoveryOptions { should_accept_data_loss: true, ..Default::default() };
+            let (admin, scratch) = (cluster.get_admin(), Default::default());
+            restore_backup(admin, &scratch, std::io::Cursor::new(file), options).await.unwrap();
+            assert!(list_backups(admin).await.unwrap().contains_key(&older_id));
+        });
+    }
 }

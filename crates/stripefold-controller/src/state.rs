@@ -301,7 +301,28 @@ fn load_values<T: DeserializeOwned>(store: &GroupStore, prefix: u8) -> Result<Ve
     values.into_iter().collect()
 }
 
-/// The planner relies on this, and a damaged store can lack a node.
+/// The planner relies on these invariants, which a damaged store can violate.
+fn check_loaded_state(state: &ClusterState) -> Result<()> {
+    let (map, cohorts) = (&state.map, &state.cohorts);
+    let is_metadata_node =
+        |id| map.nodes.get(id).is_some_and(|node| node.kind == NodeKind::Metadata);
+    let problem =
+        if let Some(id) = map.raft_groups.iter().flatten().find(|id| !is_metadata_node(*id)) {
+            format!("a Raft group names {id}, which is no metadata node")
+        } else if map.replica_plan.founded_group_count as usize > map.raft_groups.len() {
+            format!("founded_group_count exceeds the {} Raft groups", map.raft_groups.len())
+        } else if !cohorts.is_sorted()
+            || cohorts.last().is_some_and(|last| *last as usize > cohorts.len())
+        {
+            format!("the cohorts of the {} placement groups are not consecutive", cohorts.len())
+        } else if state.sequence.max(map.version) > u64::MAX / 2 {
+            format!("sequence {} or map version {} is too large", state.sequence, map.version)
+        } else {
+            return check_slot_holders(state);
+        };
+    Err(Error::Corrupt(problem))
+}
+
 fn check_slot_holders(state: &ClusterState) -> Result<()> {
     let storage_ids: BTreeSet<_> =
         state.iterate_nodes(NodeKind::Storage).map(|node| node.id).collect();
@@ -336,7 +357,7 @@ impl StateMachine for ControllerMachine {
         for (group, cohort) in load_values(store, GROUP_PREFIX)? {
             state.set_group(group, cohort);
         }
-        check_slot_holders(&state)?;
+        check_loaded_state(&state)?;
         Ok(Self { state: Arc::new(state) })
     }
 

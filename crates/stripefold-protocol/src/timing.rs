@@ -16,7 +16,8 @@ pub const MAX_NOTIFICATION_DELAY: Duration = Duration::from_millis(100);
 
 /// How long a leader waits until `duration` has passed on any client's clock.
 pub fn add_drift_margin(duration: Duration) -> Duration {
-    duration.mul_f64(MAX_CLOCK_RATE_RATIO)
+    Duration::try_from_secs_f64(duration.as_secs_f64() * MAX_CLOCK_RATE_RATIO)
+        .unwrap_or(Duration::MAX)
 }
 
 /// The end of `lease_term` that a client does not use. The kernel starts a timeout only when the

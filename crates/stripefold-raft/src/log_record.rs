@@ -107,6 +107,9 @@ impl ReplayedGroup {
     pub fn into_log(self, group: RaftGroupId, checkpoint: &Checkpoint) -> Result<EntryLog> {
         let Self { mut hard_state, log } = self;
         let applied = checkpoint.applied;
+        if applied.index.max(applied.term) >= MAX_NUMBER {
+            return Err(Error::Corrupt(format!("Raft group {group} has applied {applied:?}")));
+        }
         let mut log = match log.filter(|_| applied.index > 0) {
             Some(log) if log.get_base_index() > applied.index => {
                 return Err(Error::Corrupt(format!(

@@ -272,7 +272,7 @@ impl Applier<'_> {
             partition.subdirectory_count = (partition.subdirectory_count
                 + u32::from(is_directory(record.entry)))
             .saturating_sub(is_directory(previous.entry).into());
-            partition.change_count += 1;
+            partition.change_count = partition.change_count.wrapping_add(1);
             partition.private_tree.take_if(|tree| tree.creator != self.cache);
             self.update_directory_attributes(directory, &mut partition)?;
             self.events.entry_changes.push((directory, self.cache));

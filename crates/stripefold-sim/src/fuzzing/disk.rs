@@ -15,6 +15,7 @@ use super::fixture::{FILE_COUNT, Fixture};
 use crate::create_location;
 
 const READ_TIMEOUT: Duration = Duration::from_secs(3);
+const RAFT_TRAILER_LENGTH: usize = 12;
 const LOG_RECORD: u8 = 0;
 const STORE_VALUE: u8 = 1;
 const RECORD_FILE: u8 = 2;
@@ -98,13 +99,18 @@ pub async fn collect_records(fixture: &Fixture) -> Vec<Vec<u8>> {
 
 async fn read_contents(platform: &NodePlatform, layout: &Layout) -> Result<[(u8, Vec<Bytes>); 4]> {
     let pairs = list_pairs(&*platform.disk.open_store(&layout.store_name)?)?;
+    // A mutated value of a Raft group passes only without its checksum. Checkpoints have none.
+    let remove_trailer = |(key, value): (Bytes, Bytes)| {
+        let has_trailer = layout.store_name.ends_with("raft-state") && key[..4] != [0; 4];
+        value.slice(..value.len() - if has_trailer { RAFT_TRAILER_LENGTH } else { 0 })
+    };
     let read_record_file = |name: &String| {
         let file = platform.disk.open_file(name)?;
         Ok(file.read_at(4, file.get_length()? as usize - 8)?)
     };
     Ok([
         (LOG_RECORD, open_log(platform, layout.log_name).await?.1),
-        (STORE_VALUE, pairs.into_iter().map(|(_, value)| value).collect()),
+        (STORE_VALUE, pairs.into_iter().map(remove_trailer).collect()),
         (
             RECORD_FILE,
             layout.record_file_names.iter().map(read_record_file).collect::<Result<_>>()?,

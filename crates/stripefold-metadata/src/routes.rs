@@ -58,7 +58,8 @@ impl Routes<'_> {
                 if requires_repaired_shard {
                     leader.check_repaired()?;
                 }
-                handle(leader, peer, request).await
+                let result = handle(leader.clone(), peer, request).await;
+                result.map_err(|error| leader.redirect_after_damage(error))
             }
         });
     }

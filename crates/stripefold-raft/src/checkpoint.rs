@@ -123,7 +123,7 @@ pub(crate) async fn run_checkpointer(node: Arc<Node>) -> Result<()> {
 
 /// Writes the group's overlay and applied index atomically, without a sync. Returns that index.
 pub(crate) fn write_checkpoint(node: &Node, group: &GroupCore) -> Result<u64> {
-    let _guard = group.checkpoint_lock.lock();
+    let mut feeds = group.checkpoint_lock.lock();
     let mut state = group.applied.write();
     let checkpoint = state.checkpoint.clone();
     let index = checkpoint.applied.index;
@@ -136,6 +136,7 @@ pub(crate) fn write_checkpoint(node: &Node, group: &GroupCore) -> Result<u64> {
     drop(state);
     let batch = changes.to_batch(&node.store, checkpoint.key_space);
     node.store.write_checkpoint(group.id, &checkpoint, batch)?;
+    feeds.publish_changes(&changes, size);
     group.applied.write().store.release_frozen();
     node.checkpoints.release_memory(size);
     Ok(index)

@@ -11,6 +11,7 @@ use stripefold_protocol::{Error, NodeId, RaftGroupId, Result};
 use tokio::sync::{oneshot, watch};
 
 use crate::apply::AppliedState;
+use crate::change_feed::ChangeFeeds;
 use crate::comparison::CaptureSlot;
 use crate::node::Node;
 use crate::replica::Replica;
@@ -65,7 +66,7 @@ pub(crate) struct GroupCore {
     /// Held while a chunk is written, and while the group is removed.
     pub incoming_snapshot: tokio::sync::Mutex<Option<IncomingSnapshot>>,
     /// Held while the group's checkpoint is written, so that checkpoints stay in order.
-    pub checkpoint_lock: Mutex<()>,
+    pub checkpoint_lock: Mutex<ChangeFeeds>,
     pub applied: RwLock<AppliedState>,
     pub replica: Mutex<Replica>,
     pub capture: CaptureSlot,
@@ -245,6 +246,11 @@ impl<M: StateMachine> Group<M> {
     /// Stops the host, or the process unless [`crate::is_damage`] holds for `error`.
     pub fn report_failure(&self, error: &Error) {
         self.node.lifecycle.report_failure(error);
+    }
+
+    /// True once the host has stopped, as it does for a damaged store.
+    pub fn has_stopped(&self) -> bool {
+        self.node.lifecycle.check_running().is_err()
     }
 
     /// Starts a transfer. `Busy` unless `target` is a voter that has caught up.

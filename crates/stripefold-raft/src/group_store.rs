@@ -66,9 +66,23 @@ pub struct GroupStore {
 }
 
 /// The changes of one checkpoint.
+#[derive(Clone)]
 pub(crate) struct FrozenChanges(Arc<Overlay>);
 
 impl FrozenChanges {
+    /// Lists the changes of the keys before `end`, without prefixes and trailers.
+    pub fn list_changes(&self, store: &StateStore, end: &[u8]) -> Result<WriteBatch> {
+        let mut buffer = Vec::new();
+        let convert_change = |(key, change): (&OverlayKey, &Change)| {
+            let key = key.write_to(&mut buffer);
+            match change.is_intact(key) {
+                true => Ok((Bytes::copy_from_slice(key), change.value.clone())),
+                false => Err(report_damaged_value(Some(store), key)),
+            }
+        };
+        self.0.range(..OverlayKey::new(end)).map(convert_change).collect()
+    }
+
     pub fn to_batch(&self, store: &StateStore, key_space: KeySpace) -> WriteBatch {
         let mut buffer = Vec::new();
         self.0

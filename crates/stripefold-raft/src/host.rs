@@ -101,7 +101,7 @@ impl RaftHost {
 
     /// Call it once no node can return to a program without protocol version 4.
     pub fn activate_version_4(&self) {
-        self.0.node.store.writes_checksums.store(true, Ordering::Relaxed);
+        self.0.node.store.is_version_4_active.store(true, Ordering::Relaxed);
     }
 
     /// Replaces the addresses of the metadata nodes. May include this node.
@@ -225,7 +225,7 @@ async fn recover_node(
         runtime: runtime.clone(),
         lifecycle: lifecycle.clone(),
         recent_misses: Default::default(),
-        writes_checksums: Default::default(),
+        is_version_4_active: Default::default(),
     });
     let checkpoints = store.load_checkpoints()?;
     // What a killed process wrote can still be only in the page cache.

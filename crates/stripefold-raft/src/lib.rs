@@ -6,6 +6,7 @@
 mod acknowledgements;
 mod apply;
 mod cache_misses;
+mod change_feed;
 mod checkpoint;
 mod comparison;
 #[cfg(test)]
@@ -34,6 +35,7 @@ mod round_trips;
 mod separate_stores;
 mod snapshot;
 mod snapshot_admission;
+mod snapshot_source;
 mod space;
 mod state_store;
 #[cfg(test)]

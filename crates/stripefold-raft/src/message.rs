@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use raft::eraftpb::{Message as RaftMessage, MessageType};
 use serde::{Deserialize, Serialize};
+use stripefold_platform::WriteBatch;
 use stripefold_protocol::acknowledgement::Ticket;
 use stripefold_protocol::{NodeId, RaftGroupId, Role, define_request, encode};
 
@@ -48,6 +49,15 @@ define_request!(1020, DeliverHeartbeatBatch => Envelope<Vec<(HeartbeatAnswer, us
 
 pub(crate) type DeliverSnapshotChunk = Envelope<SnapshotChunk>;
 define_request!(302, DeliverSnapshotChunk => Envelope<SnapshotAnswer>, Role::NODE);
+
+/// A chunk with changes of the keys that earlier chunks have passed. Needs protocol version 4.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct ChunkWithChanges {
+    pub chunk: SnapshotChunk,
+    pub changes: WriteBatch,
+}
+type DeliverChunkWithChanges = Envelope<ChunkWithChanges>;
+define_request!(3610, DeliverChunkWithChanges => Envelope<SnapshotAnswer>, Role::NODE);
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub(crate) struct Heartbeat {

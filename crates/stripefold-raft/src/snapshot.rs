@@ -3,28 +3,28 @@
 //! The follower writes them into a new key space and switches to it with one checkpoint write, so
 //! a crash leaves either the old state or the new one.
 
-use std::ops::ControlFlow;
+use std::collections::BTreeMap;
 use std::pin::pin;
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 use std::time::Duration;
 
+use bytes::Bytes;
+use futures::future::Either;
 use metrics::counter;
-use stripefold_platform::KeyValueReader;
 use stripefold_protocol::{Error, NodeId, Result};
 use tokio::sync::mpsc;
 
-use crate::checkpoint::write_checkpoint;
 use crate::entry::EntryId;
 use crate::group::GroupCore;
-use crate::message::{SnapshotAnswer, SnapshotChunk, is_valid_term};
+use crate::message::{ChunkWithChanges, SnapshotAnswer, SnapshotChunk, is_valid_term};
 use crate::node::Node;
-use crate::packed_pairs::{PackedPairs, append_pair};
+use crate::packed_pairs::PackedPairs;
+use crate::snapshot_source::{ChunkContent, SnapshotSource};
 use crate::state_store::{Checkpoint, KeySpace};
 use crate::transport::{Peer, WRITE_TIMEOUT};
-use crate::value_checksum::scan_intact_values;
 use crate::{GroupMembers, GroupStore};
 
-const TARGET_CHUNK_LENGTH: usize = 512 << 10;
 /// The memory of the pairs that the receiver ingests as one table.
 pub(crate) const WRITE_SIZE: u64 = 32 << 20;
 /// What a pair adds to its bytes in a write batch.
@@ -43,6 +43,8 @@ pub(crate) struct IncomingSnapshot {
     pub key_space: KeySpace,
     last_key: Option<Vec<u8>>,
     unwritten: Vec<PackedPairs>,
+    /// Newer than the pairs with their keys.
+    unwritten_changes: BTreeMap<Bytes, Option<Bytes>>,
     unwritten_size: u64,
     has_written: bool,
 }
@@ -56,60 +58,12 @@ impl IncomingSnapshot {
         }
         let (key_space, pairs) = (self.key_space, std::mem::take(&mut self.unwritten));
         (self.unwritten_size, self.has_written) = (0, true);
-        node.run_disk_job(move |node| node.store.write_bulk(key_space, &pairs)).await
-    }
-}
-
-struct SnapshotSource {
-    reader: Arc<dyn KeyValueReader>,
-    checkpoint: Checkpoint,
-    /// `None` after the last chunk.
-    next_key: Option<Vec<u8>>,
-}
-
-impl SnapshotSource {
-    fn open(node: &Node, group: &GroupCore) -> Result<Self> {
-        write_checkpoint(node, group)?;
-        let _guard = group.checkpoint_lock.lock();
-        let reader = node.store.create_snapshot(group.applied.read().checkpoint.key_space);
-        let checkpoint = node.store.read_checkpoint(&*reader, group.id)?;
-        Ok(Self { reader, checkpoint, next_key: Some(Vec::new()) })
-    }
-
-    fn read_chunk(&mut self, node: &Node) -> Result<PackedPairs> {
-        let mut buffer = Vec::new();
-        let start = self.next_key.take().unwrap_or_default();
-        let mut add_pair = |key: &[u8], value: &[u8]| {
-            if buffer.len() >= TARGET_CHUNK_LENGTH {
-                self.next_key = Some(key.to_vec());
-                return ControlFlow::Break(());
-            }
-            append_pair(&mut buffer, key, value);
-            ControlFlow::Continue(())
-        };
-        scan_intact_values(Some(&node.store), &mut add_pair, |visitor| {
-            node.store.scan_to_end(&*self.reader, self.checkpoint.key_space, &start, visitor)
-        })?;
-        Ok(PackedPairs(buffer.into()))
-    }
-
-    /// Sends each chunk with whether it is the last one. Ends after an error.
-    async fn read_chunks(
-        mut self,
-        node: Arc<Node>,
-        chunks: mpsc::Sender<Result<(PackedPairs, bool)>>,
-    ) {
-        while self.next_key.is_some()
-            && let Ok(permit) = chunks.reserve().await
-        {
-            let pairs;
-            (pairs, self) =
-                match node.run_disk_job(move |node| Ok((self.read_chunk(node)?, self))).await {
-                    Ok(result) => result,
-                    Err(error) => return permit.send(Err(error)),
-                };
-            permit.send(Ok((pairs, self.next_key.is_none())));
+        node.run_disk_job(move |node| node.store.write_bulk(key_space, &pairs)).await?;
+        let changes = std::mem::take(&mut self.unwritten_changes);
+        if changes.is_empty() {
+            return Ok(());
         }
+        node.run_disk_job(move |node| node.store.write_changes(key_space, &changes)).await
     }
 }
 
@@ -140,13 +94,18 @@ async fn stream_chunks(
 ) -> Result<Option<u64>> {
     let permit = node.snapshot_permits.acquire().await;
     let job_group = group.clone();
-    let source = node.run_disk_job(move |node| SnapshotSource::open(node, &job_group)).await?;
-    let Checkpoint { applied, members, .. } = source.checkpoint.clone();
+    // Changes slow the receiver's store, so only a repeated transfer has them.
+    let is_moving = node.store.is_version_4_active.load(Ordering::Relaxed)
+        && group.replica.lock().has_received_snapshot(term, peer.id);
+    let open_source = move |node: &Node| SnapshotSource::open(node, job_group, is_moving);
+    let source = node.run_disk_job(open_source).await?;
     let transfer = node.runtime.generate_u64();
     let (sender, mut chunks) = mpsc::channel(READ_AHEAD_CHUNK_COUNT);
     let _reader = node.runtime.spawn_scoped(source.read_chunks(node.clone(), sender));
     let mut sequence = 0;
-    while let Some((pairs, is_last)) = chunks.recv().await.transpose()?
+    while let Some(ChunkContent { checkpoint, pairs, changes, is_last }) =
+        chunks.recv().await.transpose()?
+        && let Checkpoint { applied, members, .. } = checkpoint
         && members.contains(peer.id)
         && group.replica.lock().is_sending_snapshot(term, peer.id)
     {
@@ -156,11 +115,11 @@ async fn stream_chunks(
             transfer,
             sequence,
             applied,
-            members: members.clone(),
+            members,
             pairs,
             is_last,
         };
-        match send_chunk(node, group, peer, chunk).await {
+        match send_chunk(node, group, peer, ChunkWithChanges { chunk, changes }).await {
             Ok(SnapshotAnswer::Continue) => sequence += 1,
             Ok(SnapshotAnswer::Complete) => return Ok(Some(applied.index)),
             Ok(SnapshotAnswer::Postponed) => {
@@ -182,9 +141,12 @@ async fn send_chunk(
     node: &Node,
     group: &GroupCore,
     peer: &Peer,
-    chunk: SnapshotChunk,
+    request: ChunkWithChanges,
 ) -> Result<SnapshotAnswer> {
-    let mut exchange = pin!(peer.exchange(node, chunk, STALLED_CHUNK_TIMEOUT));
+    let mut exchange = pin!(match request.changes.is_empty() {
+        true => Either::Left(peer.exchange(node, request.chunk, STALLED_CHUNK_TIMEOUT)),
+        false => Either::Right(peer.exchange(node, request, STALLED_CHUNK_TIMEOUT)),
+    });
     loop {
         if let Ok(result) = node.runtime.run_with_timeout(WRITE_TIMEOUT, &mut exchange).await {
             return result;
@@ -199,7 +161,15 @@ async fn send_chunk(
 pub(crate) async fn receive_chunk(
     node: Arc<Node>,
     sender: NodeId,
-    mut chunk: SnapshotChunk,
+    chunk: SnapshotChunk,
+) -> Result<SnapshotAnswer> {
+    receive_chunk_with_changes(node, sender, ChunkWithChanges { chunk, changes: Vec::new() }).await
+}
+
+pub(crate) async fn receive_chunk_with_changes(
+    node: Arc<Node>,
+    sender: NodeId,
+    ChunkWithChanges { mut chunk, changes }: ChunkWithChanges,
 ) -> Result<SnapshotAnswer> {
     if !is_valid_term(chunk.term)
         || !chunk.applied.is_valid(chunk.term)
@@ -231,6 +201,7 @@ pub(crate) async fn receive_chunk(
             key_space,
             last_key: None,
             unwritten: Vec::new(),
+            unwritten_changes: BTreeMap::new(),
             unwritten_size: 0,
             has_written: false,
         });
@@ -251,6 +222,11 @@ pub(crate) async fn receive_chunk(
     };
     state.unwritten_size += (chunk.pairs.0.len() + pair_count * PAIR_OVERHEAD) as u64;
     state.unwritten.extend((pair_count > 0).then(|| std::mem::take(&mut chunk.pairs)));
+    for (key, value) in changes {
+        let length = key.len() + value.as_ref().map_or(0, Bytes::len);
+        state.unwritten_size += (length + PAIR_OVERHEAD) as u64;
+        state.unwritten_changes.insert(key, value);
+    }
     if !chunk.is_last && state.unwritten_size < WRITE_SIZE {
         return Ok(SnapshotAnswer::Continue);
     }

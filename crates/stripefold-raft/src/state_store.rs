@@ -81,7 +81,7 @@ pub(crate) struct StateStore {
     pub lifecycle: Arc<Lifecycle>,
     pub recent_misses: RecentMisses,
     /// Earlier programs cannot read a value with a trailer.
-    pub writes_checksums: AtomicBool,
+    pub is_version_4_active: AtomicBool,
 }
 
 impl StateStore {
@@ -133,7 +133,7 @@ impl StateStore {
 
     /// Returns the bytes to store for `value`.
     pub fn add_trailer(&self, key_space: KeySpace, value: Bytes, checksum: u32) -> Bytes {
-        if !self.writes_checksums.load(Ordering::Relaxed) {
+        if !self.is_version_4_active.load(Ordering::Relaxed) {
             return value;
         }
         let mut stored = Vec::with_capacity(value.len() + TRAILER_LENGTH);
@@ -211,6 +211,24 @@ impl StateStore {
             }
             batch
         };
+        self.run_write(|| {
+            self.access_key_space(key_space, |store| store.write_bulk(create_batch()))
+        })
+    }
+
+    /// The keys of `changes` have no prefix.
+    pub fn write_changes(
+        &self,
+        key_space: KeySpace,
+        changes: &BTreeMap<Bytes, Option<Bytes>>,
+    ) -> Result<()> {
+        let convert_change = |(key, value): (&Bytes, &Option<Bytes>)| {
+            let add_trailer = |value: &Bytes| {
+                self.add_trailer(key_space, value.clone(), compute_checksum(key, value))
+            };
+            (key_space.add_prefix(key), value.as_ref().map(add_trailer))
+        };
+        let create_batch = || changes.iter().map(convert_change).collect();
         self.run_write(|| {
             self.access_key_space(key_space, |store| store.write_bulk(create_batch()))
         })

@@ -358,6 +358,7 @@ pub(crate) fn add_routes(node: &Arc<Node>, router: &mut Router) {
     add_route(node, router, receive_heartbeats);
     add_route(node, router, receive_heartbeat_batch);
     add_route(node, router, snapshot::receive_chunk);
+    add_route(node, router, snapshot::receive_chunk_with_changes);
     add_route(node, router, comparison::receive_message);
     let node = Arc::downgrade(node);
     let ticket_node = node.clone();

@@ -73,6 +73,14 @@ impl Leader {
         })
     }
 
+    /// Sends the caller to another replica if `error` is damage that has stopped this one.
+    pub fn redirect_after_damage(&self, error: Error) -> Error {
+        match stripefold_raft::is_damage(&error) && self.group.has_stopped() {
+            true => Error::NotLeader { leader: None },
+            false => error,
+        }
+    }
+
     /// Unlike [`Self::confirm_leadership`], it succeeds in an empty shard and during a restore.
     pub async fn confirm_term(&self) -> Result<()> {
         self.group.confirm_leadership().await?;

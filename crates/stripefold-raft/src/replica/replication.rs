@@ -33,6 +33,8 @@ pub(super) struct Follower {
     is_fetching: bool,
     /// Stays set while a failed or postponed transfer is repeated.
     needs_snapshot: bool,
+    /// In this term.
+    has_received_snapshot: bool,
 }
 
 #[derive(Clone, Copy)]
@@ -214,7 +216,8 @@ impl Replica {
 
     /// `snapshot_index` is `None` after a failure, which the next heartbeat retries.
     pub fn finish_snapshot(&mut self, term: u64, id: NodeId, snapshot_index: Option<u64>) {
-        let Some((_, progress)) = self.find_follower(term, id) else { return };
+        let Some((follower, progress)) = self.find_follower(term, id) else { return };
+        follower.has_received_snapshot |= snapshot_index.is_some();
         progress.snapshot_failure();
         progress.become_probe();
         match snapshot_index {
@@ -224,6 +227,10 @@ impl Replica {
             }
             None => progress.pause(),
         }
+    }
+
+    pub fn has_received_snapshot(&mut self, term: u64, id: NodeId) -> bool {
+        self.find_follower(term, id).is_some_and(|(follower, _)| follower.has_received_snapshot)
     }
 
     pub fn is_snapshot_delayed(&mut self, term: u64, id: NodeId) -> bool {

@@ -2,6 +2,7 @@
 
 use std::collections::BTreeSet;
 use std::ops::ControlFlow;
+use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use futures::future::join_all;
@@ -234,6 +235,35 @@ fn a_single_replica_serves_and_recovers() {
         cluster.read(0, GROUP).await.unwrap();
         cluster.machines[0].cut_power();
         cluster.start_node(0);
+        cluster.check_convergence(GROUP).await;
+    });
+}
+
+#[test]
+fn replica_catches_up_although_each_transfer_outlasts_the_log() {
+    const PAYLOAD_LENGTH: usize = 2 << 20;
+    Simulation::new(1).run(|world| async move {
+        // The ledger has 80 MiB, and the log at most 16 MiB.
+        let raft_log_retention = bytesize::ByteSize::mib(2);
+        let settings = Settings { raft_log_retention, ..Settings::default() };
+        let cluster = Cluster::start(world.clone(), 3, 1, settings).await;
+        cluster.is_version_4_active.store(true, Ordering::Relaxed);
+        cluster.machines[2].kill();
+        (0..2).for_each(|index| cluster.start_node(index));
+        cluster.write_many(GROUP, 40, PAYLOAD_LENGTH).await;
+        world.get_network().set_link_rate(&cluster.machines[2], 8 << 20);
+        cluster.start_node(2);
+        for second_count in 0.. {
+            cluster.write_many(GROUP, 1, PAYLOAD_LENGTH).await;
+            world.sleep(Duration::from_secs(1)).await;
+            let [source, receiver] =
+                [0, 2].map(|index| cluster.find_group(index, GROUP).unwrap().get_status());
+            if receiver.applied_index + 2 >= source.applied_index {
+                assert!(second_count > 15, "the first transfer did not outlast the log");
+                break;
+            }
+            assert!(second_count < 90, "the transfer restarts without end");
+        }
         cluster.check_convergence(GROUP).await;
     });
 }

@@ -1,5 +1,7 @@
 //! An operator's changes to a cluster under load.
 
+use std::sync::atomic::Ordering::Relaxed;
+
 use stripefold_protocol::controller::Administer;
 use stripefold_protocol::{Membership, NodeKind};
 
@@ -28,7 +30,8 @@ impl FaultInjector {
                 let result = cluster.administer(Administer::SetShardCount(shard_count + 1)).await;
                 tracing::info!(?result, "added a shard");
             }
-            1 if metadata_nodes.len() < 6 => {
+            // A new node would witness the changed disks, and their removal as a rollback of all nodes.
+            1 if metadata_nodes.len() < 6 && !self.are_metadata_disks_changed.load(Relaxed) => {
                 cluster.add_node(NodeKind::Metadata);
             }
             2 | 3 if storage_nodes.len() < width + 3 => {

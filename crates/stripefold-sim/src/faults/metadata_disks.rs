@@ -1,6 +1,8 @@
 //! Faults of the disks of several metadata nodes at once. The cluster may refuse to serve during
 //! them, but gives no wrong answer and recovers without an operator's command.
 
+use std::sync::atomic::Ordering::Relaxed;
+
 use futures::future::join_all;
 use stripefold_protocol::metadata::OpenSession;
 use stripefold_protocol::{NodeKind, ShardId};
@@ -108,7 +110,9 @@ impl FaultInjector {
         self.crash_nodes(nodes);
         let snapshots = create_snapshots(nodes);
         change_disks();
+        self.are_metadata_disks_changed.store(true, Relaxed);
         self.run_nodes(nodes).await;
+        self.are_metadata_disks_changed.store(false, Relaxed);
         self.restore_disks(nodes, &snapshots);
         nodes.iter().for_each(SimulatedNode::start);
     }

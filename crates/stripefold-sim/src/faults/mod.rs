@@ -10,7 +10,7 @@ mod silent_damage;
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
 use parking_lot::Mutex;
@@ -83,6 +83,8 @@ pub(crate) struct FaultInjector {
     busy_machines: Mutex<BTreeSet<String>>,
     removed_machines: Mutex<BTreeSet<String>>,
     silently_damaged_machines: Mutex<BTreeSet<String>>,
+    /// The metadata nodes run on disks that will be exchanged for their own again.
+    are_metadata_disks_changed: AtomicBool,
     /// Periods in which a storage node can lack fragments.
     pub storage_damage: Outages,
     pub fault_count: AtomicU64,
@@ -109,6 +111,7 @@ impl FaultInjector {
             busy_machines: Mutex::default(),
             removed_machines: Mutex::default(),
             silently_damaged_machines: Mutex::default(),
+            are_metadata_disks_changed: AtomicBool::new(false),
             storage_damage: Outages::default(),
             fault_count: AtomicU64::new(0),
         })

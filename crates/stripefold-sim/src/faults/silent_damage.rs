@@ -1,8 +1,11 @@
 //! A metadata store that loses or changes keys without an error (I10).
 
+use futures::future::join_all;
 use stripefold_protocol::controller::ClusterStatus;
+use stripefold_protocol::history::DescribeReplicas;
+use stripefold_protocol::{NodeKind, RaftGroupId};
 
-use super::FaultInjector;
+use super::{FaultInjector, SECOND};
 use crate::SimulatedNode;
 
 /// The offset of a shard's key prefix in a key of the Raft store.
@@ -51,9 +54,35 @@ impl FaultInjector {
             }
         }
         self.wait_during_fault().await;
+        self.wait_for_lagging_replicas().await;
         node.start();
         // Other faults can delay the comparison, so the node counts as faulty until the end.
         world.sleep(self.end.saturating_sub(world.now())).await;
+    }
+
+    /// A replica that needs a snapshot has no digest. Together with a damaged one it leaves no majority,
+    /// which is beyond the promises.
+    async fn wait_for_lagging_replicas(&self) {
+        let admin = self.cluster.get_admin();
+        let list_last_indexes = async || {
+            let map = admin.get_map();
+            let nodes = map.nodes.values().filter(|node| node.kind == NodeKind::Metadata);
+            let calls =
+                nodes.map(|node| admin.get_rpc().call(&node.address, &DescribeReplicas, SECOND));
+            let replicas = join_all(Vec::from_iter(calls))
+                .await
+                .into_iter()
+                .flatten()
+                .flat_map(|report| report.replicas);
+            Vec::from_iter(replicas.map(|(group, replica)| (group, replica.last.index)))
+        };
+        let (targets, deadline) = (list_last_indexes().await, self.world.now() + 10 * SECOND);
+        let is_lagging = |(group, index): &(RaftGroupId, u64)| {
+            targets.iter().any(|target| target.0 == *group && target.1 > *index)
+        };
+        while self.world.now() < deadline && list_last_indexes().await.iter().any(is_lagging) {
+            self.world.sleep(SECOND / 10).await;
+        }
     }
 
     /// # Panics

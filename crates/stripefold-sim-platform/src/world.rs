@@ -110,6 +110,7 @@ pub struct World {
     network: SimulatedNetwork,
     machines: Arc<Mutex<Vec<Machine>>>,
     runtime: Runtime,
+    seed: u64,
 }
 
 impl World {
@@ -118,7 +119,11 @@ impl World {
         let network = SimulatedNetwork::new(executor.clone());
         let main_machine = Machine::new("main", 1, &executor, &network);
         let runtime = main_machine.start(Role::Admin).runtime;
-        Self { executor, network, machines: Arc::new(vec![main_machine].into()), runtime }
+        Self { executor, network, machines: Arc::new(vec![main_machine].into()), runtime, seed }
+    }
+
+    pub fn get_seed(&self) -> u64 {
+        self.seed
     }
 
     /// Adds a machine with an empty disk and no process. Its addresses are `name:port`.

@@ -14,6 +14,7 @@ use stripefold_rpc::ClusterClient;
 use super::survey::call_nodes;
 use super::{POLL_INTERVAL, RecoveryOptions, START_TIMEOUT, Survey, survey_failures};
 
+const MAP_SAMPLE_COUNT: usize = 8;
 const MAP_TIMEOUT: Duration = Duration::from_secs(5);
 /// How long to wait for storage nodes that the newest map lists as up.
 const WITNESS_TIMEOUT: Duration = Duration::from_secs(30);
@@ -42,7 +43,7 @@ pub(super) fn find_unused_timeline(map: &ClusterMap, progress: &Progress) -> u64
 
 /// Returns the storage nodes that answer at an announced address that the map lacks, and corrects the
 /// map where it has their ids. Without a controller, nothing else records a new address.
-pub(super) async fn locate_storage_nodes(cluster: &ClusterClient) -> BTreeMap<NodeId, Address> {
+async fn locate_storage_nodes(cluster: &ClusterClient) -> BTreeMap<NodeId, Address> {
     let (map, metadata_addresses) = (cluster.get_map(), &cluster.get_config().metadata_addresses);
     let lists =
         call_nodes(cluster, metadata_addresses.iter().collect(), &ListAnnouncedStorage).await;
@@ -56,6 +57,25 @@ pub(super) async fn locate_storage_nodes(cluster: &ClusterClient) -> BTreeMap<No
         cluster.update_node_address(*id, address);
     }
     candidates.into_iter().collect()
+}
+
+/// Like [`install_witnessed_map`], but asks only a few storage nodes, and waits for none.
+pub(super) async fn install_sampled_map(cluster: &ClusterClient) {
+    let (moved_nodes, map) = (locate_storage_nodes(cluster).await, cluster.get_map());
+    let nodes = map.nodes.values().filter(|node| node.kind == NodeKind::Storage && node.is_up);
+    let addresses =
+        BTreeSet::from_iter(nodes.map(|node| &node.address).chain(moved_nodes.values()));
+    let answers = call_nodes(cluster, Vec::from_iter(addresses), &ProbeStorage).await;
+    let addresses = answers.keys().take(MAP_SAMPLE_COUNT).collect();
+    for (witnessed_map, _) in
+        call_nodes(cluster, addresses, &GetWitnessedMap).await.into_values().flatten()
+    {
+        if witnessed_map.replica_plan.founding_id == map.replica_plan.founding_id {
+            cluster.install_map(witnessed_map);
+        }
+    }
+    // That map can have old addresses too.
+    locate_storage_nodes(cluster).await;
 }
 
 /// Installs the newest map of the storage nodes. Returns the commits that they have seen.

@@ -12,6 +12,7 @@ use stripefold_protocol::{
 };
 use stripefold_rpc::ClusterClient;
 
+use super::restore::install_sampled_map;
 use super::{POLL_INTERVAL, Survivor};
 use crate::messages::{DamageReport, DescribeDamage};
 
@@ -72,7 +73,8 @@ impl Survey {
         }
     }
 
-    /// Waits up to `election_timeout` until all groups have a leader.
+    /// Waits up to `election_timeout` until all groups have a leader. Without a controller, it takes
+    /// the storage nodes' map: a rolled-back one lacks later shards, and has old nodes and addresses.
     pub(super) async fn collect_failures(
         cluster: &ClusterClient,
         election_timeout: Duration,
@@ -83,6 +85,10 @@ impl Survey {
             runtime.sleep(POLL_INTERVAL).await;
             let mut survey = Self::collect(cluster).await;
             if survey.list_failed_groups().is_empty() || runtime.now() >= deadline {
+                if survey.list_failed_groups().contains(&RaftGroupId::CONTROLLER) {
+                    install_sampled_map(cluster).await;
+                    survey = Self::collect(cluster).await;
+                }
                 let addresses = survey.reports.keys().collect();
                 let answers = call_nodes(cluster, addresses, &DescribeDamage).await;
                 // A lost answer must not pass for a node without outdated replicas (I10).

@@ -3,6 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use stripefold_metadata::recovery::{create_backup, release_backup};
+use stripefold_protocol::controller::Administer;
 use stripefold_protocol::{InodeId, NodeKind, ShardId};
 use stripefold_sim_platform::DiskSnapshot;
 
@@ -27,11 +28,18 @@ pub struct History {
     pub newest_backup_epoch: Option<usize>,
     /// The epoch and inode of each file that is never deleted. Its index is the seed of its content.
     files: Vec<(usize, InodeId)>,
+    filled_directories: BTreeSet<InodeId>,
+    /// The files whose stripes are lost.
+    lost_inodes: BTreeSet<InodeId>,
 }
 
 impl History {
     /// Gives the backups to `operator`.
-    pub async fn generate(cluster: &SimulatedCluster, operator: &mut Operator) -> Self {
+    pub async fn generate(
+        cluster: &SimulatedCluster,
+        operator: &mut Operator,
+        may_add_shards: bool,
+    ) -> Self {
         let (world, mount) = (cluster.get_world(), cluster.add_mount("writer").await);
         let (mut history, mut directories, mut released_ids) =
             (Self::default(), Vec::new(), Vec::new());
@@ -40,6 +48,13 @@ impl History {
                 .push(mount.make_directory(InodeId::ROOT, index.to_string()).await.expect("mkdir"));
         }
         for epoch in 0..EPOCH_COUNT {
+            if may_add_shards && epoch > 0 && world.generate_bool(0.4) {
+                add_shard(cluster).await;
+                for index in directories.len()..directories.len() + DIRECTORY_COUNT {
+                    let directory = mount.make_directory(InodeId::ROOT, index.to_string()).await;
+                    directories.push(directory.expect("mkdir"));
+                }
+            }
             for directory in &directories {
                 history.write_files(&mount, *directory, epoch).await;
             }
@@ -79,12 +94,22 @@ impl History {
     async fn write_files(&mut self, mount: &SimulatedMount, directory: InodeId, epoch: usize) {
         let content = generate_content(self.files.len() as u64, FILE_LENGTH);
         let replaced_location = create_location(directory, "replaced");
-        if epoch > 0 {
+        if self.filled_directories.replace(directory).is_some() {
             mount.unlink(&replaced_location).await.expect("unlink");
         }
         mount.write_file(&replaced_location, &content).await.expect("write");
         let location = create_location(directory, epoch.to_string());
         self.files.push((epoch, mount.write_file(&location, &content).await.expect("write")));
+    }
+
+    pub async fn forget_lost_files(&mut self, cluster: &SimulatedCluster) {
+        let mount = cluster.add_mount("loss-reader").await;
+        let reads = self
+            .files
+            .iter()
+            .map(async |(_, inode)| mount.read_file(*inode).await.is_err().then_some(*inode));
+        self.lost_inodes = futures::future::join_all(reads).await.into_iter().flatten().collect();
+        mount.machine.kill();
     }
 
     /// Each shard must have the files up to its expected epoch, under any name.
@@ -96,7 +121,9 @@ impl History {
         let tree = list_tree(mount, InodeId::ROOT).await.expect("[recovery] listing");
         let named_inodes = BTreeSet::from_iter(tree.into_iter().map(|(_, entry)| entry.inode));
         for (&(epoch, inode), seed) in self.files.iter().zip(0..) {
-            if Some(epoch) <= expected_epochs[&inode.get_shard()] {
+            if Some(epoch) <= expected_epochs[&inode.get_shard()]
+                && !self.lost_inodes.contains(&inode)
+            {
                 let is_named = named_inodes.contains(&inode);
                 let expected = generate_content(seed, FILE_LENGTH);
                 let is_intact = mount.read_file(inode).await.map(|content| content == expected);
@@ -108,6 +135,13 @@ impl History {
             }
         }
     }
+}
+
+async fn add_shard(cluster: &SimulatedCluster) {
+    let shard_count = cluster.get_admin().get_map().shard_count + 1;
+    cluster.administer(Administer::SetShardCount(shard_count)).await.expect("a new shard");
+    cluster.get_world().sleep(10 * SECOND).await;
+    cluster.wait_until_healthy(REPAIR_TIMEOUT).await;
 }
 
 /// An erased disk retires an identity that the earlier copies still have.

@@ -14,9 +14,11 @@ use self::history::{EPOCH_COUNT, History};
 pub use self::operator::Operator;
 use crate::checks::{check_namespace, check_references};
 use crate::faults::REPAIR_TIMEOUT;
-use crate::{ClusterOptions, Report, SimulatedCluster, create_location};
+use crate::{ClusterOptions, FIRST_RECOVERY_FAULT_SEED, Report, SimulatedCluster, create_location};
 
 const SECOND: Duration = Duration::from_secs(1);
+/// From this seed on, the history also has added shards and accepted losses of stripes.
+const FIRST_RECOVERY_LOSS_SEED: u64 = 2 * FIRST_RECOVERY_FAULT_SEED;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 enum NodeFault {
@@ -44,12 +46,17 @@ fn generate_options(world: &World) -> ClusterOptions {
 }
 
 pub(crate) async fn check_random_state(world: &World, has_faults: bool) -> Report {
+    let has_losses = world.get_seed() >= FIRST_RECOVERY_LOSS_SEED;
     let cluster = SimulatedCluster::start(world, generate_options(world)).await;
     let mut operator = Operator::new(&cluster);
-    let history = History::generate(&cluster, &mut operator).await;
+    let mut history = History::generate(&cluster, &mut operator, has_losses).await;
     operator.has_faults = has_faults;
     if has_faults && world.generate_bool(0.3) {
         move_storage_nodes(&cluster, &mut operator).await;
+    }
+    if has_losses && world.generate_bool(0.4) {
+        accept_storage_loss(&cluster, &mut operator).await;
+        history.forget_lost_files(&cluster).await;
     }
     let disk_epochs = damage_metadata_nodes(&cluster, &history, &mut operator);
     damage_storage_nodes(&cluster, &mut operator);
@@ -143,10 +150,27 @@ fn damage_metadata_nodes(
 async fn move_storage_nodes(cluster: &SimulatedCluster, operator: &mut Operator) {
     for node in cluster.get_nodes(NodeKind::Storage) {
         cluster.move_node(&node);
-        operator.lost_machines.insert(node.machine.get_name().to_owned());
+        let successor = cluster.get_nodes(NodeKind::Storage).pop().expect("the successor");
+        let name = node.machine.get_name().to_owned();
+        operator.previous_names.insert(successor.machine.get_name().to_owned(), name.clone());
+        operator.lost_machines.insert(name);
         cluster.get_world().sleep(3 * SECOND).await;
     }
     cluster.wait_until_healthy(REPAIR_TIMEOUT).await;
+}
+
+/// Replaces one storage node more than the code tolerates, and follows the advice.
+async fn accept_storage_loss(cluster: &SimulatedCluster, operator: &mut Operator) {
+    let mut nodes = cluster.get_nodes(NodeKind::Storage);
+    nodes.retain(|node| !operator.lost_machines.contains(node.machine.get_name()));
+    for node in &nodes[..3] {
+        node.machine.kill();
+        operator.lost_machines.insert(node.machine.get_name().to_owned());
+        cluster.add_node(NodeKind::Storage);
+    }
+    cluster.get_world().sleep(cluster.get_settings().node_out_timeout + 5 * SECOND).await;
+    operator.may_lose_stripes = true;
+    operator.follow_advice().await;
 }
 
 /// Loses at most one node, and so no stripe.
@@ -177,7 +201,7 @@ fn compute_expected_epochs(
     history: &History,
     disk_epochs: &[Option<usize>],
 ) -> BTreeMap<ShardId, Option<usize>> {
-    let all_shards = history.disks[0].iter().flat_map(|disk| &disk.shards);
+    let all_shards = history.disks.iter().flatten().flat_map(|disk| &disk.shards);
     let mut epochs = BTreeMap::from_iter(all_shards.map(|shard| (*shard, None)));
     for (index, &epoch) in disk_epochs.iter().enumerate() {
         for shard in epoch.iter().flat_map(|epoch| &history.disks[*epoch][index].shards) {

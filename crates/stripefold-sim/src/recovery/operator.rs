@@ -10,8 +10,8 @@ use stripefold_metadata::recovery::{
     Manifest, RecoveryOptions, RecoveryStep, accept_rollback, advise_recovery, cancel_repair,
     create_backup, repair_shards, restore_backup,
 };
-use stripefold_protocol::controller::GetClusterStatus;
-use stripefold_protocol::{NodeKind, RaftGroupId, Result, Role};
+use stripefold_protocol::controller::{Administer, GetClusterStatus};
+use stripefold_protocol::{Error, NodeKind, RaftGroupId, Result, Role};
 use stripefold_rpc::ClusterClient;
 use stripefold_sim_platform::{DiskSnapshot, Machine};
 
@@ -31,12 +31,16 @@ pub struct Operator {
     pub current_disks: BTreeMap<String, DiskSnapshot>,
     /// The names of the nodes that cannot be started.
     pub lost_machines: BTreeSet<String>,
+    /// By the name of a moved node, the name that an old map has for it.
+    pub previous_names: BTreeMap<String, String>,
     are_lost_machines_replaced: bool,
     /// Of a wrong command before a step, of a wrong file, and of an interruption.
     pub mistake_probability: f64,
     pub mistake_count: u64,
     /// Isolates nodes during commands, and tries a backup before a repair.
     pub has_faults: bool,
+    /// Follows the advice to remove a storage node with `--accept-data-loss`.
+    pub may_lose_stripes: bool,
     /// Advised commands that returned an error.
     pub failed_command_count: u64,
 }
@@ -50,10 +54,12 @@ impl Operator {
             released_backups: Vec::new(),
             current_disks: BTreeMap::new(),
             lost_machines: BTreeSet::new(),
+            previous_names: BTreeMap::new(),
             are_lost_machines_replaced: false,
             mistake_probability: 0.0,
             mistake_count: 0,
             has_faults: false,
+            may_lose_stripes: false,
             failed_command_count: 0,
         }
     }
@@ -156,8 +162,12 @@ impl Operator {
     async fn run_step(&mut self, admin: &ClusterClient, step: &RecoveryStep) -> bool {
         match step {
             RecoveryStep::StartNodes(names) => {
-                let is_named =
+                let is_listed =
                     |name: &str| names.iter().any(|text| text.split(':').next() == Some(name));
+                let is_named = |name: &str| {
+                    is_listed(name)
+                        || self.previous_names.get(name).is_some_and(|old| is_listed(old))
+                };
                 let mut nodes =
                     self.find_nodes(|name| is_named(name) && !self.lost_machines.contains(name));
                 let is_possible = !nodes.is_empty();
@@ -204,11 +214,31 @@ impl Operator {
             }
             RecoveryStep::RestoreBackup(options) if !self.backups.is_empty() => {
                 let index = if self.should_make_mistake() { 0 } else { self.backups.len() - 1 };
-                let file = Cursor::new(self.backups[index].clone());
-                self.run_command(restore_backup(admin, &Default::default(), file, *options)).await;
+                let file = self.backups[index].clone();
+                let may_lose_stripes = self.may_lose_stripes && index == self.backups.len() - 1;
+                let restore = async |options| {
+                    restore_backup(admin, &Default::default(), Cursor::new(&file), options).await
+                };
+                self.run_command(async {
+                    match restore(*options).await {
+                        // The error names this flag for a backup with lost stripes.
+                        Err(Error::Invalid(text))
+                            if may_lose_stripes && text.contains("--accept-data-loss") =>
+                        {
+                            restore(RecoveryOptions { should_accept_data_loss: true, ..*options })
+                                .await
+                        }
+                        result => result,
+                    }
+                })
+                .await;
             }
             RecoveryStep::RepairShards => {
                 self.run_command(repair_shards(admin, &Default::default(), |_| Ok(()))).await
+            }
+            RecoveryStep::AbandonStorageNode(id) if self.may_lose_stripes => {
+                let cluster = self.cluster.clone();
+                self.run_command(cluster.administer(Administer::AbandonNode(*id))).await
             }
             RecoveryStep::Wait => {}
             _ => return false,

@@ -33,6 +33,23 @@ fn random_states_are_recovered_despite_partitions_and_moved_nodes() {
     }
 }
 
+/// In these, an old map has a replaced storage node, or lacks an added shard.
+#[test]
+fn advice_follows_the_map_of_the_storage_nodes() {
+    let overrides = Overrides { recovery_state: true, ..Overrides::default() };
+    for seed in [1_000_036, 1_000_154, 2_000_026] {
+        run_seed(seed, &overrides).unwrap_or_else(|failure| panic!("seed {seed} failed {failure}"));
+    }
+}
+
+#[test]
+fn random_states_are_recovered_despite_added_shards_and_accepted_losses() {
+    let overrides = Overrides { recovery_state: true, ..Overrides::default() };
+    for seed in (2 * stripefold_sim::FIRST_RECOVERY_FAULT_SEED..).take(12) {
+        run_seed(seed, &overrides).unwrap_or_else(|failure| panic!("seed {seed} failed {failure}"));
+    }
+}
+
 #[test]
 fn disks_that_are_mounted_over_the_current_directories_lose_nothing() {
     for can_unmount in [true, false] {

@@ -9,7 +9,7 @@ cannot do better. Paths are in Linux's `fs/fuse`.
 | A mount made without root, by a user who does not own the mounted directory | The root inode exists before INIT enables ACLs, so its ACL is never cached (measured on Linux 7.3). |
 | Locks on directories | `fuse_dir_operations` in `dir.c` has no `lock` or `flock`, so `fs/locks.c` takes the lock in the local inode. No request is sent that a server could fail. |
 | The position after an append to a file that another mount has resized | The reply in `fuse_send_write` (`file.c`) has no offset, and the kernel has derived the position from its cached size before the request. Two mounts that append at once start from the same size. `fuse_file_llseek` answers `SEEK_CUR` without a request. |
-| A cached `read` overlaps an append | It happened twice in about 135,000 appends with 4 readers each, at a load of 70. This cause is from the source, and an attempt to force it failed: `filemap_read` takes the padded last page and only then reads the size, and dropping the page does not take it from that thread. `fuse_notify_store` raises the size before it copies. Not built: direct I/O for all readers, which would be exact but gives up the page cache. |
+| A cached `read` of a hidden caller overlaps an append | `filemap_read` takes the padded last page and only then reads the size, and dropping the page does not take it from that thread. Only `/proc` shows [when it has run](bugs/cached-read-returns-padding.md). |
 | `inotify` | `fuse_notify` in `dev.c` has no code for events, and `inotify_add_watch` sends no request that a server could fail. |
 | The mount's process is stopped, and a thread also gets no CPU for over a tenth of `lease_term` right after a reply | Timeouts are relative, and start when the thread applies the reply (`fuse_time_to_jiffies`). A stopped process sends no notification, so only timeouts of 0 avoid it, with a request per path component |
 | A thread gets no CPU at the end of its own change of an inode, while another mount completes a `chmod` or `chown` of it | `fuse_do_setattr` and `create_new_entry` (`dir.c`) apply their reply without a check of `attr_version`, whenever the thread next runs, and no request follows. Without a thread id nothing shows when that is, so a server could only refuse every check after every own change |

@@ -1,15 +1,30 @@
 # A cached read that overlapped an append returned zeros
 
-Found by a model in a test of concurrent readers, in 2 of 135,000 reads. A later attempt did not show it in 940,000.
+Found by a model in a test of concurrent readers, in 2 of 135,000 reads. An independent test of the mount, run by a model,
+then had zeros in 0.3 to 1.5% of the reads beside a local appender, while another mount truncated the file.
 
-**Cause, from the kernel's source.** `filemap_read` takes its pages first and reads the size afterwards. If the thread loses
-its CPU in between, it pairs the padded last page, which has been dropped meanwhile, with the new size.
+The kernel pads the last page with zeros. They become data if its size rises while it has that page.
 
-**It stays open.** The kernel itself drops the page before it sends a direct WRITE, no request shows who still holds it, and
-`fuse_notify_store` sets the size before it copies the bytes. Only direct I/O avoids it.
+| Cause, from the source | Fix |
+|---|---|
+| An append ends at the kernel's outdated size plus its length, and the kernel takes that size after the reply. A helper read the size before that, so a READ was answered short | The end of an append, and the size in a notification, count until a helper has seen them or has had the inode lock. An append whose drop of the pages waits for such a READ lets it pass and drops them again |
+| That end was also recorded as the start of the padding, which hid the next growth | It is limited to the file's size |
+| The reply to a helper that was lowering the size raised it, if the file had grown again | The kernel is made to ignore that reply |
+| The reply to `chmod` or `utimes` carried another mount's growth | The padding is dropped first, as for `stat` |
+| `filemap_read` takes its pages first and reads the size afterwards. A thread that loses its CPU in between holds a page that has been dropped | After the drop, the mount waits until each thread that has opened or read the file has slept or run |
 
-**Attempt, undone.** Readers of a file that was empty, open for writing or had grown within 10 s used direct I/O. That
-missed older descriptors, and exposed plain reads to the [loss of a direct read into a mapping](stat-discards-direct-read.md).
+The last cause could not be forced on the test machine, which boots with `preempt=none`: 45 million reads beside 120 appends
+had no zeros, nor had readers that a real-time thread kept displacing. So the rare failure is explained only by the source.
 
-**Test.** `known_issue_sometimes_concurrent_readers_of_a_growing_file_see_neither_padding_nor_an_old_size`, which still fails
-on an old size.
+**Failed attempt.** Direct I/O for readers of growing files missed older descriptors, and exposed plain reads to the
+[loss of a direct read into a mapping](stat-discards-direct-read.md). `fuse_notify_store` cannot fill the padding, because it
+sets the size before it copies.
+
+**What remains.** The wait needs the reader in `/proc`, covers the last 64 threads and ends after 1 s. A write through the
+page cache does not wait, since it changes the cached page itself; a reader can hold an earlier copy of that.
+
+**Cost.** The first growth after a read of the last page reads `/proc` for each reader, and waits about a scheduler tick for
+one that is running.
+
+**Tests.** `reader_beside_an_appender_sees_no_zeros_after_remote_truncations`, and
+`concurrent_readers_of_a_growing_file_see_neither_padding_nor_an_old_size`, which is strict again.

@@ -31,3 +31,4 @@ A mount that is no longer at its mountpoint has no helpers, and relies on its re
 **Tests.** `no_call_uses_the_size_from_before_the_truncation_of_another_mount` and
 `read_that_overlaps_a_truncation_returns_no_zeros` in the kernel model, and
 `end_of_a_file_follows_a_remote_truncation_while_others_call_stat`.
+The last fails with the binary of release 0.3.0.

@@ -21,3 +21,5 @@ that was silent for `lease_term`. If both changed the same bytes, the result can
 invalidation, or up to `lease_term` for a dead mount. It needs protocol version 4.
 
 **Test.** `store_after_the_close_of_another_mount_replaces_its_bytes_even_with_old_values`.
+
+The test of the fix fails with the binary of release 0.3.0.

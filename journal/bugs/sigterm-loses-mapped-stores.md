@@ -7,3 +7,5 @@ Found by independent tests of the mount, run by models. A `pwrite` to the same f
 **Fix.** It writes the mapped files back before it unmounts.
 
 **Test.** `sigterm_saves_the_stores_to_an_open_mapping`.
+
+The test of the fix fails with the binary of release 0.3.0.

@@ -21,3 +21,5 @@ file, which `inotify` reports and which breaks an `F_SETLEASE` write lease. That
 
 **Test.** `stat_keeps_the_pages_that_a_direct_read_is_filling`, and for what remains
 `known_issue_ftruncate_keeps_the_pages_that_a_direct_read_is_filling`.
+
+The test of the fix fails with the binary of release 0.3.0.

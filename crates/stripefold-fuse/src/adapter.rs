@@ -36,6 +36,8 @@ use crate::response::{Listing, OpenedFile};
 use crate::root_binding::RootBinding;
 use crate::slow_operations::OperationMonitor;
 use crate::snapshot_server::SnapshotServer;
+use crate::split_appends::SplitAppends;
+use crate::syncfs::ReportedLoss;
 
 /// The call can have used its one repetition, so the last failure reaches the caller.
 const MAX_CREATE_ATTEMPTS: usize = 32;
@@ -57,6 +59,10 @@ pub struct Adapter {
     /// New files whose CREATE reply had no attribute timeout, each with the thread that is opening
     /// it. The kernel's permission check sends a GETATTR before that `open` returns.
     pub opening_files: Mutex<FxHashMap<InodeId, u32>>,
+    pub split_appends: SplitAppends,
+    pub reported_loss: Mutex<Option<ReportedLoss>>,
+    /// The kernel's pages include the writes that precede this many grants of locks.
+    pub refreshed_grant_count: tokio::sync::Mutex<u64>,
     pub request_count: Counter,
     pub io_error_count: Counter,
     pub operations: OperationMonitor,
@@ -103,6 +109,9 @@ impl Adapter {
             should_update_atime: options.should_update_atime && !options.is_read_only,
             is_direct_io_coherent: AtomicBool::new(false),
             opening_files: Mutex::default(),
+            split_appends: SplitAppends::default(),
+            reported_loss: Mutex::default(),
+            refreshed_grant_count: Default::default(),
             request_count: counter!("stripefold_fuse_requests_total"),
             io_error_count: counter!("stripefold_fuse_io_errors_total"),
             operations: OperationMonitor::new(options.slow_operation_threshold),
@@ -227,7 +236,7 @@ impl Adapter {
             }
             // The kernel applies the attributes in this reply even after an invalidation.
             entry.attributes.validity = Default::default();
-            let file = self.open(existing.id, flags).await?;
+            let file = self.open(caller, existing.id, flags).await?;
             if flags.0 & libc::O_TRUNC != 0 {
                 entry.attributes.inode = Inode { size: 0, ..Inode::clone(&existing) }.into();
             }

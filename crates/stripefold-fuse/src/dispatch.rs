@@ -176,6 +176,10 @@ impl Call {
                 self.adapter.coherence.refuse_file_alias(self.kernel_id).await?;
             }
             self.check_root_accesses().await?;
+            // The writer can wait for the page of the others.
+            if !matches!(self.opcode, Opcode::Read | Opcode::Write) {
+                self.adapter.wait_for_split_append(self.caller, self.inode).await;
+            }
             operation.await
         }
         .await;

@@ -15,6 +15,8 @@ use stripefold_protocol::timing::{MAX_NOTIFICATION_DELAY, Tunable};
 use stripefold_protocol::{Errno, Error, InodeId, Result};
 
 use crate::adapter::{Adapter, CallerIds};
+use crate::dispatch::Caller;
+use crate::procfs::Registers;
 use crate::response::OpenedFile;
 
 /// A helper that cannot open handles needs the lock of the root directory, which its caller can hold.
@@ -29,6 +31,8 @@ pub struct WriteRequest {
     pub offset: u64,
     pub write_flags: WriteFlags,
     pub open_flags: OpenFlags,
+    /// `None` until [`Adapter::apply_call_flags`], and if `/proc` does not show it.
+    pub call: Option<Registers>,
 }
 
 impl WriteRequest {
@@ -41,7 +45,11 @@ impl WriteRequest {
         self.write_flags.contains(WriteFlags::FUSE_WRITE_LOCKOWNER)
     }
 
-    fn is_append(&self) -> bool {
+    pub fn is_write_back(&self) -> bool {
+        self.write_flags.contains(WriteFlags::FUSE_WRITE_CACHE)
+    }
+
+    pub fn is_append(&self) -> bool {
         self.open_flags.0 & libc::O_APPEND != 0
     }
 
@@ -57,7 +65,12 @@ impl WriteRequest {
 
 impl Adapter {
     /// Only CREATE carries `O_TRUNC`. After OPEN the kernel truncates with SETATTR.
-    pub async fn open(&self, inode: InodeId, flags: OpenFlags) -> Result<OpenedFile> {
+    pub async fn open(
+        &self,
+        caller: Caller,
+        inode: InodeId,
+        flags: OpenFlags,
+    ) -> Result<OpenedFile> {
         let should_truncate = flags.0 & libc::O_TRUNC != 0;
         let is_writable = flags.acc_mode() != OpenAccMode::O_RDONLY || should_truncate;
         let reply = self.client.open(inode, OpenOptions { is_writable, should_truncate }).await?;
@@ -67,6 +80,7 @@ impl Adapter {
             if self.should_update_atime && flags.0 & libc::O_NOATIME == 0 {
                 self.client.record_access(reply.handle)?;
             }
+            self.client.record_reader_thread(inode, caller.thread_id);
             drop(self.raise_size(inode).await);
         }
         // The reply to a CREATE sets the size itself.
@@ -128,9 +142,10 @@ impl Adapter {
 
     /// A WRITE has only the descriptor's `O_APPEND`, which the flags of `pwritev2` override.
     pub async fn apply_call_flags(&self, mut request: WriteRequest) -> WriteRequest {
-        if !request.write_flags.contains(WriteFlags::FUSE_WRITE_CACHE) {
+        if !request.is_write_back() {
             let call = self.processes.find_system_call(self.client.get_runtime(), request.caller.0);
-            let flags = call.await.map_or(0, |call| call.get_write_flags());
+            request.call = call.await;
+            let flags = request.call.map_or(0, |call| call.get_write_flags());
             if flags & libc::RWF_APPEND != 0 {
                 request.open_flags.0 |= libc::O_APPEND;
             } else if flags & libc::RWF_NOAPPEND != 0 {
@@ -148,13 +163,14 @@ impl Adapter {
     ) -> Option<Result<Option<DirectChange>>> {
         // A cancelled change of the mode takes effect without invalidating the kernel's attributes.
         let can_change_mode = !request.is_privileged() && self.has_known_setid_bits(request.inode);
-        if can_change_mode { None } else { self.write(request, data).now_or_never() }
+        let can_cancel = !can_change_mode && !self.can_be_split(request, data.len());
+        can_cancel.then(|| self.write(request, data).now_or_never()).flatten()
     }
 
     /// Pass the result to [`Self::finish_write`].
     pub async fn write(&self, request: WriteRequest, data: &[u8]) -> Result<Option<DirectChange>> {
-        let WriteRequest { inode, handle, offset, write_flags, .. } = request;
-        if write_flags.contains(WriteFlags::FUSE_WRITE_CACHE) {
+        let WriteRequest { inode, handle, offset, .. } = request;
+        if request.is_write_back() {
             return self.client.write_back_pages(handle, offset, data).await.map(|()| None);
         }
         let write = async {
@@ -182,33 +198,52 @@ impl Adapter {
     ) -> Result<()> {
         let (inode, range) = (request.inode, request.get_range(length));
         self.record_size(inode, range.end);
-        if request.is_append() {
-            self.record_append(inode, range.end);
-        }
-        if request.is_direct() {
-            let _change = direct_change;
-            // A reader can have loaded these pages, or the padded last one, since the kernel dropped
-            // them. The kernel would expose the padding before it drops them again.
-            if let Some(padding_start) = self.client.find_padding(inode) {
-                let end = if range.end > padding_start { u64::MAX } else { range.end };
-                let start = range.start.min(padding_start);
-                self.invalidator.drop_page_range(inode, start..end).await?;
-            }
-        } else if request.is_append() {
-            // By `fcntl` or `RWF_APPEND`. Not awaited, because the writer locks a page.
-            let invalidator = self.invalidator.clone();
-            self.client
-                .get_runtime()
-                .spawn(async move { drop(invalidator.drop_pages(inode).await) });
-        } else if let Some(_change) = direct_change {
+        if request.is_append() && !request.is_write_back() {
+            let drop_pages = async || match request.is_direct() {
+                true => self.drop_bypassed_pages(inode, range.clone()).await,
+                false => self.drop_appended_pages(inode, range.clone()).await,
+            };
+            self.prepare_append_reply(request, range.end, drop_pages).await?;
+        } else if request.is_direct() {
+            self.drop_bypassed_pages(inode, range.clone()).await?;
+        } else if direct_change.is_some() {
             self.drop_written_pages(inode, range.clone()).await?;
         }
+        drop(direct_change);
         // Not earlier: a concurrent GETATTR would raise the size over the padding.
         self.client.confirm_growth(inode, range.end);
         // The kernel sends no FSYNC after a direct write.
         if request.is_synchronous() {
             self.client.fsync(request.handle).await?;
         }
+        Ok(())
+    }
+
+    /// A reader can have loaded the pages of a direct write of `range`, or the padded last one, since the
+    /// kernel dropped them. The kernel would expose the padding before it drops them again.
+    async fn drop_bypassed_pages(&self, inode: InodeId, range: Range<u64>) -> Result<()> {
+        match self.client.find_padding(inode) {
+            Some(start) if range.end > start => {
+                self.drop_padding(inode, range.start.min(start)..u64::MAX).await
+            }
+            Some(_) => Ok(self.invalidator.drop_page_range(inode, range).await?),
+            None => Ok(()),
+        }
+    }
+
+    /// After an append by `fcntl` or `RWF_APPEND`, whose bytes the kernel has cached at `range`. The
+    /// writer can lock the last page, and it keeps a READ from lowering the size.
+    async fn drop_appended_pages(&self, inode: InodeId, range: Range<u64>) -> Result<()> {
+        let (runtime, page_size) = (self.client.get_runtime(), rustix::param::page_size() as u64);
+        let start =
+            self.client.find_padding(inode).map_or(range.start, |start| start.min(range.start));
+        let last_page_start = range.end / page_size * page_size;
+        if start < last_page_start {
+            let invalidation = self.drop_padding(inode, start..last_page_start);
+            drop(runtime.run_with_timeout(MAX_NOTIFICATION_DELAY, invalidation).await);
+        }
+        let invalidator = self.invalidator.clone();
+        runtime.spawn(async move { drop(invalidator.drop_pages(inode).await) });
         Ok(())
     }
 

@@ -303,7 +303,7 @@ impl Filesystem for RequestHandler {
         respond!(call, reply, |adapter| {
             adapter.coherence.pass_gate(&tracking, kernel_id).await?;
             let attributes = match handle {
-                Some(handle) => adapter.prepare_read(inode, to_handle(handle)).await?,
+                Some(handle) => adapter.prepare_read(caller, inode, to_handle(handle)).await?,
                 None => adapter.get_checked_attributes(caller, kernel_id).await?,
             };
             adapter.prepare_attribute_reply(caller, &attributes.inode).await;
@@ -321,10 +321,7 @@ impl Filesystem for RequestHandler {
         if self.0.coherence.is_helper(request.pid()) {
             let caller = call.caller;
             return respond!(call, reply, |adapter| {
-                let attributes = adapter.client.get_attributes(id).await?;
-                adapter.prepare_attribute_reply(caller, &attributes.inode).await;
-                adapter.record_helper_setattr(id, caller.thread_id);
-                Ok(ChangedAttributes(adapter.client.get_open_attributes(id).unwrap_or(attributes)))
+                adapter.answer_helper_setattr(caller, id).await.map(ChangedAttributes)
             });
         }
         let size_access = fields.size.filter(|_| handle.is_none()).map(|_| (id, RootAccess::Mode(WRITE_ACCESS)));
@@ -445,7 +442,8 @@ impl Filesystem for RequestHandler {
             return self.0.readers.run_handler(|| reply.opened(HELPER_HANDLE, flags));
         }
         let call = self.begin(Opcode::Open, request, inode).with_access(to_open_access(flags));
-        respond!(call, reply, |adapter| adapter.open(to_id(inode), flags).await);
+        let caller = call.caller;
+        respond!(call, reply, |adapter| adapter.open(caller, to_id(inode), flags).await);
     }
 
     fn read(
@@ -469,7 +467,7 @@ impl Filesystem for RequestHandler {
     ) {
         let (mut call, length) = (self.begin_copy(Opcode::Write, request, inode, data.len()), data.len());
         let (inode, handle) = (to_id(inode), to_handle(handle));
-        let request = WriteRequest { caller: get_caller_ids(request), inode, handle, offset, write_flags, open_flags };
+        let request = WriteRequest { caller: get_caller_ids(request), inode, handle, offset, write_flags, open_flags, call: None };
         // Any but a direct write locks its pages.
         let gate = if request.is_direct() { Gate::Calls } else { Gate::Transfers };
         (call.gate, call.permit) = (Some(gate), self.0.invalidator.get_admission().try_acquire_permit(gate));
@@ -482,11 +480,10 @@ impl Filesystem for RequestHandler {
                 Some(request) => request,
                 None => adapter.apply_call_flags(request).await,
             };
-            let direct_change = match result {
-                Some(result) => result?,
-                None => adapter.write(request, &data).await?,
-            };
-            adapter.finish_write(request, length, direct_change).await.map(|()| length as u32)
+            match result {
+                Some(result) => adapter.finish_write(request, length, result?).await,
+                None => adapter.write_part(request, &data).await,
+            }.map(|()| length as u32)
         }.await);
     }
 
@@ -590,7 +587,9 @@ impl Filesystem for RequestHandler {
     }
 
     fn syncfs(&self, request: &Request, inode: INodeNo, reply: ReplyEmpty) {
-        respond!(self.begin(Opcode::Syncfs, request, inode), reply, |adapter| adapter.client.sync_all().await);
+        let call = self.begin(Opcode::Syncfs, request, inode);
+        let caller = call.caller;
+        respond!(call, reply, |adapter| adapter.sync_file_system(caller).await);
     }
 
     fn statfs(&self, request: &Request, inode: INodeNo, reply: ReplyStatfs) {
@@ -698,7 +697,7 @@ impl Filesystem for RequestHandler {
         }
         let (call, source) = (self.begin(Opcode::CopyFileRange, request, inode), (to_handle(source), source_offset));
         let (inode, handle, write_flags) = (to_id(inode), to_handle(handle), WriteFlags::FUSE_WRITE_LOCKOWNER);
-        let target = WriteRequest { caller: get_caller_ids(request), inode, handle, offset, write_flags, open_flags: OpenFlags(0) };
+        let target = WriteRequest { caller: get_caller_ids(request), inode, handle, offset, write_flags, open_flags: OpenFlags(0), call: None };
         respond!(call, reply, |adapter| adapter.copy_range(source, target, length).await);
     }
 

@@ -24,6 +24,7 @@ use crate::mount::{Mount, MountOptions, create_handler, serve_session};
 use crate::permissions::PermissionRecords;
 use crate::root_binding::{BOUND_ROOT_NODE, RootBinding};
 use crate::snapshot_server::SavedConnection;
+use crate::syncfs::ReportedLoss;
 
 /// Limits the attempts to find a moment at which no request or command is running.
 const PAUSE_TIMEOUT: Duration = Duration::from_secs(60);
@@ -94,6 +95,8 @@ pub struct SavedMount {
     permissions: PermissionRecords,
     #[serde(default)]
     is_fenced: bool,
+    #[serde(default)]
+    reported_loss: Option<ReportedLoss>,
 }
 
 /// The steps of a restart in the running process.
@@ -196,6 +199,7 @@ impl Handover {
             overlay_filter: adapter.overlay_directories.save_state(),
             snapshot_connections: adapter.snapshots.save_state(),
             has_watchdog: true,
+            reported_loss: adapter.reported_loss.lock().clone(),
             is_fenced: adapter.client.find_fence().is_some(),
             permissions: adapter.kernel_permissions.0.lock().clone(),
         }
@@ -257,6 +261,7 @@ impl Resumption {
         adapter.coherence.restore_state(saved.coherence);
         adapter.commands.restore_state(&adapter, saved.channels, failure);
         *adapter.opening_files.lock() = saved.opening_files;
+        *adapter.reported_loss.lock() = saved.reported_loss;
         adapter.acls.filter.restore_state(saved.acl_filter);
         adapter.overlay_directories.restore_state(saved.overlay_filter);
         adapter.snapshots.restore_state(saved.snapshot_connections)?;

@@ -58,6 +58,11 @@ pub trait Host: Send + Sync + 'static {
 
     fn can_read_proc_file(&self, path: &str) -> bool;
 
+    /// Can block.
+    fn read_memory(&self, _thread_id: ThreadId, _address: u64, _length: usize) -> Option<Vec<u8>> {
+        None
+    }
+
     /// Does not depend on `/proc`, in which `hidepid` makes a running thread absent.
     fn has_exited(&self, thread_id: ThreadId) -> bool;
 

@@ -4,6 +4,8 @@
 //! another reply has overtaken. It then takes the padding of a short READ for data. So a request that
 //! depends on the size is answered only after a helper has seen it in the kernel's inode.
 
+use std::io::ErrorKind;
+use std::ops::Range;
 use std::sync::{Arc, OnceLock, Weak};
 use std::time::Duration;
 
@@ -11,19 +13,28 @@ use bytes::Bytes;
 use futures::FutureExt;
 use futures::future::Shared;
 use serde::{Deserialize, Serialize};
-use stripefold_client::FileHandle;
+use stripefold_client::{AttributeReply, FileHandle};
 use stripefold_coherence::HelperAction;
-use stripefold_platform::BoxFuture;
+use stripefold_platform::{BoxFuture, Instant};
 use stripefold_protocol::timing::Tunable;
-use stripefold_protocol::{Errno, InodeId, Result};
+use stripefold_protocol::{Errno, Inode, InodeId, Result};
 
 use crate::adapter::Adapter;
+use crate::dispatch::Caller;
+use crate::file_data::WriteRequest;
 
 /// A helper can wait for an inode or page lock that the waiting request holds.
 const REFRESH_TIMEOUT: Tunable = Tunable::from_millis(10);
 const MIN_RETRY_DELAY: Tunable = Tunable::from_millis(1);
 /// Each further attempt needs another change of the size.
 const MAX_LOAD_ATTEMPTS: usize = 100;
+/// The thread that is about to raise the size can wait for the page of a READ that waits for it.
+const PENDING_SIZE_TIMEOUT: Duration = Duration::from_millis(500);
+/// The same for an append that is not answered yet, which then drops the pages again.
+const PENDING_REPLY_TIMEOUT: Tunable = Tunable::from_millis(5);
+
+/// A size that the kernel will take whatever has overtaken it, and the end of the wait for that.
+type PendingSize = Option<(u64, Instant)>;
 
 /// What is known of the kernel's size of a regular file.
 #[derive(Clone, Serialize, Deserialize)]
@@ -33,6 +44,13 @@ pub struct KernelSize {
     /// The largest size that it has been given since a helper began to read its size.
     #[serde(skip)]
     recent_size: u64,
+    /// The size that a helper has read last.
+    #[serde(skip)]
+    observed_size: u64,
+    #[serde(skip)]
+    pending_append: PendingSize,
+    #[serde(skip)]
+    pending_notification: PendingSize,
     /// The helper whose SETATTR was answered last.
     #[serde(skip)]
     setattr_thread: Option<u32>,
@@ -43,7 +61,25 @@ pub struct KernelSize {
 
 impl KernelSize {
     pub fn new(max_size: u64) -> Self {
-        Self { max_size, recent_size: 0, setattr_thread: None, lock: Weak::new() }
+        let (recent_size, observed_size, pending_append, pending_notification) = Default::default();
+        let (setattr_thread, lock) = Default::default();
+        Self {
+            max_size,
+            recent_size,
+            observed_size,
+            pending_append,
+            pending_notification,
+            setattr_thread,
+            lock,
+        }
+    }
+
+    fn record_observation(&mut self, size: u64, now: Instant) {
+        (self.observed_size, self.max_size) = (size, size.max(self.recent_size));
+        for pending in [&mut self.pending_append, &mut self.pending_notification] {
+            pending.take_if(|(pending_size, deadline)| *pending_size == size || *deadline <= now);
+            self.max_size = self.max_size.max(pending.map_or(0, |(size, _)| size));
+        }
     }
 }
 
@@ -72,9 +108,53 @@ impl Adapter {
         });
     }
 
-    /// Call before the size for the reply to the SETATTR of the helper `thread_id` is read.
-    pub fn record_helper_setattr(&self, inode: InodeId, thread_id: u32) {
-        self.access_size(inode, |kernel| kernel.setattr_thread = Some(thread_id));
+    /// Call for a request that holds the inode lock.
+    pub fn end_pending_append(&self, inode: InodeId) {
+        self.access_size(inode, |kernel| kernel.pending_append = None);
+    }
+
+    /// The reply to the SETATTR of the helper `caller`.
+    pub async fn answer_helper_setattr(
+        &self,
+        caller: Caller,
+        inode: InodeId,
+    ) -> Result<AttributeReply> {
+        self.end_pending_append(inode);
+        let attributes = self.client.get_attributes(inode).await?;
+        self.prepare_attribute_reply(caller, &attributes.inode).await;
+        self.access_size(inode, |kernel| kernel.setattr_thread = Some(caller.thread_id));
+        let attributes = self.client.get_open_attributes(inode).unwrap_or(attributes);
+        match self.can_expose_padding(&attributes.inode) {
+            true => Err(Errno::WouldBlock.into()),
+            false => Ok(attributes),
+        }
+    }
+
+    /// True if a helper's reply with `inode` can raise the size, instead of lowering it, over padding.
+    pub fn can_expose_padding(&self, inode: &Inode) -> bool {
+        self.is_lowering_size(inode.id)
+            && self.client.find_padding(inode.id).is_some_and(|start| start < inode.size)
+            && self.access_size(inode.id, |kernel| kernel.observed_size < inode.size)
+    }
+
+    /// Raises the kernel's size to `size`.
+    pub async fn notify_size(&self, inode: InodeId, size: u64) -> Result<()> {
+        let deadline = self.client.get_runtime().now() + PENDING_SIZE_TIMEOUT;
+        self.access_size(inode, |kernel| kernel.pending_notification = Some((size, deadline)));
+        self.record_size(inode, size);
+        let result = self.invalidator.raise_size(inode, size).await;
+        // The size can have been read in between.
+        self.record_size(inode, size);
+        self.access_size(inode, |kernel| kernel.pending_notification = None);
+        Ok(result?)
+    }
+
+    /// Drops the pages in `range`, which include the padded one, and waits for their readers.
+    pub async fn drop_padding(&self, inode: InodeId, range: Range<u64>) -> Result<()> {
+        let runtime = self.client.get_runtime();
+        let wait_for_threads = |ids| self.processes.wait_for_progress(runtime, ids);
+        let invalidation = self.invalidator.drop_page_range(inode, range);
+        self.client.drop_padding(inode, invalidation, wait_for_threads).await
     }
 
     /// The kernel applies such a reply even after a notification has raised the size.
@@ -119,12 +199,39 @@ impl Adapter {
         Err(Errno::Io.into())
     }
 
-    /// The kernel derives the `end` of an append from its own size, and then takes it as the new one.
-    pub fn record_append(self: &Arc<Self>, inode: InodeId, end: u64) {
+    /// The kernel derives the `end` of an append from its own size, and takes it as the new one after the
+    /// reply, even if the file ends earlier. So from `drop_pages` until then, no READ may pad a page.
+    pub async fn prepare_append_reply<F: Future<Output = Result<()>>>(
+        self: &Arc<Self>,
+        request: WriteRequest,
+        end: u64,
+        drop_pages: impl Fn() -> F,
+    ) -> Result<()> {
+        let (inode, runtime) = (request.inode, self.client.get_runtime());
+        let replace_pending_append = |timeout| {
+            let pending = (end, runtime.now() + timeout);
+            self.access_size(inode, |kernel| kernel.pending_append.replace(pending))
+        };
+        for _ in 0..MAX_LOAD_ATTEMPTS {
+            replace_pending_append(PENDING_REPLY_TIMEOUT.get_value());
+            self.record_size(inode, end);
+            drop_pages().await?;
+            // Otherwise a READ has stopped waiting. During a cached write it cannot lower the size.
+            if replace_pending_append(PENDING_SIZE_TIMEOUT).is_some()
+                || !request.is_direct()
+                || self.get_max_size(inode) == 0
+            {
+                break;
+            }
+            self.end_pending_append(inode);
+            runtime.sleep(MIN_RETRY_DELAY.get_value()).await;
+        }
+        self.record_size(inode, end);
         if self.client.find_open_size(inode) < Some(end) && !self.is_lowering_size(inode) {
             let adapter = self.clone();
-            self.client.get_runtime().spawn(async move { drop(adapter.lower_size(inode).await) });
+            runtime.spawn(async move { drop(adapter.lower_size(inode).await) });
         }
+        Ok(())
     }
 
     /// Returns when the kernel's size of the open file `inode` does not exceed the client's.
@@ -147,8 +254,11 @@ impl Adapter {
 
     async fn refresh_size(&self, inode: InodeId) {
         let (runtime, mut total_delay) = (self.client.get_runtime(), Duration::ZERO);
+        let can_repeat = |end: std::io::Result<()>| {
+            end.err().is_none_or(|error| error.kind() == ErrorKind::WouldBlock)
+        };
         let start_action =
-            |action| self.coherence.start_file_action(inode.into(), action).map(|end| end.is_ok());
+            |action| self.coherence.start_file_action(inode.into(), action).map(can_repeat);
         let mut setattr_call = None::<Shared<BoxFuture<'static, bool>>>;
         while self.is_kernel_size_larger(inode).await {
             // Writes can overtake each GETATTR, but no SETATTR, which takes the inode lock. While that
@@ -176,15 +286,21 @@ impl Adapter {
         if !self.has_shrunk(inode) {
             return false;
         }
-        self.access_size(inode, |kernel| kernel.recent_size = 0);
+        let has_writer = self.client.is_open_for_writing(inode);
+        self.access_size(inode, |kernel| {
+            kernel.recent_size = 0;
+            kernel.pending_append.take_if(|_| !has_writer);
+        });
+        let now = self.client.get_runtime().now();
         // The kernel now ignores the replies to its earlier requests.
         drop(self.invalidator.drop_attributes(inode));
         let size = Arc::new(OnceLock::<u64>::new());
         let action = HelperAction::ReadSize(size.clone());
         // A mount that has left its mountpoint has no helpers, and relies on its replies.
         drop(self.coherence.start_file_action(inode.into(), action).await);
-        self.access_size(inode, |kernel| {
-            kernel.max_size = size.get().map_or(0, |size| kernel.recent_size.max(*size));
+        self.access_size(inode, |kernel| match size.get() {
+            Some(size) => kernel.record_observation(*size, now),
+            None => kernel.max_size = 0,
         });
         self.has_shrunk(inode)
     }

@@ -35,7 +35,9 @@ mod response;
 mod root_binding;
 mod slow_operations;
 mod snapshot_server;
+mod split_appends;
 mod suspend;
+mod syncfs;
 mod watchdog;
 
 pub use filesystem::RequestHandler;

@@ -194,6 +194,11 @@ impl Host for LinuxHost {
         rustix::fs::access(format!("/proc/{path}"), Access::READ_OK).is_ok()
     }
 
+    fn read_memory(&self, thread_id: ThreadId, address: u64, length: usize) -> Option<Vec<u8>> {
+        let (memory, mut bytes) = (File::open(format!("/proc/{thread_id}/mem")), vec![0; length]);
+        memory.ok()?.read_exact_at(&mut bytes, address).ok().map(|()| bytes)
+    }
+
     fn has_exited(&self, thread_id: ThreadId) -> bool {
         Pid::from_raw(thread_id as i32)
             .is_some_and(|id| getpriority_process(Some(id)) == Err(Errno::SRCH))

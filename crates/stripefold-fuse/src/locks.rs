@@ -1,6 +1,7 @@
 //! File locks.
 
 use std::sync::{Arc, Weak};
+use std::time::Duration;
 
 use stripefold_client::{FileHandle, KernelFiles};
 use stripefold_platform::BoxFuture;
@@ -35,7 +36,20 @@ impl Adapter {
             return Ok(());
         }
         self.client.confirm_open(handle)?;
-        self.refresh_file(inode).await
+        self.refresh_file(inode).await?;
+        self.refresh_other_files().await
+    }
+
+    /// The earlier holders of a lock can have changed any file, and a mapping reads without a request.
+    async fn refresh_other_files(&self) -> Result<()> {
+        let required_count = self.client.get_lock_grant_count();
+        let mut refreshed_count = self.refreshed_grant_count.lock().await;
+        if *refreshed_count < required_count {
+            let count = self.client.get_lock_grant_count();
+            Box::pin(self.poll_files(Duration::ZERO)).await?;
+            *refreshed_count = count;
+        }
+        Ok(())
     }
 
     async fn wait_for_lock(

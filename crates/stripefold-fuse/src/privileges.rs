@@ -78,6 +78,7 @@ impl Adapter {
         mut changes: AttributeChanges,
         has_handle: bool,
     ) -> Result<AttributeReply> {
+        self.end_pending_append(inode);
         if size.is_none() && changes == AttributeChanges::default() {
             changes.should_clear_setid = self.check_empty_change(caller, inode).await?;
         }
@@ -91,7 +92,11 @@ impl Adapter {
             // A later write-back would replace the mtime.
             self.write_back_mappings(inode).await?;
         }
-        self.client.set_attributes(inode, size, changes).await
+        let reply = self.client.set_attributes(inode, size, changes).await?;
+        if size.is_none() {
+            self.announce_growth(inode).await;
+        }
+        Ok(reply)
     }
 
     /// Returns whether a SETATTR without fields clears the setid bits. `chown(-1, -1)` sends one without

@@ -1,6 +1,7 @@
 //! The state of a thread that made a request, which the FUSE protocol does not report.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use libc::c_long;
 use stripefold_coherence::{HelperThread, SystemCall, ThreadId, Threads};
@@ -14,6 +15,8 @@ use crate::kernel::Host;
 const SYSTEM_CALL_POLL_INTERVAL: Tunable = Tunable::from_millis(1);
 /// The kernel sends one INTERRUPT per request, so a later fatal signal is found by polling.
 const SIGNAL_POLL_INTERVAL: Tunable = Tunable::from_millis(100);
+/// A thread can be starved for good, and the memory of its process can be locked.
+const THREAD_TIMEOUT: Duration = Duration::from_secs(1);
 const MAX_YIELD_COUNT: usize = 2;
 const MAX_PROCESS_DEPTH: usize = 1024;
 
@@ -157,6 +160,58 @@ impl ProcessTable {
         }
     }
 
+    /// Returns when each thread has been asleep or has used a CPU, so that none is still preempted at the
+    /// same instruction as at the call.
+    pub async fn wait_for_progress(&self, runtime: &Runtime, thread_ids: Vec<ThreadId>) {
+        let find_run_time = |id| {
+            let status = self.read_file(id, "status")?;
+            find_field(&status, "State:").filter(|state| state.starts_with('R'))?;
+            self.read_file(id, "schedstat")?.split(' ').next()?.parse::<u64>().ok()
+        };
+        let mut threads: Vec<_> =
+            thread_ids.into_iter().filter_map(|id| Some((id, find_run_time(id)?))).collect();
+        let deadline = runtime.now() + THREAD_TIMEOUT;
+        while !threads.is_empty() && runtime.now() < deadline {
+            runtime.sleep(SYSTEM_CALL_POLL_INTERVAL.get_value()).await;
+            threads.retain(|(id, run_time)| find_run_time(*id) == Some(*run_time));
+        }
+    }
+
+    /// The sum of the lengths in the buffers of `call`, a vectored write in which the thread waits.
+    pub async fn read_vector_length(
+        &self,
+        runtime: &Runtime,
+        thread_id: ThreadId,
+        call: &Registers,
+    ) -> Option<u64> {
+        let [_, address, count, ..] = call.arguments;
+        let is_vectored =
+            matches!(call.number, libc::SYS_writev | libc::SYS_pwritev | libc::SYS_pwritev2);
+        if !is_vectored || count > libc::UIO_MAXIOV as u64 {
+            return None;
+        }
+        let (host, length) = (self.host.clone(), count as usize * size_of::<libc::iovec>());
+        // Notifications that wait for the writer's page can fill the pool.
+        let read = async move { Ok(host.read_memory(thread_id, address, length)) };
+        let read = runtime.run_on_thread("fuse-memory", read);
+        let bytes = runtime.run_with_timeout(THREAD_TIMEOUT, read).await.ok()?.ok()??;
+        let mut lengths = bytes.as_chunks().0.iter().skip(1).step_by(2);
+        lengths.try_fold(0_u64, |sum, length| sum.checked_add(u64::from_ne_bytes(*length)))
+    }
+
+    /// The id of the thread's process, and the clock tick at which that started.
+    pub fn read_process_start(&self, thread_id: ThreadId) -> Option<(ThreadId, u64)> {
+        let id = find_field(&self.read_file(thread_id, "status")?, "Tgid:")?.parse().ok()?;
+        // The name before the state can contain any character.
+        let fields = self.read_file(id, "stat")?;
+        Some((id, fields.rsplit_once(") ")?.1.split(' ').nth(19)?.parse().ok()?))
+    }
+
+    /// The clock of [`Self::read_process_start`]. It has 100 ticks per second.
+    pub fn read_clock_tick(&self) -> Option<u64> {
+        self.host.read_proc_file("uptime")?.split(' ').next()?.replace('.', "").parse().ok()
+    }
+
     /// False if the call of the thread uses a directory's attributes only to check permissions.
     pub async fn can_return_times(&self, runtime: &Runtime, thread_id: ThreadId) -> bool {
         self.find_system_call(runtime, thread_id).await.is_none_or(|call| !call.is_plain_walk())
@@ -238,6 +293,7 @@ impl Threads for ProcessTable {
 }
 
 /// The system call in which a thread waits.
+#[derive(Clone, Copy, PartialEq)]
 pub struct Registers {
     pub number: c_long,
     arguments: [u64; 6],
@@ -275,6 +331,11 @@ impl Registers {
     /// The `RWF_*` flags of a write.
     pub fn get_write_flags(&self) -> i32 {
         if self.number == libc::SYS_pwritev2 { self.arguments[5] as i32 } else { 0 }
+    }
+
+    /// The length of a write from one buffer.
+    pub fn get_buffer_length(&self) -> Option<u64> {
+        matches!(self.number, libc::SYS_write | libc::SYS_pwrite64).then_some(self.arguments[2])
     }
 
     fn get_open_flags(&self) -> Option<u64> {

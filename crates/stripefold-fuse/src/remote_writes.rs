@@ -1,22 +1,32 @@
 //! Brings the commits of other mounts into the kernel's pages and size of an open file.
 
 use std::sync::{Arc, Weak};
+use std::time::Duration;
 
+use futures::StreamExt;
 use futures::channel::oneshot;
-use futures::{FutureExt, StreamExt};
 use stripefold_client::{AttributeReply, FileHandle, RevalidationCause};
 use stripefold_protocol::timing::Tunable;
-use stripefold_protocol::{FileKind, Inode, InodeId, Result};
+use stripefold_protocol::{Error, FileKind, Inode, InodeId, Result};
 
 use crate::adapter::Adapter;
 use crate::dispatch::Caller;
 
 const POLL_INTERVAL: Tunable = Tunable::from_millis(500);
 const MAX_CONCURRENT_POLLS: usize = 16;
+/// The kernel writes nothing back during a truncation, which can be waiting for another mount that
+/// is in the same state. So a revocation does not wait for a longer one.
+const TRUNCATION_TIMEOUT: Duration = Duration::from_millis(50);
 
 impl Adapter {
     /// A GETATTR with a handle, which precedes each `read` unless a lease covers the attributes.
-    pub async fn prepare_read(&self, inode: InodeId, handle: FileHandle) -> Result<AttributeReply> {
+    pub async fn prepare_read(
+        &self,
+        caller: Caller,
+        inode: InodeId,
+        handle: FileHandle,
+    ) -> Result<AttributeReply> {
+        self.client.record_reader_thread(inode, caller.thread_id);
         self.revalidate_read(inode, handle).await?;
         self.client.get_read_attributes(handle)
     }
@@ -35,15 +45,22 @@ impl Adapter {
             let adapter =
                 adapter.upgrade().filter(|adapter| adapter.client.has_mapped_pages(inode));
             let Some(adapter) = adapter else { return Box::pin(async {}) };
-            let (runtime, (sender, receiver)) =
-                (adapter.client.get_runtime().clone(), oneshot::channel());
+            let (client, (sender, mut receiver)) = (adapter.client.clone(), oneshot::channel());
             // It continues after the caller's timeout. The calls fail only after the unmount.
-            runtime.spawn(async move {
+            client.get_runtime().spawn(async move {
                 // The notification would write one page at a time.
                 drop(adapter.write_back_mappings(inode).await);
                 drop(sender.send(adapter.reload_file(inode).await));
             });
-            Box::pin(receiver.map(drop))
+            Box::pin(async move {
+                let (runtime, interval) = (client.get_runtime(), TRUNCATION_TIMEOUT / 5);
+                let start = runtime.now();
+                while runtime.run_with_timeout(interval, &mut receiver).await.is_err()
+                    && (client.find_truncation_start(inode))
+                        .is_none_or(|time| runtime.now() - time.max(start) < TRUNCATION_TIMEOUT)
+                {
+                }
+            })
         });
     }
 
@@ -54,24 +71,35 @@ impl Adapter {
             loop {
                 runtime.sleep(POLL_INTERVAL.get_value()).await;
                 let Some(adapter) = Weak::upgrade(&adapter) else { return };
-                futures::stream::iter(
-                    adapter.client.list_files_with_readers(POLL_INTERVAL.get_value()),
-                )
-                .for_each_concurrent(MAX_CONCURRENT_POLLS, |inode| adapter.poll_file(inode))
-                .await;
+                drop(adapter.poll_files(POLL_INTERVAL.get_value()).await);
             }
         });
     }
 
-    async fn poll_file(&self, inode: InodeId) {
-        let poll = async {
-            self.client.lease_mapped_pages(inode).await?;
-            self.client.revalidate_data(inode, RevalidationCause::Timer).await?;
-            self.refresh_file(inode).await
+    /// Refreshes the files that have been open for `min_duration`. Fails if the cluster does not answer.
+    pub async fn poll_files(&self, min_duration: Duration) -> Result<()> {
+        let poll_file = |inode| async move {
+            let result = self.poll_file(inode).await;
+            result.or_else(|error| {
+                tracing::debug!(%inode, %error, "cannot revalidate an open file");
+                if matches!(error, Error::Timeout | Error::Unavailable(_)) {
+                    Err(error)
+                } else {
+                    Ok(())
+                }
+            })
         };
-        if let Err(error) = poll.await {
-            tracing::debug!(%inode, %error, "cannot revalidate an open file");
-        }
+        futures::stream::iter(self.client.list_files_with_readers(min_duration))
+            .map(poll_file)
+            .buffer_unordered(MAX_CONCURRENT_POLLS)
+            .fold(Ok(()), |first, next| async { first.and(next) })
+            .await
+    }
+
+    async fn poll_file(&self, inode: InodeId) -> Result<()> {
+        self.client.lease_mapped_pages(inode).await?;
+        self.client.revalidate_data(inode, RevalidationCause::Timer).await?;
+        self.refresh_file(inode).await
     }
 
     /// Like [`Self::reload_file`], but keeps pages that are current.
@@ -110,9 +138,11 @@ impl Adapter {
         }
         // At a new mtime the kernel would drop all pages, even those that a direct read is filling. It
         // passes a reply that an invalidation has overtaken only to `stat`.
-        if (is_awaited || !is_lowering && self.client.has_mapped_pages(inode.id))
-            && !self.coherence.is_refreshing_helper(caller.thread_id)
-        {
+        let should_be_ignored = match self.coherence.is_refreshing_helper(caller.thread_id) {
+            true => self.can_expose_padding(inode),
+            false => is_awaited || !is_lowering && self.client.has_mapped_pages(inode.id),
+        };
+        if should_be_ignored {
             drop(self.invalidator.drop_attributes(inode.id));
         }
     }
@@ -129,15 +159,8 @@ impl Adapter {
     /// not, because the kernel ignores one that a notification has overtaken.
     pub async fn raise_size(&self, inode: InodeId) -> Result<()> {
         let Some(growth) = self.client.find_growth(inode) else { return Ok(()) };
-        self.invalidator.drop_page_range(inode, growth.start..u64::MAX).await?;
-        let raise = |size| async move {
-            self.wait_for_helper_setattr(inode).await;
-            self.record_size(inode, size);
-            self.invalidator.raise_size(inode, size).await?;
-            // The size can have been read in between.
-            self.record_size(inode, size);
-            Ok(())
-        };
-        self.client.raise_kernel_size(inode, growth.end, raise).await
+        self.drop_padding(inode, growth.start..u64::MAX).await?;
+        self.wait_for_helper_setattr(inode).await;
+        self.client.raise_kernel_size(inode, growth.end, |size| self.notify_size(inode, size)).await
     }
 }

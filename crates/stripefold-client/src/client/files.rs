@@ -10,7 +10,7 @@ use rustc_hash::FxHashMap;
 use scopeguard::ScopeGuard;
 use stripefold_platform::Instant;
 use stripefold_protocol::metadata::AttributeChanges;
-use stripefold_protocol::{Errno, FileKind, Inode, InodeId, Permission, Result};
+use stripefold_protocol::{Errno, Error, FileKind, Inode, InodeId, Permission, Result};
 
 use super::Client;
 use super::growth::Padding;
@@ -196,6 +196,24 @@ impl Client {
     pub fn is_open_for_writing(&self, inode: InodeId) -> bool {
         let open = self.0.open_inodes.find(inode);
         open.is_some_and(|open| open.writable_handle_count.load(Ordering::SeqCst) > 0)
+    }
+
+    /// Commits all changes so far.
+    pub async fn save_all(&self) -> Result<()> {
+        self.0.files.flush_all().await.and(self.0.metadata.sync_logs().await)
+    }
+
+    /// The cause of the last loss of acknowledged writes since the previous call.
+    pub fn take_loss(&self) -> Option<Error> {
+        self.0.files.take_failure()
+    }
+
+    /// True if a file that has lost writes is still open for writing.
+    pub fn has_failed_writer(&self) -> bool {
+        self.0.open_inodes.list_all().iter().any(|open| {
+            self.is_open_for_writing(open.id)
+                && self.0.files.reopen(open.id).is_some_and(|file| file.has_lost_writes())
+        })
     }
 
     /// Updates the file's atime in the background, by the rules of `relatime`.

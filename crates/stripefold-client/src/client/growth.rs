@@ -7,7 +7,8 @@
 use std::ops::Range;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::SeqCst};
 
-use stripefold_platform::Runtime;
+use parking_lot::Mutex;
+use stripefold_platform::{Instant, Runtime};
 use stripefold_protocol::timing::Tunable;
 use stripefold_protocol::{InodeId, Result};
 
@@ -15,19 +16,32 @@ use super::Client;
 
 /// A notification that has raised the size can wait for a page whose write-back the truncation suspends.
 const SIZE_LOCK_TIMEOUT: Tunable = Tunable::from_secs(1);
+const MAX_READER_THREAD_COUNT: usize = 64;
 
 /// Where the kernel's cached pages of an open file can be padded.
+#[derive(Default)]
 pub(super) struct Padding {
     /// The kernel's size is at least this, and no padding starts below it.
     start: AtomicU64,
     has_readers: AtomicBool,
     /// Keeps a notification from raising the size after a truncation has lowered it.
     size_lock: tokio::sync::Mutex<()>,
+    truncation_start: Mutex<Option<Instant>>,
+    /// The threads that have last opened or read the file, oldest first.
+    reader_threads: Mutex<Vec<u32>>,
+    /// Counts the padded pages that the kernel has been given. The first is from before the open.
+    page_count: AtomicU64,
+    /// No reader holds one of this many pages any more.
+    released_page_count: AtomicU64,
 }
 
 impl Padding {
     pub fn new(size: u64) -> Self {
-        Self { start: size.into(), has_readers: false.into(), size_lock: Default::default() }
+        Self { start: size.into(), page_count: 1.into(), ..Self::default() }
+    }
+
+    pub fn record_padded_page(&self) {
+        self.page_count.fetch_add(1, SeqCst);
     }
 
     pub fn record_reader(&self) {
@@ -63,6 +77,8 @@ impl Padding {
         size: u64,
         truncation: impl Future<Output = Result<()>>,
     ) -> Result<()> {
+        *self.truncation_start.lock() = Some(runtime.now());
+        scopeguard::defer!(*self.truncation_start.lock() = None);
         let _size_lock =
             runtime.run_with_timeout(SIZE_LOCK_TIMEOUT.get_value(), self.size_lock.lock()).await;
         truncation.await.map(|()| self.record_truncation(size))
@@ -70,6 +86,41 @@ impl Padding {
 }
 
 impl Client {
+    /// The start of the running truncation of the open file `inode`.
+    pub fn find_truncation_start(&self, inode: InodeId) -> Option<Instant> {
+        *self.0.open_inodes.find(inode)?.padding.truncation_start.lock()
+    }
+
+    /// The thread `thread_id` can read the kernel's pages of the open file `inode`.
+    pub fn record_reader_thread(&self, inode: InodeId, thread_id: u32) {
+        let Some(open) = self.0.open_inodes.find(inode) else { return };
+        let mut threads = open.padding.reader_threads.lock();
+        threads.retain(|id| *id != thread_id);
+        if threads.len() == MAX_READER_THREAD_COUNT {
+            threads.remove(0);
+        }
+        threads.push(thread_id);
+    }
+
+    /// Runs `invalidation`, which drops the padded page of `inode`. A `read` takes its pages before it
+    /// reads the size, so `wait_for_threads` then gets the threads that can still hold that page.
+    pub async fn drop_padding<F: Future<Output = ()>>(
+        &self,
+        inode: InodeId,
+        invalidation: impl Future<Output = std::io::Result<()>>,
+        wait_for_threads: impl FnOnce(Vec<u32>) -> F,
+    ) -> Result<()> {
+        let Some(open) = self.0.open_inodes.find(inode) else { return Ok(invalidation.await?) };
+        let (padding, dropped_count) = (&open.padding, open.padding.page_count.load(SeqCst));
+        invalidation.await?;
+        if padding.released_page_count.load(SeqCst) < padding.page_count.load(SeqCst) {
+            let threads = padding.reader_threads.lock().clone();
+            wait_for_threads(threads).await;
+            padding.released_page_count.fetch_max(dropped_count, SeqCst);
+        }
+        Ok(())
+    }
+
     /// Where padding can start, if the kernel can have loaded pages of the open file `inode`.
     pub fn find_padding(&self, inode: InodeId) -> Option<u64> {
         let open = self.0.open_inodes.find(inode)?;
@@ -110,8 +161,9 @@ impl Client {
 
     /// The kernel no longer has a page whose padding starts below `new_size`.
     pub fn confirm_growth(&self, inode: InodeId, new_size: u64) {
-        if let Some(open) = self.0.open_inodes.find(inode) {
-            open.padding.record_min_size(new_size);
+        if let Some((open, size)) = self.0.open_inodes.find(inode).zip(self.find_open_size(inode)) {
+            // An append can end beyond the file, whose last page is then padded again.
+            open.padding.record_min_size(new_size.min(size));
         }
     }
 }

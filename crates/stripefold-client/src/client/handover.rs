@@ -54,7 +54,7 @@ impl Client {
     pub async fn commit_changes(&self) -> Result<()> {
         // A fenced client has reported that it can commit nothing.
         let is_fenced = self.find_fence().is_some();
-        let result = self.0.files.flush_all().await.and(self.0.metadata.sync_logs().await);
+        let result = self.save_all().await;
         if is_fenced { Ok(()) } else { result }
     }
 

@@ -1,6 +1,7 @@
 //! `flock`, POSIX and open file description locks.
 
 use std::sync::Arc;
+use std::sync::atomic::Ordering::SeqCst;
 
 use stripefold_protocol::metadata::{FileLock, LockClass, LockMode, LockRequestKind};
 use stripefold_protocol::{Errno, Error, InodeId, Result};
@@ -21,6 +22,11 @@ impl Client {
     pub fn list_mapped_files(&self) -> Vec<InodeId> {
         let ids = self.0.open_inodes.list_all().into_iter().map(|inode| inode.id);
         ids.filter(|id| self.find_mapped_size(*id).is_some()).collect()
+    }
+
+    /// Grows before a lock is taken that another client can have held since this one.
+    pub fn get_lock_grant_count(&self) -> u64 {
+        self.0.locks.grant_count.load(SeqCst)
     }
 
     /// Fails with `WouldBlock` on a conflict.

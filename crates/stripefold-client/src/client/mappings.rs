@@ -10,7 +10,7 @@ use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize, Ordering::SeqCst};
 use bytes::Bytes;
 use futures::FutureExt;
 use parking_lot::Mutex;
-use stripefold_protocol::{Inode, InodeId, Result};
+use stripefold_protocol::{Error, Inode, InodeId, Result};
 use tokio::sync::RwLock;
 
 use super::Client;
@@ -182,6 +182,7 @@ impl Client {
     ) -> Result<Bytes> {
         let handle = self.get_handle(handle)?;
         handle.inode.padding.record_reader();
+        self.record_reader_thread(handle.inode.id, thread_id);
         let range = offset..offset.saturating_add(length as u64);
         handle.inode.mappings.begin_load(thread_id, range.clone());
         if handle.inode.mappings.is_mappable() {
@@ -195,6 +196,7 @@ impl Client {
             if !handle.inode.mappings.record_load(&range).await {
                 if data.len() < length {
                     handle.inode.padding.record_max_size(offset + data.len() as u64);
+                    handle.inode.padding.record_padded_page();
                 }
                 if handle.inode.mappings.is_mappable() {
                     self.0.page_bases.record_load(handle.inode.id, data_version, offset, &data);
@@ -214,6 +216,7 @@ impl Client {
         let open = self.get_handle(handle)?;
         let data_version = open.file.get_data_version();
         open.inode.mappings.record_page();
+        open.inode.padding.record_padded_page();
         self.write(handle, offset, data).await?;
         self.0.page_bases.record_write(open.inode.id, Some(data_version), offset, data);
         Ok(())
@@ -232,6 +235,11 @@ impl Client {
             handle.file.record_lost_stores(&error);
         }
         Ok(())
+    }
+
+    /// Fails each open descriptor as after a failed commit, for bytes that a call has acknowledged.
+    pub fn record_lost_write(&self, handle: FileHandle, error: &Error) -> Result<()> {
+        self.get_handle(handle).map(|handle| handle.file.record_lost_stores(error))
     }
 
     async fn buffer_pages(&self, handle: &OpenHandle, offset: u64, data: &[u8]) -> Result<()> {

@@ -186,11 +186,10 @@ impl Client {
         self.0.metadata.get_cache_bytes()
     }
 
-    /// `syncfs`: commits all changes so far. Reports once that earlier ones were lost.
+    /// Commits all changes so far. Reports once that earlier ones were lost.
     pub async fn sync_all(&self) -> Result<()> {
-        let result = self.0.files.flush_all().await;
-        let result = result.and(self.0.metadata.sync_logs().await);
-        self.0.files.take_failure().map_or(result, Err)
+        let result = self.save_all().await;
+        self.take_loss().map_or(result, Err)
     }
 
     /// Commits all files and closes the sessions.

@@ -56,6 +56,7 @@ pub(crate) struct Locks {
     /// completed save, and that of the last one with the stores to mappings.
     last_saves: tokio::sync::Mutex<[u64; 2]>,
     started_save_count: AtomicU64,
+    pub grant_count: AtomicU64,
     /// No grant shrinks while this is held for writing.
     pub return_gate: Arc<tokio::sync::RwLock<()>>,
 }
@@ -71,7 +72,7 @@ pub(crate) struct InodeLocks {
 impl Locks {
     pub fn new(metadata: Arc<Metadata>, files: Files) -> Arc<Self> {
         let (kernel, inodes, polled_sessions, return_gate) = Default::default();
-        let (last_saves, started_save_count) = Default::default();
+        let (last_saves, started_save_count, grant_count) = Default::default();
         let locks = Arc::new(Self {
             metadata,
             files,
@@ -80,6 +81,7 @@ impl Locks {
             polled_sessions,
             last_saves,
             started_save_count,
+            grant_count,
             return_gate,
         });
         locks.metadata.spawn_background(locks.clone().reclaim_expired_locks());

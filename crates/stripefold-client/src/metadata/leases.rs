@@ -148,7 +148,7 @@ impl Metadata {
                 if let LeaseKey::Contents(id) = revocation.key
                     && let Some(invalidate_pages) = metadata.page_cache.invalidation.get()
                 {
-                    // Two mounts can wait for each other, if each is truncating the file.
+                    // The kernel can be waiting for a READ or WRITE that the storage nodes delay.
                     let timeout = metadata.cluster.get_settings().lease_term / 2;
                     drop(
                         metadata

@@ -2,7 +2,7 @@
 
 use std::fs::{self, File};
 use std::io::{ErrorKind, Read, Write};
-use std::os::unix::fs::{FileExt, MetadataExt, OpenOptionsExt, PermissionsExt};
+use std::os::unix::fs::{FileExt, MetadataExt, PermissionsExt};
 use std::path::Path;
 use std::sync::Mutex;
 use std::sync::atomic::AtomicUsize;
@@ -11,7 +11,7 @@ use std::thread;
 use std::time::{Duration, Instant};
 
 use super::support::*;
-use crate::harness::{TestCluster, run_known_issue, wait_until};
+use crate::harness::{TestCluster, wait_until};
 
 /// Runs `scenario` with a new directory as each mount sees it: first in fresh directories, which
 /// are leased, and then repeatedly in one directory, which loses its leases.
@@ -160,20 +160,18 @@ fn read_ends_at_the_remote_truncation_of_a_file_that_is_being_written() {
 }
 
 #[test]
-fn known_issue_sometimes_concurrent_readers_of_a_growing_file_see_neither_padding_nor_an_old_size()
-{
+fn concurrent_readers_of_a_growing_file_see_neither_padding_nor_an_old_size() {
     let cluster = TestCluster::start();
     let [a, b] = cluster.get_mounts();
     let saved_length = std::sync::atomic::AtomicUsize::new(0);
     let order = std::sync::atomic::Ordering::SeqCst;
     save_file(a.join("log"), b"").unwrap();
-    let padded_read_count = AtomicUsize::new(0);
     let read = |_, _| {
         let min_length = saved_length.load(order);
         let mut data = vec![0; 1 << 20];
         let length = File::open(b.join("log")).unwrap().read(&mut data).unwrap();
         assert!(length >= min_length, "read {length} of {min_length} saved bytes");
-        padded_read_count.fetch_add(data[..length].contains(&0).into(), order);
+        assert!(!data[..length].contains(&0), "read zeros in {length} bytes");
     };
     repeat_during(4, read, || {
         for mount in [&a, &a, &b].into_iter().cycle().take(1000) {
@@ -183,7 +181,6 @@ fn known_issue_sometimes_concurrent_readers_of_a_growing_file_see_neither_paddin
             saved_length.fetch_add(100, order);
         }
     });
-    run_known_issue("read zeros", || assert_eq!(padded_read_count.load(order), 0, "read zeros"));
 }
 
 #[test]
@@ -544,27 +541,6 @@ fn sendfile_is_current_after_a_read_through_a_direct_descriptor() {
         file.read_exact_at(&mut [0], 0).unwrap();
         assert_eq!(splice_file(&file), vec![value; value.into()]);
     }
-}
-
-#[test]
-fn known_issue_sometimes_appends_are_atomic_after_fcntl_has_set_the_flag() {
-    const RECORD_LENGTH: usize = 3000;
-    let cluster = TestCluster::start();
-    let paths = cluster.get_mounts().map(|mount| mount.join("log"));
-    let append_records = |index: usize| {
-        let mut options = File::options();
-        options.read(true).write(true).create(true).custom_flags(libc::O_DSYNC);
-        let mut file = options.open(&paths[index]).unwrap();
-        rustix::fs::fcntl_setfl(&file, rustix::fs::OFlags::APPEND).unwrap();
-        (0..50).for_each(|_| file.write_all(&[index as u8; RECORD_LENGTH]).unwrap());
-    };
-    run_concurrently(|| append_records(0), || append_records(1));
-    let content = fs::read(&paths[0]).unwrap();
-    assert_eq!(content.len(), 100 * RECORD_LENGTH);
-    let is_whole = |record: &[u8]| record == [record[0]; RECORD_LENGTH];
-    run_known_issue("torn record", || {
-        assert!(content.chunks(RECORD_LENGTH).all(is_whole), "torn record")
-    });
 }
 
 #[test]

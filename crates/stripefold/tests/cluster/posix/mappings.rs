@@ -5,6 +5,7 @@ use std::os::unix::fs::{FileExt, MetadataExt, OpenOptionsExt, PermissionsExt};
 use std::os::unix::process::CommandExt;
 use std::path::Path;
 use std::process::Command;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 use rustix::fs::{FallocateFlags, SeekFrom};
 
@@ -176,12 +177,13 @@ fn killed_mount_exits_while_an_invalidation_waits_for_a_page_needs_root() {
     // The mount is a child of `unshare` in the mode `pid-namespace`.
     let children = fs::read_to_string(format!("/proc/{0}/task/{0}/children", mount_id.unwrap()));
     let process_ids = format!("{} {}", mount_id.unwrap(), children.unwrap_or_default());
+    let is_killed = AtomicBool::new(false);
     std::thread::scope(|scope| {
         let reader = scope.spawn(|| file.read_at(&mut [0], 4 << 20));
         // Each commit of the other mount makes this one drop its pages.
         scope.spawn(|| {
             let remote_file = open_read_write(b.join("file"));
-            while file.metadata().is_ok() {
+            while !is_killed.load(Relaxed) && file.metadata().is_ok() {
                 remote_file.set_len(8 << 20).unwrap();
                 std::thread::sleep(std::time::Duration::from_millis(100));
             }
@@ -198,6 +200,7 @@ fn killed_mount_exits_while_an_invalidation_waits_for_a_page_needs_root() {
         };
         // Only the kill ends the other threads, also after a timeout.
         let result = std::panic::catch_unwind(std::panic::AssertUnwindSafe(wait_for_invalidation));
+        is_killed.store(true, Relaxed);
         cluster.kill_process("mount-0");
         result.unwrap();
         reader.join().unwrap().unwrap_err();
@@ -297,20 +300,42 @@ fn known_issue_stores_after_the_last_close_are_saved_or_refused_needs_root() {
     let cluster = TestCluster::start();
     let [a, b] = cluster.get_mounts();
     run_cli_script(&a, "mkdir limited; stripefold quota set limited --bytes 64KiB");
-    let (file, mapping) = create_mapped_file(&a.join("limited/file"), 4 << 20);
-    if close_file(file).is_err() {
-        return;
-    }
-    mapping.store_bytes(0, &vec![1; 4 << 20]);
-    drop(mapping);
+    // A refusal can be an error of any of these calls, or `SIGBUS`.
+    let program = "import ctypes, os
+libc, length = ctypes.CDLL(None), 4 << 20
+libc.mmap.restype = ctypes.c_void_p
+file = os.open('limited/file', os.O_RDWR | os.O_CREAT)
+os.ftruncate(file, length)
+address = ctypes.c_void_p(libc.mmap(None, length, 3, 1, file, ctypes.c_long(0)))
+os.close(file)
+ctypes.memset(address, 1, length)
+assert libc.munmap(address, length) == 0";
+    let status = Command::new("python3").args(["-c", program]).current_dir(a).status().unwrap();
     std::thread::sleep(std::time::Duration::from_secs(3));
     let content = fs::read(b.join("limited/file")).unwrap();
-    assert!(!content.contains(&0), "no call has reported the loss");
+    assert!(!status.success() || !content.contains(&0), "no call has reported the loss");
 }
 
 #[test]
-#[should_panic(expected = "stale mapping")]
-fn known_issue_lock_of_another_file_refreshes_a_read_only_mapping() {
+fn syncfs_reports_a_loss_once_to_each_earlier_process_needs_root_needs_host_needs_linux_6_18() {
+    require_root();
+    let cluster = TestCluster::start();
+    let mount = cluster.get_mountpoint(0);
+    run_cli_script(&mount, "mkdir limited; stripefold quota set limited --bytes 64KiB");
+    let (file, mapping) = create_mapped_file(&mount.join("limited/file"), 4 << 20);
+    mapping.store_bytes(0, &vec![1; 4 << 20]);
+    mapping.sync_pages().unwrap_err();
+    let sync_in_new_process = || Command::new("sync").arg("-f").arg(&mount).status().unwrap();
+    assert!(!sync_in_new_process().success());
+    assert_errno(rustix::fs::syncfs(&file), libc::EDQUOT);
+    rustix::fs::syncfs(&file).unwrap();
+    // The start of a process is known to 10 ms.
+    std::thread::sleep(std::time::Duration::from_millis(30));
+    assert!(sync_in_new_process().success());
+}
+
+#[test]
+fn lock_of_another_file_refreshes_a_read_only_mapping() {
     let cluster = TestCluster::start();
     let [a, b] = cluster.get_mounts();
     save_file(b.join("data"), [0]).unwrap();
@@ -327,4 +352,22 @@ fn known_issue_lock_of_another_file_refreshes_a_read_only_mapping() {
         let _lock = lock_file(&a);
         assert_eq!(mapping.load_bytes(0, 1), [value], "stale mapping");
     }
+}
+
+#[test]
+fn truncations_of_a_file_that_two_mounts_map_do_not_wait_for_each_other() {
+    let configuration = TestCluster::configure().with_setting("lease_term=60s");
+    let cluster = configuration.with_setting("session_timeout=120s").start();
+    let paths = cluster.get_mounts().map(|mount| mount.join("file"));
+    let files = paths.each_ref().map(|path| create_mapped_file(path, PAGE_LENGTH));
+    for round in 1..=20 {
+        let truncate_file =
+            |index: usize| files[index].0.set_len((round + index + 5000) as u64).unwrap();
+        (0..2).for_each(|index| files[index].1.store_bytes(index, &[round as u8]));
+        let start = std::time::Instant::now();
+        run_concurrently(|| truncate_file(0), || truncate_file(1));
+        assert!(start.elapsed().as_secs() < 30, "a revocation has timed out");
+    }
+    files.iter().for_each(|(file, _)| file.sync_all().unwrap());
+    assert_eq!(fs::read(&paths[0]).unwrap()[..2], [20, 20]);
 }

@@ -3,6 +3,7 @@
 mod access_paths;
 mod access_times;
 mod acls;
+mod appends;
 mod coherence;
 mod conformance;
 mod containers;

@@ -1,0 +1,68 @@
+//! Appends that the kernel splits, or places at an outdated end of the file.
+
+use std::fs::{self, File};
+use std::io::{IoSlice, Write};
+use std::os::unix::fs::OpenOptionsExt;
+
+use rustix::fs::OFlags;
+use rustix::io::ReadWriteFlags;
+
+use super::support::*;
+use crate::harness::TestCluster;
+
+const RECORD_LENGTH: usize = 3000;
+
+/// Appends from two mounts through `O_RDWR` descriptors, beside a reader.
+fn check_records(append_record: impl Fn(&File, &[u8]) + Sync) {
+    let cluster = TestCluster::start();
+    let paths = cluster.get_mounts().map(|mount| mount.join("log"));
+    save_file(&paths[0], b"").unwrap();
+    let append_records = |index: usize| {
+        let mut options = File::options();
+        let file = options.read(true).write(true).custom_flags(libc::O_DSYNC).open(&paths[index]);
+        let file = file.unwrap();
+        (0..50).for_each(|_| append_record(&file, &[index as u8; RECORD_LENGTH]));
+    };
+    repeat_during(
+        1,
+        |_, _| _ = fs::read(&paths[0]).unwrap(),
+        || _ = run_concurrently(|| append_records(0), || append_records(1)),
+    );
+    let content = fs::read(&paths[0]).unwrap();
+    assert_eq!(content.len(), 100 * RECORD_LENGTH);
+    let is_whole = |record: &[u8]| record == [record[0]; RECORD_LENGTH];
+    assert!(content.chunks(RECORD_LENGTH).all(is_whole), "torn record");
+}
+
+#[test]
+fn split_append_is_atomic_after_fcntl_has_set_the_flag() {
+    check_records(|mut file, record| {
+        rustix::fs::fcntl_setfl(file, OFlags::APPEND).unwrap();
+        file.write_all(record).unwrap();
+    });
+}
+
+#[test]
+fn split_append_is_atomic_with_the_flag_of_pwritev2() {
+    check_records(|file, record| {
+        let buffers = [&record[..100], &record[100..]].map(IoSlice::new);
+        let length = rustix::io::pwritev2(file, &buffers, 0, ReadWriteFlags::APPEND);
+        assert_eq!(length, Ok(RECORD_LENGTH));
+    });
+}
+
+#[test]
+fn append_that_a_limit_ends_at_a_page_boundary_is_saved() {
+    let cluster = TestCluster::start();
+    let [a, b] = cluster.get_mounts();
+    save_file(a.join("log"), [1; 4000]).unwrap();
+    let program = "import fcntl, os, resource
+file = os.open('log', os.O_RDWR)
+fcntl.fcntl(file, fcntl.F_SETFL, os.O_APPEND)
+resource.setrlimit(resource.RLIMIT_FSIZE, (4096, 4096))
+print(os.write(file, bytes(200)), os.fstat(file).st_size)
+os.close(file)";
+    let mut command = std::process::Command::new("python3");
+    assert_eq!(capture_output(command.args(["-c", program]).current_dir(a)), "96 4096");
+    assert_eq!(fs::read(b.join("log")).unwrap().len(), 4096);
+}

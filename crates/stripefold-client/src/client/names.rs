@@ -261,7 +261,8 @@ impl Client {
         if let Some(logged) = metadata.log_create(directory, name, &inode, is_excluding) {
             return Ok(logged);
         }
-        let is_write_lease_requested = metadata.is_write_back_enabled();
+        let is_write_lease_requested =
+            inode.kind == FileKind::Directory && metadata.can_use_write_lease(directory);
         let create_operation = || match (name.clone(), inode.clone()) {
             (name, inode) if inode.kind == FileKind::Directory => {
                 Operation::MakeDirectory { directory, name, inode, is_write_lease_requested }

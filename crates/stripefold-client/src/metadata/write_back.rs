@@ -15,6 +15,12 @@ impl Metadata {
             && !self.cluster.get_rpc().get_scope().needs_capabilities()
     }
 
+    pub fn can_use_write_lease(self: &Arc<Self>, directory: InodeId) -> bool {
+        self.is_write_back_enabled()
+            && self
+                .access_cache(directory.get_shard(), |cache| cache.can_use_write_lease(directory))
+    }
+
     /// A new name can announce that the preceding changes are done, so it must not outlive them.
     fn can_log_new_name(self: &Arc<Self>, partition: Partition, is_excluding: bool) -> bool {
         let Partition { directory, shard, .. } = partition;

@@ -6,6 +6,7 @@ mod renames;
 mod scenarios;
 mod workload;
 
+use std::ops::Range;
 use std::time::Duration;
 
 use stripefold_sim::counters::CounterTotals;
@@ -33,18 +34,22 @@ fn get_seed_count(default_count: u64) -> u64 {
 }
 
 fn run_seeds(default_count: u64, plan: Plan) -> Vec<Statistics> {
+    run_seed_range(0..get_seed_count(default_count), plan)
+}
+
+fn run_seed_range(seeds: Range<u64>, plan: Plan) -> Vec<Statistics> {
     let run = |seed| {
         let plan = vary_plan(seed, plan);
         eprintln!("seed {seed} of {plan:?}");
         Simulation::new(seed).run(|world| run_workload(world, plan))
     };
-    (0..get_seed_count(default_count)).map(run).collect()
+    seeds.map(run).collect()
 }
 
 #[test]
 fn healthy_mounts_wait_for_no_timeout_and_answer_from_the_kernel() {
     let counters = CounterTotals::default();
-    for statistics in metrics::with_local_recorder(&counters, || run_seeds(6, HEALTHY)) {
+    for statistics in metrics::with_local_recorder(&counters, || run_seeds(12, HEALTHY)) {
         let Statistics { longest_call, stat_count, cached_stat_count } = statistics;
         assert!(longest_call < LEASE_TERM / 4, "[stall] a call took {longest_call:?}");
         assert!(
@@ -60,7 +65,7 @@ fn healthy_mounts_wait_for_no_timeout_and_answer_from_the_kernel() {
 #[test]
 fn hidden_callers_wait_for_no_timeout() {
     use Visibility::*;
-    for (visibility, seed_count) in [(UnknownSystemCalls, 3), (Mixed, 2)] {
+    for (visibility, seed_count) in [(UnknownSystemCalls, 6), (Mixed, 4)] {
         let kernel = KernelOptions { visibility, ..HEALTHY.kernel };
         for Statistics { longest_call, .. } in run_seeds(seed_count, Plan { kernel, ..HEALTHY }) {
             assert!(
@@ -84,21 +89,37 @@ fn starved_threads_of_a_mount_that_is_cut_off_restore_no_stale_name() {
 }
 
 #[test]
+fn starved_threads_restore_no_stale_name_in_seeds_12_to_23() {
+    run_seed_range(12..24, Plan { kernel: STARVED, ..HEALTHY });
+}
+
+#[test]
+fn starved_threads_of_a_mount_that_is_cut_off_restore_no_stale_name_in_seeds_12_to_23() {
+    run_seed_range(12..24, Plan { kernel: STARVED, has_partitions: true, ..HEALTHY });
+}
+
+#[test]
 fn kernel_of_a_stopped_mount_gives_no_stale_answer() {
-    run_seeds(6, Plan { has_pauses: true, ..HEALTHY });
+    run_seeds(12, Plan { has_pauses: true, ..HEALTHY });
+}
+
+fn run_starved_seeds(visibility: Visibility) {
+    run_seeds(6, Plan { kernel: KernelOptions { visibility, ..STARVED }, ..HEALTHY });
+}
+
+#[test]
+fn missing_knowledge_of_calls_gives_no_stale_answer() {
+    [Visibility::NoSystemCalls, Visibility::Lost].into_iter().for_each(run_starved_seeds);
 }
 
 #[test]
 fn missing_knowledge_of_threads_gives_no_stale_answer() {
-    use Visibility::*;
-    for visibility in [NoSystemCalls, Lost, Hidden, OtherNamespace] {
-        run_seeds(3, Plan { kernel: KernelOptions { visibility, ..STARVED }, ..HEALTHY });
-    }
+    [Visibility::Hidden, Visibility::OtherNamespace].into_iter().for_each(run_starved_seeds);
 }
 
 #[test]
 fn kernel_without_expiry_gives_no_stale_answer() {
-    run_seeds(3, Plan { kernel: KernelOptions { can_expire: false, ..STARVED }, ..HEALTHY });
+    run_seeds(6, Plan { kernel: KernelOptions { can_expire: false, ..STARVED }, ..HEALTHY });
 }
 
 fn check_defect_is_caught(defect: Defect, visibility: Visibility) {

@@ -106,12 +106,18 @@ fn known_issue_sometimes_fatal_signal_ends_a_create_that_starts_together_with_an
         .start();
     let directory = cluster.get_mountpoint(0).join("directory");
     fs::create_dir(&directory).unwrap();
-    warm_caches(|| assert!(list_names(&directory).is_empty()));
-    METADATA_NODES.iter().for_each(|name| cluster.pause_process(name));
     let [mut lock_holder, mut queued] = ["first", "second"].map(|name| {
-        thread::sleep(Duration::from_millis(50));
-        Command::new("mkdir").arg(directory.join(name)).spawn().unwrap()
+        let script = format!("set -o noclobber; read || true; : > {:?}", directory.join(name));
+        build_shell_command("/".as_ref(), &script).stdin(Stdio::piped()).spawn().unwrap()
     });
+    for _ in 0..10 {
+        warm_caches(|| assert!(!directory.join("absent").exists()));
+    }
+    METADATA_NODES.iter().for_each(|name| cluster.pause_process(name));
+    for child in [&mut lock_holder, &mut queued] {
+        child.stdin = None;
+        thread::sleep(Duration::from_millis(50));
+    }
     let has_exited = exits_during_outage(&cluster, &mut queued);
     assert!(lock_holder.wait().unwrap().success());
     let symptom = "the killed process waits for the directory lock";

@@ -180,6 +180,8 @@ async fn verify_all_mounts(
         let warm_mount = client.mount.lock().take().filter(|mount| !has_lost_changes(mount));
         if let Some(warm_mount) = warm_mount.filter(|_| client.machine.is_running()) {
             verify_workloads(load, &warm_mount).await;
+            // Its kernel would keep removed inodes pinned. The deletion now meets a silent owner.
+            client.machine.kill();
         }
     }
     mount

@@ -241,15 +241,15 @@ fn reply_that_arrives_during_a_pause_of_a_holder_is_used() {
         run_default_scenario(async |scenario @ Scenario { a, b, .. }| {
             let (holder, _) = open_on_both(scenario).await;
             set_lock(a, &holder, LockClass::Flock, LockMode::Exclusive).await.unwrap();
-            let (client, location) = (a.client.clone(), create_location(ROOT, "removed"));
-            a.write_file(&location, b"").await.unwrap();
-            let ((sender, receiver), name) = (oneshot::channel(), location.1.clone());
-            let unlink = async move { drop(sender.send(client.unlink(ROOT, &name).await)) };
-            a.client.get_runtime().spawn(unlink);
+            let (mount, location) = (a.clone(), create_location(ROOT, "new"));
+            let ((sender, receiver), link) = (oneshot::channel(), location.clone());
+            a.client.get_runtime().spawn(async move {
+                drop(sender.send(mount.make_node(&link, FileKind::Symlink).await.map(drop)));
+            });
             scenario.sleep(delay).await;
             a.machine.pause();
             scenario.sleep(AFTER_SESSION_TIMEOUT).await;
-            applied_count += usize::from(b.lookup(&location).await == Ok(None));
+            applied_count += usize::from(b.lookup(&location).await.unwrap().is_some());
             a.machine.resume();
             assert_eq!(receiver.await.unwrap(), Ok(()), "[availability] paused after {delay:?}");
         });

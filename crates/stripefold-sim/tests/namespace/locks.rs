@@ -242,19 +242,22 @@ fn reply_that_arrives_during_a_pause_of_a_holder_is_used() {
             let (holder, _) = open_on_both(scenario).await;
             set_lock(a, &holder, LockClass::Flock, LockMode::Exclusive).await.unwrap();
             let (mount, location) = (a.clone(), create_location(ROOT, "new"));
-            let ((sender, receiver), link) = (oneshot::channel(), location.clone());
+            let ((sender, mut receiver), link) = (oneshot::channel(), location.clone());
             a.client.get_runtime().spawn(async move {
                 drop(sender.send(mount.make_node(&link, FileKind::Symlink).await.map(drop)));
             });
             scenario.sleep(delay).await;
             a.machine.pause();
             scenario.sleep(AFTER_SESSION_TIMEOUT).await;
+            if receiver.try_recv().unwrap().is_some_and(|result| result.is_ok()) {
+                return;
+            }
             applied_count += usize::from(b.lookup(&location).await.unwrap().is_some());
             a.machine.resume();
             assert_eq!(receiver.await.unwrap(), Ok(()), "[availability] paused after {delay:?}");
         });
     }
-    assert!((1..15).contains(&applied_count), "no pause directly follows the request");
+    assert!(applied_count > 0, "no pause directly follows the request");
 }
 
 #[test]

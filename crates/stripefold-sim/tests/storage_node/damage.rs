@@ -1,9 +1,10 @@
 use std::time::Duration;
 
+use stripefold_protocol::controller::{Administer, Health};
 use stripefold_sim::SimulatedNode;
 use stripefold_sim::checks::audit_fragments;
 
-use crate::{Fixture, run_scenario};
+use crate::{Fixture, TIMEOUT, run_scenario};
 
 fn flip_fragment_bits(node: &SimulatedNode, count: usize) {
     for _ in 0..count {
@@ -155,6 +156,42 @@ fn client_load_does_not_delay_the_scrub_beyond_its_interval() {
                 fixture.cluster.get_world().sleep(Duration::from_millis(100)).await;
             }
             assert_eq!(count_damaged_fragments(fixture).await, 0);
+        },
+    );
+}
+
+#[test]
+fn accepted_loss_ends_although_a_damaged_stripe_stays_referenced() {
+    run_scenario(
+        |_| {},
+        async |fixture| {
+            fixture.write_file(1 << 20).await.unwrap();
+            fixture.sleep_seconds(3).await;
+            let cluster = &fixture.cluster;
+            let status = cluster.get_status().await.unwrap();
+            let is_holder = |node: &&SimulatedNode| {
+                let id = cluster.find_node_id(node).unwrap();
+                status.nodes.iter().any(|entry| entry.node.id == id && entry.usage.stored_bytes > 0)
+            };
+            let holders = Vec::from_iter(fixture.nodes.iter().filter(is_holder));
+            let ids = [0, 1].map(|index| cluster.find_node_id(holders[index]).unwrap());
+            holders[..2].iter().for_each(|node| node.machine.kill());
+            let disk = holders[2].machine.get_disk();
+            let mut names = disk.list_files().into_iter();
+            let segment = names.rfind(|name| name.starts_with("fragments-0")).unwrap();
+            disk.flip_bit(&segment, 100_000);
+            let get_health = async || cluster.get_status().await.unwrap().health;
+            fixture.sleep_seconds(60).await;
+            assert_eq!(get_health().await, Health::Unavailable);
+            cluster.administer(Administer::AbandonNode(ids[0])).await.unwrap();
+            // The other node can still return.
+            fixture.sleep_seconds(60).await;
+            assert_eq!(get_health().await, Health::Unavailable);
+            cluster.administer(Administer::AbandonNode(ids[1])).await.unwrap();
+            cluster.wait_until_healthy(TIMEOUT).await;
+            holders[2].start();
+            fixture.sleep_seconds(60).await;
+            assert_eq!(get_health().await, Health::Ok);
         },
     );
 }

@@ -17,7 +17,7 @@ const REPORT_TIMEOUT: Duration = Duration::from_millis(500);
 
 #[derive(Default)]
 pub(crate) struct LatencyReports {
-    /// `None` during a pause, and in a process that does not report.
+    /// `None` during a long pause, and in a process that does not report.
     collection: Mutex<Option<Collection>>,
     first_sample: Notify,
 }
@@ -70,17 +70,19 @@ impl ClusterClient {
         let (runtime, reports) = (self.get_runtime(), &self.state.latency_reports);
         let mut pause = Duration::ZERO;
         loop {
-            *reports.collection.lock() = Some(Collection::default());
+            reports.collection.lock().get_or_insert_default();
             reports.first_sample.notified().await;
             runtime.sleep(COLLECTION_DURATION).await;
-            let request =
-                ReportLatencies(reports.collection.lock().take().unwrap_or_default().samples);
+            // If the controller's leader is the slow node, its late responses arrive during the call.
+            let collection = reports.collection.lock().replace(Collection::default());
+            let request = ReportLatencies(collection.unwrap_or_default().samples);
             let deadline = runtime.now() + REPORT_TIMEOUT;
             match self.call_leader(RaftGroupId::CONTROLLER, &request, deadline).await {
                 Ok(next_pause) => pause = next_pause,
                 Err(error) if error.is_transient() => {}
                 Err(_) => return,
             }
+            reports.collection.lock().take_if(|_| pause > COLLECTION_DURATION);
             runtime.sleep(pause).await;
         }
     }

@@ -1,9 +1,11 @@
 //! Leader routing against three replicas whose leadership the test controls.
 
+use futures::FutureExt;
 use futures::future::join_all;
 use parking_lot::Mutex;
 use stripefold_platform::NodePlatform;
 use stripefold_protocol::controller::{ClusterMapUpdate, GetClusterMap};
+use stripefold_protocol::latency::{LatencyClass, NodeLatency, ReportLatencies};
 use stripefold_protocol::{
     ClusterConfig, ClusterMap, Error, Membership, Node, NodeId, NodeKind, RaftGroupId, Settings,
 };
@@ -25,6 +27,7 @@ struct Fixture {
     client: ClusterClient,
     leader: Arc<Mutex<Option<NodeId>>>,
     refusal_count: Arc<AtomicU64>,
+    sample_count: Arc<AtomicU64>,
     _servers: Vec<Server>,
 }
 
@@ -48,6 +51,7 @@ impl Fixture {
     async fn start(world: World) -> Self {
         let leader = Arc::new(Mutex::new(Some(NODES[1])));
         let refusal_count = Arc::new(AtomicU64::new(0));
+        let sample_count = Arc::new(AtomicU64::new(0));
         let (mut machines, mut _servers, mut metadata_addresses) = (vec![], vec![], vec![]);
         for node in NODES {
             let machine = world.add_machine(&node.to_string());
@@ -72,6 +76,11 @@ impl Fixture {
                     Ok(node)
                 }
             });
+            let (samples, clock) = (sample_count.clone(), runtime.clone());
+            router.route(move |_, ReportLatencies(report)| {
+                samples.fetch_add(report.len() as u64, Ordering::Relaxed);
+                clock.sleep(Duration::from_millis(200)).map(|()| Ok(Duration::ZERO))
+            });
             let address = format!("{node}:1");
             let server = Server::start(runtime, network, CLUSTER_ID, &address, router);
             _servers.push(server.await.unwrap());
@@ -82,7 +91,7 @@ impl Fixture {
         let settings = Settings::default();
         let config = ClusterConfig { cluster_id: CLUSTER_ID, metadata_addresses, settings };
         let client = ClusterClient::new(runtime, network, config);
-        Self { world, machines, client, leader, refusal_count, _servers }
+        Self { world, machines, client, leader, refusal_count, sample_count, _servers }
     }
 
     async fn call_leader(&self, delay: Duration) -> Result<NodeId, Error> {
@@ -150,4 +159,20 @@ fn first_map_arrives_although_two_sources_are_silent() {
             assert!(fixture.world.now() < Duration::from_millis(600));
         });
     }
+}
+
+#[test]
+fn latencies_are_sampled_while_a_slow_controller_answers_a_report() {
+    Simulation::new(0).run(async |world| {
+        let fixture = Fixture::start(world).await;
+        let Fixture { world, client, sample_count, .. } = &fixture;
+        let _reports = client.get_runtime().spawn_scoped(client.clone().report_latencies());
+        let (node, class, latency) = (NODES[0], LatencyClass::Mutation, Duration::from_secs(1));
+        for _ in 0..100 {
+            world.sleep(Duration::from_millis(30)).await;
+            client.record_latency(NodeLatency { node, class, latency, is_congested: false });
+        }
+        world.sleep(Duration::from_secs(2)).await;
+        assert_eq!(sample_count.load(Ordering::Relaxed), 100);
+    });
 }

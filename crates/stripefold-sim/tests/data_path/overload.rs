@@ -91,6 +91,14 @@ fn queue_of_over_a_second_before_the_first_response_causes_no_decodes() {
 }
 
 #[test]
+#[should_panic(expected = "a node is down")]
+fn known_issue_node_stays_up_with_many_readers_on_a_very_slow_link() {
+    run_on_large_cluster(DEFAULT_TIMEOUT, async |fixture| {
+        assert!(measure_byte_ratio(fixture, 50_000).await <= 1.1);
+    });
+}
+
+#[test]
 fn saturated_node_stays_up_without_heartbeats_while_it_serves_clients() {
     run_on_large_cluster(DEFAULT_TIMEOUT, async |fixture| {
         let file = fixture.write_file(4 * MIB).await;

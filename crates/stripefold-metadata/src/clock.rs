@@ -1,13 +1,13 @@
 //! The time of a metadata node. A shard's time never goes back, so one wrong clock must not reach it.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
 use parking_lot::RwLock;
 use stripefold_platform::{Instant, Runtime};
 use stripefold_protocol::{NodeId, Timestamp};
-use stripefold_rpc::{ClusterClient, ClusterClock};
+use stripefold_rpc::ClusterClock;
 
 /// How far the cluster's time or a client's `observed_time` can move a shard's time from the median.
 const MAX_CLOCK_SKEW: Duration = Duration::from_secs(600);
@@ -27,12 +27,34 @@ pub struct NodeClock {
 struct PeerClocks {
     offsets: BTreeMap<NodeId, i128>,
     sorted_offsets: Vec<i128>,
+    /// The number of peers without a sample.
+    unknown_count: usize,
+    /// The median of the last complete round, or a later time of a shard.
+    reference_offset: i128,
+}
+
+impl PeerClocks {
+    /// With unknown clocks or an even count, several can be the median, also a wrong one. Takes the
+    /// one that best continues `reference_offset`: an outage explains a later time, but no earlier one.
+    fn choose_median(&self, own_offset: i128) -> i128 {
+        let (offsets, reference) = (&self.sorted_offsets, self.reference_offset);
+        let peer_count = offsets.len() + self.unknown_count;
+        let first_rank = (peer_count / 2).saturating_sub(self.unknown_count);
+        let last_rank = peer_count.div_ceil(2).min(offsets.len());
+        let candidates = (first_rank..=last_rank).map(|rank| {
+            let (earlier, later) = offsets.split_at(rank);
+            own_offset
+                .clamp(*earlier.last().unwrap_or(&i128::MIN), *later.first().unwrap_or(&i128::MAX))
+        });
+        let earliest_offset = reference.saturating_sub(MAX_CLOCK_SKEW.as_nanos() as i128);
+        let median =
+            candidates.min_by_key(|offset| (*offset < earliest_offset, offset.abs_diff(reference)));
+        median.unwrap_or(own_offset)
+    }
 }
 
 impl NodeClock {
-    pub fn new(cluster: ClusterClient) -> Arc<Self> {
-        let runtime = cluster.get_runtime().clone();
-        let cluster_clock = ClusterClock::new(cluster);
+    pub fn new(runtime: Runtime, cluster_clock: Arc<ClusterClock>) -> Arc<Self> {
         Arc::new(Self { cluster_clock, runtime, peers: RwLock::default() })
     }
 
@@ -53,24 +75,29 @@ impl NodeClock {
         self.peers.read().sorted_offsets.len() >= voter_count / 2
     }
 
-    /// Puts the recorded samples into effect. A member that is down keeps its last one.
-    pub fn finish_round(&self, is_member: impl Fn(&NodeId) -> bool) {
+    pub fn record_shard_time(&self, time: Timestamp) {
+        let offset = time.0.saturating_sub(self.read_uptime());
         let peers = &mut *self.peers.write();
-        peers.offsets.retain(|node, _| is_member(node));
-        peers.sorted_offsets = peers.offsets.values().copied().collect();
-        peers.sorted_offsets.sort();
+        peers.reference_offset = peers.reference_offset.max(offset);
     }
 
-    /// The median of all metadata nodes' wall clocks; the earlier one if their count is even.
+    /// Puts the recorded samples into effect. A peer that is down keeps its last one.
+    pub fn finish_round(&self, peer_ids: &BTreeSet<NodeId>) {
+        let peers = &mut *self.peers.write();
+        peers.offsets.retain(|node, _| peer_ids.contains(node));
+        peers.sorted_offsets = peers.offsets.values().copied().collect();
+        peers.sorted_offsets.sort();
+        peers.unknown_count = peer_ids.len() - peers.offsets.len();
+        if peers.unknown_count == 0 && !peer_ids.is_empty() {
+            let own_offset = self.runtime.read_wall_clock().0 - self.read_uptime();
+            peers.reference_offset = peers.choose_median(own_offset);
+        }
+    }
+
+    /// The median of all metadata nodes' wall clocks.
     pub fn read_median_time(&self) -> Timestamp {
         let (own_time, uptime) = (self.runtime.read_wall_clock().0, self.read_uptime());
-        let offsets = &self.peers.read().sorted_offsets;
-        let (earlier, later) = offsets.split_at(offsets.len() / 2);
-        let to_time = |offset: &i128| offset.saturating_add(uptime);
-        let median = own_time.clamp(
-            earlier.last().map_or(i128::MIN, to_time),
-            later.first().map_or(i128::MAX, to_time),
-        );
+        let median = self.peers.read().choose_median(own_time - uptime).saturating_add(uptime);
         let is_own_time_valid = median.abs_diff(own_time) <= MEDIAN_TOLERANCE.as_nanos();
         Timestamp(if is_own_time_valid { own_time } else { median })
     }

@@ -72,7 +72,7 @@ pub async fn start_metadata_node(
         let created = Arc::new_cyclic(|shards| Shards {
             guard: Arc::new(Guard::new(shards.clone(), member.get_cluster().clone())),
             member: member.clone(),
-            clock: NodeClock::new(member.get_cluster().clone()),
+            clock: NodeClock::new(platform.runtime.clone(), member.get_cluster_clock().clone()),
             leaders: RwLock::default(),
             leader_started: Notify::new(),
             leadership_changed: Notify::new(),
@@ -188,6 +188,7 @@ impl Shards {
     async fn follow_leadership(self: Arc<Self>, shard: ShardId, group: Group<ShardState>) {
         let mut leadership = group.watch_leadership();
         let cluster = self.member.get_cluster();
+        self.clock.record_shard_time(group.read(|state, _, _| state.get_time()));
         loop {
             let mut timeout = cluster.get_settings().election_timeout;
             while leadership.borrow().is_serving && !self.has_clock_quorum(&group) {

@@ -253,9 +253,12 @@ impl Shards {
         let reports =
             join_all(nodes.into_iter().filter(|node| *node != own_id).map(query_peer)).await;
         let map = cluster.get_map();
-        self.clock.finish_round(|id| {
-            map.nodes.get(id).is_some_and(|node| node.membership != Membership::Removed)
+        let peers = map.nodes.values().filter(|node| {
+            node.kind == NodeKind::Metadata
+                && node.membership != Membership::Removed
+                && node.id != own_id
         });
+        self.clock.finish_round(&peers.map(|node| node.id).collect());
         reports.into_iter().flatten().collect()
     }
 

@@ -77,7 +77,7 @@ impl ControlLoop<'_> {
         let is_record_due = now - self.last_record_time >= RECORD_INTERVAL;
         let observe = |draft: &mut ClusterState| {
             let mut observations = leader.observations.lock();
-            let wall_time = leader.cluster.get_runtime().read_wall_clock();
+            let wall_time = leader.clock.read_time();
             observations.detect_failures(draft, settings, wall_time, elapsed);
             if is_record_due {
                 observations.record_downtimes(draft);

@@ -24,7 +24,7 @@ use stripefold_protocol::controller::ClusterStatus;
 use stripefold_protocol::history::TIMELINE_LENGTH;
 use stripefold_protocol::{Error, NodeId, Result};
 use stripefold_raft::Group;
-use stripefold_rpc::{ClusterClient, Router};
+use stripefold_rpc::{ClusterClient, ClusterClock, Router};
 use tokio::sync::{MutexGuard, Notify};
 
 use self::admission::Refusals;
@@ -41,6 +41,7 @@ const EDIT_LOCK_TIMEOUT: Duration = Duration::from_secs(2);
 #[derive(Clone)]
 pub struct Controller {
     cluster: ClusterClient,
+    pub clock: Arc<ClusterClock>,
     leader: Arc<Mutex<Option<Arc<Leader>>>>,
     resignation: Arc<Notify>,
     /// According to the local replica. Hints from a node without one could form a cycle.
@@ -49,6 +50,7 @@ pub struct Controller {
 
 struct Leader {
     cluster: ClusterClient,
+    clock: Arc<ClusterClock>,
     group: Group<ControllerMachine>,
     observations: Mutex<Observations>,
     refusals: Mutex<Refusals>,
@@ -67,6 +69,7 @@ struct Leader {
 impl Controller {
     pub fn new(cluster: ClusterClient) -> Self {
         Self {
+            clock: ClusterClock::new(cluster.clone()),
             cluster,
             leader: Arc::default(),
             resignation: Arc::default(),
@@ -102,7 +105,7 @@ impl Controller {
             self.resign(leadership.leader);
             let lead = async {
                 if leadership.is_serving {
-                    let leader = Arc::new(Leader::new(self.cluster.clone(), group.clone()));
+                    let leader = Arc::new(Leader::new(&self, group.clone()));
                     leader.publish_first_map().await;
                     *self.leader.lock() = Some(leader.clone());
                     futures::future::join(control_loop::run(&leader), leader.verify_addresses())
@@ -133,7 +136,8 @@ impl Drop for Resignation {
 }
 
 impl Leader {
-    fn new(cluster: ClusterClient, group: Group<ControllerMachine>) -> Self {
+    fn new(controller: &Controller, group: Group<ControllerMachine>) -> Self {
+        let cluster = controller.cluster.clone();
         let now = cluster.get_runtime().now();
         let slow_nodes =
             group.read(|machine, _, _| SlowNodes::new(&machine.state.map.policy.slow_nodes, now));
@@ -141,6 +145,7 @@ impl Leader {
         Self {
             last_join_time: Mutex::new(now),
             cluster,
+            clock: controller.clock.clone(),
             group,
             observations: Mutex::new(observations),
             refusals: Mutex::default(),

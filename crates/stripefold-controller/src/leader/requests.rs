@@ -69,8 +69,7 @@ fn add_route<R: Request, F: Future<Output = Result<R::Response>> + Send + 'stati
 impl Leader {
     async fn administer(self: Arc<Self>, request: Administer) -> Result<()> {
         self.group.confirm_leadership().await?;
-        let (settings, now) =
-            (self.cluster.get_settings(), self.cluster.get_runtime().read_wall_clock());
+        let (settings, now) = (self.cluster.get_settings(), self.clock.read_time());
         let removed_id = match request {
             Administer::RemoveNode(id) | Administer::AbandonNode(id) => Some(id),
             _ => None,
@@ -136,7 +135,7 @@ impl Leader {
         };
         causes.extend(obstacles::describe_unassignable_slots(&state));
         causes.extend(failures.describe_failures(&state, now));
-        let wall_time = self.cluster.get_runtime().read_wall_clock();
+        let wall_time = self.clock.read_time();
         status.warnings.extend(administration::describe_maintenance(&state, wall_time));
         status.warnings.extend(self.refusals.lock().list_warnings(now));
         Ok(status)

@@ -21,7 +21,7 @@ use stripefold_platform::NodePlatform;
 use stripefold_protocol::controller::ProbeNode;
 use stripefold_protocol::{ClusterConfig, Error, NodeConfig, NodeId, NodeKind, Result, ShardId};
 use stripefold_raft::{Group, StateMachine};
-use stripefold_rpc::{ClusterClient, Router};
+use stripefold_rpc::{ClusterClient, ClusterClock, Router};
 use tokio::sync::{mpsc, watch};
 
 use self::founding::Founding;
@@ -106,6 +106,11 @@ impl<S: StateMachine> Member<S> {
 
     pub fn get_cluster(&self) -> &ClusterClient {
         &self.0.cluster
+    }
+
+    /// Follows this node's wall clock unless the caller runs `maintain_time`.
+    pub fn get_cluster_clock(&self) -> &Arc<ClusterClock> {
+        &self.0.controller.clock
     }
 
     /// Fails with `NotLeader` if the shard has no replica on this node.

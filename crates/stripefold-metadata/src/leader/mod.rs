@@ -135,6 +135,7 @@ impl Leader {
         let stop_signal = term_ended.clone();
         let stop_executor = async move { *stop_signal.wait().await };
         let last_inode_id = group.read(|state, _, _| state.get_last_inode_id());
+        node.clock.record_shard_time(group.read(|state, _, _| state.get_time()));
         let leader = Arc::new(Self {
             shard,
             term,

@@ -24,6 +24,12 @@ pub struct TimedCommand {
     pub is_version_3_active: bool,
 }
 
+impl super::ShardState {
+    pub fn get_time(&self) -> Timestamp {
+        self.header.clock
+    }
+}
+
 /// `owner` is the certificate id of the client that sent the request. Deserialized only from format 1.
 #[derive(Debug, Deserialize)]
 pub enum Command {

@@ -1,6 +1,7 @@
 //! The times of files and directories.
 
 use futures::future::join;
+use stripefold_protocol::controller::Administer;
 use stripefold_protocol::metadata::{AttributeChanges, RenameMode, TimeChange};
 use stripefold_protocol::{NodeKind, Timestamp};
 
@@ -277,4 +278,60 @@ fn known_issue_hot_directory_keeps_its_times_after_its_last_change() {
         let (first, second) = (read_times(a, directory).await, read_times(a, directory).await);
         assert_eq!(first, second, "the times have changed without a change");
     });
+}
+
+#[test]
+fn wrong_clocks_of_a_minority_change_no_time_while_other_nodes_are_down() {
+    const DAY_MILLISECONDS: i64 = 86_400_000;
+    let cases =
+        [(5, DAY_MILLISECONDS), (5, -DAY_MILLISECONDS), (3, -DAY_MILLISECONDS), (3, -300_000)];
+    for (node_count, skew) in cases {
+        let mut options = ClusterOptions { metadata_node_count: node_count, ..Default::default() };
+        options.settings.metadata_replica_count = Some(node_count as _);
+        Simulation::new(1).run(|world| async move {
+            let cluster = SimulatedCluster::start(&world, options).await;
+            let mount = cluster.add_mount("a").await;
+            let nodes = cluster.get_nodes(NodeKind::Metadata);
+            nodes.iter().for_each(|node| node.machine.kill());
+            let minority_count = node_count / 2;
+            nodes[..minority_count].iter().for_each(|node| node.machine.shift_wall_clock(skew));
+            nodes[..=minority_count].iter().for_each(|node| node.start());
+            world.sleep(4 * LEASE_TERM).await;
+            for index in 0..24 {
+                let directory = mount.make_directory(ROOT, format!("{index}")).await.unwrap();
+                let now = mount.client.get_runtime().read_wall_clock();
+                let distance = now.0 - read_times(&mount, directory).await.0.0;
+                assert!(
+                    distance.unsigned_abs() < PROPAGATION_DELAY.as_nanos(),
+                    "{node_count} nodes, skew {skew} ms: off by {distance} ns"
+                );
+            }
+        });
+    }
+}
+
+#[test]
+fn wrong_clock_of_one_metadata_node_does_not_prolong_a_maintenance() {
+    const SKEW_MILLISECONDS: i64 = 30 * 86_400_000;
+    for node_index in 0..3 {
+        run_default_scenario(async |scenario| {
+            let cluster = &scenario.cluster;
+            let machine = &cluster.get_nodes(NodeKind::Metadata)[node_index].machine;
+            let is_in_maintenance = async || {
+                let warnings = cluster.get_status().await.unwrap().warnings;
+                warnings.iter().any(|warning| warning.contains("in maintenance"))
+            };
+            let mut entries = cluster.get_status().await.unwrap().nodes.into_iter();
+            let nodes =
+                vec![entries.find(|entry| entry.node.kind == NodeKind::Storage).unwrap().node.id];
+            machine.shift_wall_clock(SKEW_MILLISECONDS);
+            let request = Administer::SetMaintenance { nodes, duration: 2 * LEASE_TERM };
+            cluster.administer(request).await.unwrap();
+            scenario.sleep(LEASE_TERM).await;
+            assert!(is_in_maintenance().await, "node {node_index}: the maintenance ended early");
+            machine.shift_wall_clock(-SKEW_MILLISECONDS);
+            scenario.sleep(2 * LEASE_TERM).await;
+            assert!(!is_in_maintenance().await, "node {node_index}: the maintenance continues");
+        });
+    }
 }

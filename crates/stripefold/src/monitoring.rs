@@ -20,6 +20,7 @@ pub fn list_event_counters(role: &str) -> &'static [&'static str] {
     match role {
         "metadata" => &[
             "stripefold_controller_identity_replacements_total",
+            "stripefold_metadata_file_lease_waits_total",
             "stripefold_metadata_materialized_records_total",
             "stripefold_metadata_pack_failures_total",
             "stripefold_metadata_packed_bytes_total",

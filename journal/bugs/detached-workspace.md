@@ -38,5 +38,16 @@ The interval remains. Besides the options above, these do not close it:
 - Only a mount point of the renaming process's own namespace makes `rename` fail, and an ordinary user cannot create one there.
 - A directory delegation delays the rename, but needs Linux 6.19 and the ownership of each ancestor.
 
+The race disappears only if the job resolves the name in a directory that other processes cannot change. Two such views of the parent
+were tried on Linux 7.3, in a script that replaces the path under a job. Each kept the replacement intact, and gave every job other wrong answers:
+
+| The job's parent directory | Result |
+|---|---|
+| A tmpfs with the siblings bound into it | A file that the job creates there is lost, and it misses a file that another process creates |
+| An overlay with the real parent as its upper directory | Its files arrive, but a name that it once found absent stays absent. It also needs a work directory outside each ancestor, which `/` cannot have |
+
+The same holds for a job that the mount cannot see. Its requests have process id 0, and so equal those of any other hidden process of
+its user. The mount could only refuse all of them, which was the first regression above, or delay them, which ends in the same write.
+
 Tests: `command_keeps_its_contract_for_root_and_another_user_needs_root`, and for the open part
 `known_issue_job_changes_the_replacement_of_a_local_path`.

@@ -11,7 +11,7 @@ Independent tests, run by a model, compared jobs in both modes.
 | Whiteouts and `trusted.overlay.*` attributes disappeared | The inspection skipped directories without device nodes | It reads each subtree once per digest |
 | A directory kept the previous snapshot's mode | overlayfs copies the cached mode without a GETATTR | An update also invalidates the name if the permissions differ |
 | `listxattr` gave `EOPNOTSUPP` | The view answered `ENOSYS` | It answers with the list |
-| `make` skipped a patch | The local clock was behind the cluster's | The job waits for the snapshot's newest ctime, for up to 5 minutes |
+| `make` skipped a patch | The local clock was behind the cluster's | The job runs in a clone, or else waits for the snapshot's newest ctime |
 
 For the first row, these options were rejected after reading overlayfs:
 
@@ -25,12 +25,19 @@ directories. After `restart-mount` from 0.3.0, new jobs start with a cold view.
 
 The copy caused regressions, which an independent test by a model found. `cp -a` cleared the setgid bit of another owner's directory,
 ignored an attribute that the local file system could not hold, and failed as root of a user namespace at an unmapped owner. A pass after
-`cp` now sets the modes and the mapped owners, and fails the job if a `user.*` attribute is missing. Paths above `PATH_MAX`, and
-ACLs with unmapped ids, still fail a copy.
+`cp` now sets the modes and the mapped owners, and looks for each attribute that a clone would have.
 
-The original case for the clock has an offset and a timeout of 60 s each, so it now times out during the wait. It passes with an offset of 20 s.
+## Where no exact copy exists
+
+Failing the job for a missing attribute or a path above `PATH_MAX` was a second regression, since the overlay of 0.3.0 had run those jobs.
+The first fix for the clock made each job wait for the whole offset. Both kinds of job now run in an ordinary clone, beside a target or
+above the source. Moving the copy's times back was rejected, because a publication would carry them.
+
+Cost: such a job first makes its copy in vain, and its writes count towards the quota of that directory. With `--keep`, or without a
+writable directory on the mount, it still fails or waits.
 
 One difference remains for root: a mapping of a descriptor that was opened before a file's first change shows the snapshot's data.
 [workspace-run.md](../workspace-run.md) says why.
 
-Tests: `local_writes_give_the_results_of_a_clone_needs_root`, `local_job_waits_for_the_time_of_its_snapshot`.
+Tests: `local_writes_give_the_results_of_a_clone_needs_root`, `local_job_waits_for_the_time_of_its_snapshot`,
+`job_uses_a_clone_if_the_local_disk_cannot_hold_its_snapshot_needs_root`, `job_uses_a_clone_if_the_local_clock_is_far_behind`.

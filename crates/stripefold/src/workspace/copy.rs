@@ -5,15 +5,26 @@ use std::os::unix::fs::{MetadataExt, PermissionsExt, lchown};
 use std::path::Path;
 use std::process::Command;
 
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Context, Result, anyhow, bail};
 use rustix::io::Errno;
 use stripefold_protocol::Timestamp;
 use walkdir::WalkDir;
 
+use super::job::can_mount;
 use super::processes::{Supervisor, execute_command};
 use crate::import::to_timestamp;
 
 const SETID_BITS: u32 = 0o6000;
+
+/// The context of each failure after which a clone can still serve the job.
+#[derive(Debug)]
+pub struct InexactCopy;
+
+impl std::fmt::Display for InexactCopy {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        formatter.write_str("the local file system cannot hold an exact copy")
+    }
+}
 
 /// Returns the newest ctime in `snapshot`.
 pub fn copy_snapshot(supervisor: &Supervisor, snapshot: &Path, target: &Path) -> Result<Timestamp> {
@@ -24,7 +35,22 @@ pub fn copy_snapshot(supervisor: &Supervisor, snapshot: &Path, target: &Path) ->
     command.arg("-aT").args(is_namespace_root.then_some("--no-preserve=ownership"));
     command.args([snapshot, target]);
     let status = supervisor.run_child(|| Ok(execute_command(&mut command)))?;
-    ensure!(status == 0, "{command:?} ended with status {status}");
+    let failure = || anyhow!("{command:?} ended with status {status}");
+    match status {
+        0 => complete_attributes(snapshot, target, is_namespace_root).context(InexactCopy),
+        1 => Err(failure().context(InexactCopy)),
+        _ => Err(failure()),
+    }
+}
+
+/// Returns the newest ctime in `snapshot`.
+fn complete_attributes(
+    snapshot: &Path,
+    target: &Path,
+    is_namespace_root: bool,
+) -> Result<Timestamp> {
+    // Without CAP_SYS_ADMIN a clone keeps no other namespace either.
+    let xattr_prefix: &[u8] = if can_mount()? && !is_namespace_root { b"" } else { b"user." };
     WalkDir::new(snapshot).into_iter().try_fold(Timestamp(0), |newest, entry| {
         let entry = entry?;
         let (metadata, copy) =
@@ -33,10 +59,9 @@ pub fn copy_snapshot(supervisor: &Supervisor, snapshot: &Path, target: &Path) ->
             // The copy of an unmapped owner's file stays the caller's.
             _ = lchown(&copy, Some(metadata.uid()), Some(metadata.gid()));
         }
-        if !metadata.is_symlink() {
-            let result = restore_mode(&metadata, &copy).and(check_xattrs(entry.path(), &copy));
-            result.with_context(|| format!("cannot copy the attributes of {:?}", entry.path()))?;
-        }
+        let result =
+            restore_mode(&metadata, &copy).and(check_xattrs(entry.path(), &copy, xattr_prefix));
+        result.with_context(|| format!("cannot copy the attributes of {:?}", entry.path()))?;
         Ok(newest.max(to_timestamp(metadata.ctime(), metadata.ctime_nsec())))
     })
 }
@@ -50,28 +75,31 @@ fn restore_mode(source: &Metadata, copy: &Path) -> Result<()> {
     let metadata = copy.symlink_metadata()?;
     let keeps_setid_bits = source.is_dir() || get_owner(source) == get_owner(&metadata);
     let mode = if keeps_setid_bits { source.mode() } else { source.mode() & !SETID_BITS };
-    if metadata.mode() != mode {
+    if metadata.mode() != mode && !source.is_symlink() {
         fs::set_permissions(copy, Permissions::from_mode(mode))?;
     }
     Ok(())
 }
 
 /// `cp -a` ignores a failure to set an extended attribute.
-fn check_xattrs(source: &Path, copy: &Path) -> Result<()> {
-    let names = list_user_xattrs(source)?;
-    let copied_names = if names.is_empty() { Vec::new() } else { list_user_xattrs(copy)? };
+fn check_xattrs(source: &Path, copy: &Path, prefix: &[u8]) -> Result<()> {
+    let names = list_xattrs(source, prefix)?;
+    let copied_names = if names.is_empty() { Vec::new() } else { list_xattrs(copy, prefix)? };
     if let Some(name) = names.iter().find(|name| !copied_names.contains(name)) {
-        bail!("the local file system cannot store {}; omit --local-writes", name.escape_ascii());
+        bail!("cannot store {}", name.escape_ascii());
     }
     Ok(())
 }
 
-fn list_user_xattrs(path: &Path) -> Result<Vec<Vec<u8>>> {
+fn list_xattrs(path: &Path, prefix: &[u8]) -> Result<Vec<Vec<u8>>> {
     let mut buffer = match rustix::fs::llistxattr_query(path) {
         Ok(0) | Err(Errno::NOTSUP) => return Ok(Vec::new()),
         length => vec![0; length?],
     };
     let length = rustix::fs::llistxattr(path, &mut buffer[..])?;
     let names = buffer[..length].split(|byte| *byte == 0);
-    Ok(names.filter(|name| name.starts_with(b"user.")).map(<[u8]>::to_vec).collect())
+    Ok(names
+        .filter(|name| name.starts_with(prefix) && !name.is_empty())
+        .map(<[u8]>::to_vec)
+        .collect())
 }

@@ -34,6 +34,8 @@ pub struct LocalWorkspace {
     lock_file: Option<File>,
     /// The mount and its lower directory. `None` if the workspace is a copy.
     overlay: Option<(OwnedFd, LowerDirectory)>,
+    /// The newest ctime in the snapshot.
+    newest_ctime: Timestamp,
 }
 
 impl LocalWorkspace {
@@ -51,15 +53,41 @@ impl LocalWorkspace {
         remove_abandoned_workspaces(&path.with_file_name(""));
         DirBuilder::new().mode(0o700).create(path)?;
         let directory = File::open(path)?;
-        let mut workspace = Self { path: path.into(), directory, lock_file: None, overlay: None };
-        let newest_ctime = workspace.add_files(supervisor, lower_directory, is_kept);
-        match newest_ctime.and_then(|time| wait_for_local_clock(supervisor, time)) {
-            Ok(()) => Ok(workspace),
+        let (path, newest_ctime) = (path.into(), Timestamp(0));
+        let mut workspace = Self { path, directory, lock_file: None, overlay: None, newest_ctime };
+        match workspace.add_files(supervisor, lower_directory, is_kept) {
+            Ok(newest_ctime) => Ok(Self { newest_ctime, ..workspace }),
             Err(error) => {
                 drop(workspace.remove_directory());
                 Err(error)
             }
         }
+    }
+
+    /// This machine dates the job's files, and the cluster has dated the snapshot's. Until the result
+    /// is `None`, `make` would take a changed source for older than its outputs.
+    pub fn compute_clock_delay(&self) -> Option<Duration> {
+        let now = clock_gettime(ClockId::RealtimeCoarse);
+        let nanoseconds = self.newest_ctime.0 - to_timestamp(now.tv_sec, now.tv_nsec).0;
+        (nanoseconds >= 0).then(|| Duration::from_nanos(nanoseconds.try_into().unwrap_or(u64::MAX)))
+    }
+
+    pub fn wait_for_clock(&self, supervisor: &Supervisor) -> Result<()> {
+        let Some(delay) = self.compute_clock_delay() else { return Ok(()) };
+        let message = describe_clock_delay(delay);
+        ensure!(delay <= MAX_CLOCK_DELAY, "{message}; set the clock, or omit --local-writes");
+        if delay.as_secs() > 0 {
+            print_message(format_args!("note: waiting, because {message}"));
+        }
+        // Unlike the supervisor, its child ends at a signal.
+        let status = supervisor.run_child(|| {
+            while let Some(delay) = self.compute_clock_delay() {
+                std::thread::sleep(delay + Duration::from_millis(1));
+            }
+            Ok(0)
+        })?;
+        ensure!(status == 0, "a signal has ended the job before its start");
+        Ok(())
     }
 
     /// Returns the newest ctime in the snapshot.
@@ -104,7 +132,7 @@ impl LocalWorkspace {
     }
 
     /// Spares a successor. A renamed workspace loses only its lock file, and so stays for good.
-    fn remove_directory(mut self) -> Result<()> {
+    pub fn remove_directory(mut self) -> Result<()> {
         // After a failure, the next snapshot only gets a new view.
         drop(self.overlay.take().map(|(mount, lower)| lower.close_overlay(mount)));
         if !self.has_its_path()? {
@@ -139,29 +167,8 @@ impl Workspace for LocalWorkspace {
     }
 }
 
-/// This machine dates the job's files, and the cluster has dated the snapshot's. Before `time`, `make`
-/// would take a changed source for older than its outputs.
-fn wait_for_local_clock(supervisor: &Supervisor, time: Timestamp) -> Result<()> {
-    let compute_delay = || {
-        let now = clock_gettime(ClockId::RealtimeCoarse);
-        let nanoseconds = time.0 - to_timestamp(now.tv_sec, now.tv_nsec).0;
-        (nanoseconds >= 0).then(|| Duration::from_nanos(nanoseconds.try_into().unwrap_or(u64::MAX)))
-    };
-    let Some(delay) = compute_delay() else { return Ok(()) };
-    let message = format!("this machine's clock is {delay:.1?} behind the snapshot's newest file");
-    ensure!(delay <= MAX_CLOCK_DELAY, "{message}; set the clock, or omit --local-writes");
-    if delay.as_secs() > 0 {
-        print_message(format_args!("note: waiting, because {message}"));
-    }
-    // Unlike the supervisor, its child ends at a signal.
-    let status = supervisor.run_child(|| {
-        while let Some(delay) = compute_delay() {
-            std::thread::sleep(delay + Duration::from_millis(1));
-        }
-        Ok(0)
-    })?;
-    ensure!(status == 0, "a signal has ended the job before its start");
-    Ok(())
+pub fn describe_clock_delay(delay: Duration) -> String {
+    format!("this machine's clock is {delay:.1?} behind the snapshot's newest file")
 }
 
 /// The content of the lock file, which is wrong in a copied or renamed workspace.

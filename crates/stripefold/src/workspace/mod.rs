@@ -22,8 +22,9 @@ use anyhow::{Context, Result, ensure};
 use clap::builder::{OsStringValueParser, TypedValueParser};
 use stripefold_protocol::metadata::SNAPSHOT_DIRECTORY_NAME;
 
+use self::copy::InexactCopy;
 use self::durable::DurableWorkspace;
-use self::local::LocalWorkspace;
+use self::local::{LocalWorkspace, describe_clock_delay};
 use self::processes::Supervisor;
 use self::publication::Publication;
 use crate::snapshot::TreeReference;
@@ -97,8 +98,8 @@ impl RunArguments {
         for publication in &self.publications {
             publication.check_target(&path)?;
         }
-        let workspace =
-            (self.create_workspace(supervisor, &snapshot, &path)).with_context(|| {
+        let workspace = (self.create_workspace(supervisor, &snapshot, &path, &mountpoint))
+            .with_context(|| {
                 format!("cannot create workspace {path:?} from {:?}", self.snapshot)
             })?;
         let result = self.run_and_publish(supervisor, &*workspace, &mountpoint);
@@ -115,15 +116,57 @@ impl RunArguments {
         supervisor: &Supervisor,
         snapshot: &TreeReference,
         path: &Path,
+        mountpoint: &Path,
     ) -> Result<Box<dyn Workspace>> {
-        Ok(match self.local_writes {
-            true => Box::new(LocalWorkspace::create(
-                supervisor,
-                snapshot.get_visible_path()?,
-                path,
-                self.keep,
-            )?),
-            false => Box::new(DurableWorkspace::create(snapshot, path, self.keep)?),
+        if !self.local_writes {
+            return Ok(Box::new(DurableWorkspace::create(snapshot, path, self.keep)?));
+        }
+        let create_clone =
+            |reason: String| self.create_fallback_clone(snapshot, mountpoint, reason);
+        let workspace =
+            match LocalWorkspace::create(supervisor, snapshot.get_visible_path()?, path, self.keep)
+            {
+                Err(error) if error.is::<InexactCopy>() => {
+                    return create_clone(format!("{error:#}")).ok_or(error);
+                }
+                result => result?,
+            };
+        let long_delay = workspace.compute_clock_delay().filter(|delay| delay.as_secs() > 0);
+        let result = match long_delay.map(describe_clock_delay).and_then(create_clone) {
+            Some(clone) => Ok(clone),
+            None => match workspace.wait_for_clock(supervisor) {
+                Ok(()) => return Ok(Box::new(workspace)),
+                Err(error) => Err(error),
+            },
+        };
+        drop(workspace.remove_directory());
+        result
+    }
+
+    /// Replaces a local workspace. It is beside a target, or else in a directory above the source.
+    /// Returns `None` if the user can write in none of those, or expects to keep the local one.
+    fn create_fallback_clone(
+        &self,
+        snapshot: &TreeReference,
+        mountpoint: &Path,
+        reason: String,
+    ) -> Option<Box<dyn Workspace>> {
+        let source = find_source_path(&snapshot.path).ok().filter(|_| !self.keep)?;
+        let targets = self.publications.iter().map(Publication::resolve_target);
+        let targets = targets.collect::<Result<Vec<_>>>().ok()?;
+        let name = format!(".stripefold-workspace-{:016x}", rand::random::<u64>());
+        let siblings = targets.iter().map(PathBuf::as_path).chain(source.ancestors());
+        // The next snapshot of the source must not contain it, and no publication may replace it.
+        let is_outside_job_paths = |path: &PathBuf| {
+            !targets.iter().chain([&source]).any(|tree| path.starts_with(tree))
+                && !path.starts_with(mountpoint)
+        };
+        let mut paths =
+            siblings.map(|path| path.with_file_name(&name)).filter(is_outside_job_paths);
+        paths.find_map(|path| {
+            let clone = DurableWorkspace::create(snapshot, &path, false).ok()?;
+            processes::print_message(format_args!("note: using the clone {path:?}: {reason}"));
+            Some(Box::new(clone) as _)
         })
     }
 

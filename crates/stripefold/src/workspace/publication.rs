@@ -88,10 +88,14 @@ impl Publication {
         result.with_context(|| format!("cannot publish {:?} as {:?}", self.source, self.target))
     }
 
+    pub fn resolve_target(&self) -> Result<PathBuf> {
+        resolve_parent(&self.target)
+    }
+
     /// Finds mistakes before the job runs.
     pub fn check_target(&self, workspace: &Path) -> Result<()> {
         self.add_context(CommandChannel::open_parent(&self.target).and_then(|_| {
-            let target = resolve_parent(&self.target)?;
+            let target = self.resolve_target()?;
             ensure!(!workspace.starts_with(target), "that would replace workspace {workspace:?}");
             Ok(())
         }))

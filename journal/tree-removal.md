@@ -34,5 +34,5 @@ A file outside the tree kept its old `st_nlink` until the background deletion re
 | Read every file's inode in the walk | The freeze would grow with the files instead of the directories |
 | Mark directories when a link is made, and wait only for trees with a mark | Chosen |
 
-The mark is never cleared, and a file that is moved in from another shard sets it too. One case escapes: a file with
-several links that is moved from another shard into a split directory within the delay of the name counts.
+The mark is never cleared, and a file that is moved in from another shard sets it too.
+[Two cases](bugs/link-count-after-removal-of-split-directory.md) escaped the first version.

@@ -135,6 +135,15 @@ pub async fn prepare_snapshot<C: CaptureContext>(
     }
     let path_keys = Vec::from_iter(directories.iter().map(|directory| directory.id.0));
     let tree = tree.seal_image(names, &path_keys, user).await?;
+    if content != source {
+        // The usage does not include the content, so it must fit by itself, as the source has to.
+        let byte_count = tree.directory.byte_count;
+        if directories.iter().any(|directory| byte_count > directory.get_quota().bytes) {
+            return Err(Errno::QuotaExceeded.into());
+        }
+        directories[depth].id = source;
+        check_quotas(context, &directories).await?;
+    }
     let snapshot = Snapshot {
         key,
         directory: InodeId::default(),

@@ -119,6 +119,16 @@ impl Aliases {
             .then(|| dentries.iter().rev().map(|dentry| dentry.location.1.clone()).collect())
     }
 
+    /// The names by which the kernel has last reached `directory`. They can be outdated.
+    pub fn list_last_names(&self, directory: InodeId) -> Vec<Name> {
+        let dentries =
+            self.list_dentries(directory).last().map(|last| self.list_ancestors(last.id));
+        let mut names =
+            Vec::from_iter(dentries.into_iter().flatten().map(|dentry| dentry.location.1.clone()));
+        names.reverse();
+        names
+    }
+
     /// True if the kernel has the directory `id` under another id too, and would apply an own change
     /// to only one of them.
     pub fn has_twin(&self, id: KernelId) -> bool {
@@ -253,6 +263,11 @@ impl Aliases {
 }
 
 impl Coherence {
+    /// See [`Aliases::list_last_names`].
+    pub fn list_last_names(&self, directory: InodeId) -> Vec<Name> {
+        self.0.state.lock().aliases.list_last_names(directory)
+    }
+
     /// The kernel must hold `id`.
     pub fn get_inode_id(&self, id: KernelId) -> InodeId {
         self.find_inode_id(id).unwrap_or(InodeId(id.0))

@@ -134,6 +134,7 @@ impl Handover {
     pub async fn pause_mount(&self) -> Result<impl Sized + use<>> {
         let Adapter { client, commands, .. } = &*self.adapter;
         let runtime = client.get_runtime();
+        client.flush_accesses().await;
         let (deadline, mut drain_timeout) = (runtime.now() + PAUSE_TIMEOUT, MIN_DRAIN_TIMEOUT);
         client.flush_disk_cache().await;
         loop {

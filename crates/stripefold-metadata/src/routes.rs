@@ -10,8 +10,8 @@ use stripefold_protocol::image::{
 use stripefold_protocol::metadata::*;
 use stripefold_protocol::space::{CollectGarbage, RenewSpaceGrant, RequestStagingCredit};
 use stripefold_protocol::usage::{
-    CheckUsageDelivery, CheckUsagePropagation, GetNameCounts, GetQuotaUsage, GetUsage, ListUsage,
-    RequestQuotaCredit,
+    CheckUsageDelivery, CheckUsagePropagation, GetNameCounts, GetQuotaUsage, GetRetainedBytes,
+    GetUsage, ListUsage, RequestQuotaCredit,
 };
 use stripefold_protocol::{Errno, Error, Inode, InodeId, Peer, Request, Result, Role, ShardId};
 use stripefold_rpc::Router;
@@ -190,6 +190,12 @@ fn add_usage_routes(routes: &mut Routes<'_>) {
         |leader, _, request| async move {
             leader.flush_usage().await?;
             leader.query(move |reader| reader.read_quota_usage(request.directory)).await
+        },
+    );
+    routes.add(
+        |request: &GetRetainedBytes| request.shard,
+        |leader, _, GetRetainedBytes { image, directory, .. }| async move {
+            leader.query_in_pool(move |reader| reader.sum_retained_bytes(image, directory)).await
         },
     );
     routes.add(
@@ -414,6 +420,19 @@ fn add_query_routes(routes: &mut Routes<'_>) {
         |leader, _, request| async move {
             leader.query(move |reader| reader.get_xattrs(request.inode)).await
         },
+    );
+    routes.add(
+        |request: &ListXattrNames| request.inode.get_shard(),
+        |leader, _, request| async move {
+            let list_names = move |reader: Reader<'_>| {
+                Ok(reader.get_xattrs(request.inode)?.into_iter().map(|(name, _)| name).collect())
+            };
+            leader.query(list_names).await
+        },
+    );
+    routes.add(
+        |request: &DeleteRemovedTree| request.shard,
+        |leader, _, request| leader.delete_removed_tree(request.root),
     );
     routes.add(
         |request: &GetStripeStates| request.shard,

@@ -14,8 +14,8 @@ use crate::metadata::*;
 use crate::space::{GetStorageSpace, RenewSpaceGrant, RequestStagingCredit};
 use crate::storage::*;
 use crate::usage::{
-    CheckUsageDelivery, CheckUsagePropagation, GetNameCounts, GetQuotaUsage, GetUsage, ListUsage,
-    RequestQuotaCredit, UsagePage,
+    CheckUsageDelivery, CheckUsagePropagation, GetNameCounts, GetQuotaUsage, GetRetainedBytes,
+    GetUsage, ListUsage, RequestQuotaCredit, UsagePage,
 };
 use crate::{
     Entry, Extent, ExtentData, FileKind, Inode, InodeId, Name, Permission, Request, Role, Scope,
@@ -127,6 +127,8 @@ pub fn list_accesses(request: &impl Request) -> Option<Vec<Access>> {
         GetClusterMap | GetClusterStatus | DescribeReplicas | FindLeader | PollLeadership
         | ReadClock | GetShardStatistics | GetStorageSpace | ProbeStorage | OpenSession => vec![],
         ReportFence | PollLeaders | GetCompactClusterMap | GetCapacity => vec![],
+        // It only advances work that is due.
+        DeleteRemovedTree => vec![],
         // These affect only a session, which belongs to one certificate.
         CloseSession | KeepAlive | PollRevocations | AcknowledgeRevocations | ReleaseLeases
         | ReserveInodeNumbers | RenewSpaceGrant | RequestStagingCredit | RenewSessions
@@ -140,12 +142,13 @@ pub fn list_accesses(request: &impl Request) -> Option<Vec<Access>> {
         FindSnapshotTree => vec![Inode(request.0.root, Search)],
         WaitForRevocations | GetPartitionReport => vec![Inode(request.directory, Inspect)],
         GetInodes => request.inodes.iter().map(|inode| Inode(*inode, FindQuota)).collect(),
-        GetExtents | GetXattrs | RequestLock => vec![Inode(request.inode, Read)],
+        GetExtents | GetXattrs => vec![Inode(request.inode, Read)],
+        RequestLock => vec![Inode(request.inode, ReadOrWrite)],
         ReturnLocks | ReclaimLocks => vec![Inode(request.inode, Hold)],
         GetUsage => request.inodes.iter().map(|inode| Inode(*inode, ReadUsage)).collect(),
         ListUsage => vec![Inode(request.directory.id, Read), Inode(request.directory.id, Search)],
-        GetNameCounts => vec![Inode(request.inode, Inspect)],
-        GetQuotaUsage => vec![Inode(request.directory, ReadUsage)],
+        GetNameCounts | ListXattrNames => vec![Inode(request.inode, Inspect)],
+        GetQuotaUsage | GetRetainedBytes => vec![Inode(request.directory, ReadUsage)],
         CheckUsagePropagation | CheckUsageDelivery => vec![Inode(request.directory, FindQuota)],
         RequestQuotaCredit => vec![Inode(request.directory, FindQuota)],
         RecordAccesses => {

@@ -35,6 +35,8 @@ pub enum Permission {
     Search,
     /// Reads data, or lists a directory.
     Read,
+    /// Takes a lock, which needs a descriptor of either kind.
+    ReadOrWrite,
     /// Changes data, times or entries.
     Write,
     /// Does what only the owner may do.
@@ -92,6 +94,7 @@ impl Scope {
             | Permission::Inspect => return Ok(()),
             Permission::Search => (has_bits(0o1), Errno::AccessDenied),
             Permission::Read => (has_bits(0o4), Errno::AccessDenied),
+            Permission::ReadOrWrite => (has_bits(0o4) || has_bits(0o2), Errno::AccessDenied),
             Permission::Write => (has_bits(0o2) && !runs_as_root, Errno::AccessDenied),
             Permission::Own => (inode.uid != 0, Errno::NotPermitted),
             Permission::SetGroupBit => {

@@ -5,7 +5,7 @@ use std::ops::{Add, AddAssign, Mul, Sub, SubAssign};
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
-use crate::image::ImageDirectory;
+use crate::image::{ImageDirectory, ImageId};
 use crate::metadata::{MAX_PAGE_LENGTH, Versioned};
 use crate::{
     AccessRules, Entry, FileKind, Inode, InodeId, Name, Role, ShardId, define_request, encode,
@@ -274,6 +274,16 @@ pub struct QuotaUsage {
     /// The stripes of its snapshots, except for packs, which mix the files of many directories.
     pub held_bytes: u64,
 }
+
+/// Returns the part of [`QuotaUsage::retained_bytes`] of `directory` that is in stripes of `shard` that
+/// `image` holds. A clone of the image ends that charge. Needs version 4.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct GetRetainedBytes {
+    pub shard: ShardId,
+    pub image: ImageId,
+    pub directory: InodeId,
+}
+define_request!(3201, GetRetainedBytes => Versioned<u64>, Role::ANY);
 
 /// Returns true if each decrease of usage that any shard committed before the call has reached all
 /// ancestors. The leader of the quota's `directory` asks the shards.

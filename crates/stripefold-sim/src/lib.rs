@@ -28,7 +28,7 @@ pub use faults::FaultKind;
 pub use lease_cache::LocalChange;
 pub use mount::{Location, OpenHandle, SimulatedMount, create_location, describe_new_inode};
 pub use plan::Overrides;
-pub use procedures::{Procedure, erase_metadata_disks};
+pub use procedures::{Procedure, erase_metadata_disks, upgrade_nodes};
 pub use recovery::Operator;
 pub use run::{FIRST_RECOVERY_FAULT_SEED, Report, run_seed};
 pub use tree_model::{FileModel, TreeModel, locate_path, resolve_path};

@@ -94,7 +94,7 @@ impl Procedure {
     }
 }
 
-async fn upgrade_nodes(cluster: &SimulatedCluster) {
+pub async fn upgrade_nodes(cluster: &SimulatedCluster) {
     let (world, new_version) = (cluster.get_world(), ProtocolVersions::default().newest);
     let get_active_version = || cluster.get_admin().get_map().policy.active_version;
     let mut nodes =

@@ -58,6 +58,10 @@ impl Client {
         if is_fenced { Ok(()) } else { result }
     }
 
+    pub async fn flush_accesses(&self) {
+        self.0.metadata.flush_accesses().await;
+    }
+
     pub async fn flush_disk_cache(&self) {
         self.0.files.flush_disk_cache().await;
     }

@@ -4,7 +4,6 @@ use std::sync::Arc;
 
 use stripefold_protocol::image::{AttachOptions, FindImageTree, ImageTree};
 use stripefold_protocol::metadata::Operation;
-use stripefold_protocol::usage::{TreeUsage, Usage};
 use stripefold_protocol::{Error, Inode, InodeId, Name, Result, ShardId};
 use stripefold_stripes::{DirectoryIndex, ImageReader};
 
@@ -40,8 +39,7 @@ impl Client {
         tree: ImageTree,
         options: AttachOptions,
     ) -> Result<Arc<Inode>> {
-        let usage = TreeUsage::from_image(&tree.directory).to_usage() + Usage::ONE_INODE;
-        let _quota_charge = self.reserve_name_quota(directory, name, usage).await?;
+        let _quota_charge = self.reserve_clone_quota(directory, name, &tree).await?;
         let create_operation = || Operation::AttachImage {
             directory,
             name: name.clone(),

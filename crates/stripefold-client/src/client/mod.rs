@@ -36,7 +36,6 @@ use rustc_hash::FxHashMap;
 use stripefold_platform::{Disk, Network, Runtime};
 use stripefold_protocol::clients::{FenceReason, MAX_IDENTITY_TEXT_LENGTH};
 use stripefold_protocol::metadata::SessionHandle;
-use stripefold_protocol::timing::Tunable;
 use stripefold_protocol::{ClientId, ClusterConfig, Errno, Result, ShardId};
 use stripefold_rpc::ClusterClient;
 
@@ -58,9 +57,6 @@ use crate::data::Files;
 use crate::locks::Locks;
 use crate::metadata::Metadata;
 use crate::striped::Striped;
-
-/// Access times are not worth delaying an unmount for longer.
-const FINAL_ACCESS_TIMEOUT: Tunable = Tunable::from_secs(2);
 
 /// A file system client. The caller checks permissions. Every future can be dropped at any time; a
 /// mutation that has started then continues in the background.
@@ -198,12 +194,7 @@ impl Client {
         self.0.files.take_failure();
         let result = if self.find_fence().is_some() { Ok(()) } else { self.sync_all().await };
         if result.is_ok() {
-            let accesses = self.0.metadata.send_accesses(false);
-            drop(
-                self.get_runtime()
-                    .run_with_timeout(FINAL_ACCESS_TIMEOUT.get_value(), accesses)
-                    .await,
-            );
+            self.flush_accesses().await;
         }
         self.0.metadata.close_sessions().await;
         self.0.files.flush_disk_cache().await;

@@ -9,6 +9,7 @@ use stripefold_protocol::{Entry, Errno, Error, FileKind, Inode, InodeId, Name, R
 use super::Client;
 use super::attributes::take_changed_inode;
 use crate::cache::Partition;
+use crate::quota::MovedName;
 use crate::{EntryReply, LookupReply, OpenOptions, OpenReply, Validity};
 
 /// How often a lookup repeats when the inode vanishes between the reads of entry and inode.
@@ -287,10 +288,17 @@ impl Client {
         self.0.files.commit(inode).await?;
         let attributes = self.0.metadata.get_inode(inode).await?;
         let usage = TreeUsage::from_inode(&attributes).to_usage();
-        let _quota_charge = self.reserve_name_quota(directory, name, usage).await?;
+        let quota_charge = self.reserve_name_quota(directory, name, usage).await?;
         let target = Entry { inode, kind: attributes.kind };
         let create_operation = || Operation::Link { directory, name: name.clone(), target };
         let effects = self.mutate_name(directory, name, create_operation).await?;
+        if !quota_charge.is_empty() {
+            self.0.metadata.record_moved_names([MovedName {
+                inode,
+                source: None,
+                target: directory,
+            }]);
+        }
         let partition = self.0.metadata.locate_name(directory, name);
         Ok(self.create_entry_reply(partition, name, take_changed_inode(effects, inode)?))
     }
@@ -314,13 +322,16 @@ impl Client {
         let metadata = &self.0.metadata;
         metadata.record_usage_release();
         if let Some(inode) = metadata.log_removal(directory, name, is_directory).await {
+            metadata.forget_moved_name(inode.id, directory);
             return Ok(vec![Arc::unwrap_or_clone(inode)]);
         }
         let create_operation = || match is_directory {
             true => Operation::RemoveDirectory { directory, name: name.clone() },
             false => Operation::Unlink { directory, name: name.clone() },
         };
-        Ok(self.mutate_name(directory, name, create_operation).await?.inodes)
+        let inodes = self.mutate_name(directory, name, create_operation).await?.inodes;
+        inodes.iter().for_each(|inode| metadata.forget_moved_name(inode.id, directory));
+        Ok(inodes)
     }
 }
 

@@ -12,7 +12,17 @@ impl Client {
     /// The path from the root of the file system, or of the certificate's subtree. Fails with
     /// `NotFound` if the directory is removed, or is moved meanwhile.
     pub async fn find_directory_path(&self, directory: InodeId) -> Result<Vec<Name>> {
-        let entries = self.list_path_entries(self.get_scope().root, directory, &[]).await?;
+        self.verify_directory_path(directory, &[]).await
+    }
+
+    /// Like [`Self::find_directory_path`]. See [`Self::list_path_entries`] for `expected_names`.
+    pub async fn verify_directory_path(
+        &self,
+        directory: InodeId,
+        expected_names: &[Name],
+    ) -> Result<Vec<Name>> {
+        let entries =
+            self.list_path_entries(self.get_scope().root, directory, expected_names).await?;
         Ok(entries.into_iter().rev().map(|(_, name, _)| name).collect())
     }
 

@@ -1,11 +1,14 @@
 //! Quotas of directories.
 
+use futures::future::try_join_all;
+use stripefold_protocol::image::{ImageId, ImageTree};
 use stripefold_protocol::metadata::{Operation, RenameMode, check_name_not_reserved};
-use stripefold_protocol::usage::{GetQuotaUsage, QuotaUsage, Usage};
-use stripefold_protocol::{Errno, Error, FileKind, InodeId, Name, Result};
+use stripefold_protocol::usage::{GetQuotaUsage, GetRetainedBytes, QuotaUsage, TreeUsage, Usage};
+use stripefold_protocol::{Errno, Error, FileKind, InodeId, Name, Result, ShardId};
+use tokio::sync::MutexGuard;
 
 use super::Client;
-use crate::quota::QuotaList;
+use crate::quota::{MovedName, QuotaList};
 use crate::{FileSystemStatistics, LookupReply, QuotaCharge};
 
 impl Client {
@@ -53,27 +56,90 @@ impl Client {
         result
     }
 
+    /// Like [`Self::reserve_name_quota`] for a clone of `tree`.
+    pub(super) async fn reserve_clone_quota(
+        &self,
+        directory: InodeId,
+        name: &Name,
+        tree: &ImageTree,
+    ) -> Result<(QuotaCharge, Option<MutexGuard<'_, ()>>)> {
+        let usage = TreeUsage::from_image(&tree.directory).to_usage() + Usage::ONE_INODE;
+        let reserve_usage = async || match self.reserve_name_quota(directory, name, usage).await {
+            Err(Error::Posix(Errno::QuotaExceeded))
+                if self.get_cluster().get_map().is_version_active(4) =>
+            {
+                Ok(None)
+            }
+            result => result.map(Some),
+        };
+        if let Some(charge) = reserve_usage().await? {
+            return Ok((charge, None));
+        }
+        // Only the first clone ends the charge for what snapshots retain. A refusal waits for that.
+        let (metadata, mut charge) = (&self.0.metadata, QuotaCharge::default());
+        let guard = metadata.lock_retention_discount().await?;
+        if let Some(charge) = reserve_usage().await? {
+            return Ok((charge, None));
+        }
+        for (id, quota) in metadata.list_directory_quotas(directory).await? {
+            let amount = usage - Usage::from_bytes(self.sum_retained_bytes(tree.image, id).await?);
+            match self.charge_quotas(&QuotaList::from([(id, quota)]), amount).await {
+                Ok(share) => charge.merge_charge(share),
+                Err(error) => {
+                    charge.cancel_charge();
+                    return Err(error);
+                }
+            }
+        }
+        Ok((charge, Some(guard)))
+    }
+
+    /// See [`GetRetainedBytes`].
+    async fn sum_retained_bytes(&self, image: ImageId, directory: InodeId) -> Result<u64> {
+        if self.get_quota_usage(directory).await?.retained_bytes == 0 {
+            return Ok(0);
+        }
+        let queries = (0..self.get_cluster().get_map().shard_count).map(ShardId).map(|shard| {
+            let request = GetRetainedBytes { shard, image, directory };
+            async move { self.0.metadata.query_shard(shard, &request).await }
+        });
+        Ok(try_join_all(queries).await?.iter().map(|reply| reply.value).sum())
+    }
+
     async fn charge_quotas(&self, quotas: &QuotaList, amount: Usage) -> Result<QuotaCharge> {
         self.0.metadata.charge_quotas(quotas, amount, Some(&|| self.0.files.start_commits())).await
     }
 
     /// Charges what a rename moves into a quota, and its whiteout. `names` are the source and the target.
+    /// Also returns the inodes that it moves between quotas.
     pub(super) async fn reserve_rename_quota(
         &self,
         names: [(InodeId, &Name); 2],
         mode: RenameMode,
-    ) -> Result<QuotaCharge> {
+    ) -> Result<(QuotaCharge, Vec<MovedName>)> {
         let source_quotas = self.0.metadata.list_directory_quotas(names[0].0).await?;
         let mut target_quotas = self.0.metadata.list_directory_quotas(names[1].0).await?;
         let (source_quotas, common_quotas): (QuotaList, QuotaList) =
             source_quotas.into_iter().partition(|(id, _)| target_quotas.remove(id).is_none());
+        let mut moves = Vec::new();
+        if !source_quotas.is_empty() || !target_quotas.is_empty() {
+            let move_count = if mode == RenameMode::Exchange { 2 } else { 1 };
+            for [(directory, name), (target, _)] in
+                [names, [names[1], names[0]]].into_iter().take(move_count)
+            {
+                if let LookupReply::Found(entry) = self.lookup(directory, name).await? {
+                    let inode = entry.attributes.inode.id;
+                    moves.push(MovedName { inode, source: Some(directory), target });
+                }
+            }
+        }
         let (further_quotas, can_replace) = match mode {
             RenameMode::Exchange => (source_quotas, true),
             RenameMode::Whiteout { can_replace, .. } => (common_quotas, can_replace),
             _ => (QuotaList::default(), mode == RenameMode::Replace),
         };
         if target_quotas.is_empty() && further_quotas.is_empty() {
-            return Ok(QuotaCharge::default());
+            return Ok((QuotaCharge::default(), moves));
         }
         let (source, target) =
             (self.get_name_usage(names[0]).await?, self.get_name_usage(names[1]).await?);
@@ -86,7 +152,7 @@ impl Client {
             _ => Usage::ONE_INODE - target,
         };
         charge.merge_charge(self.charge_quotas(&further_quotas, further_usage).await?);
-        Ok(charge)
+        Ok((charge, moves))
     }
 
     async fn get_name_usage(&self, (directory, name): (InodeId, &Name)) -> Result<Usage> {

@@ -2,7 +2,7 @@
 
 use futures::TryStreamExt;
 use futures::stream::FuturesUnordered;
-use stripefold_protocol::metadata::{GetShardStatistics, Operation};
+use stripefold_protocol::metadata::{DeleteRemovedTree, GetShardStatistics, Operation};
 use stripefold_protocol::timing::Tunable;
 use stripefold_protocol::{
     EXECUTE_ACCESS, Entry, Errno, Error, FileKind, InodeId, Name, Result, ShardId, UserCredentials,
@@ -47,7 +47,7 @@ impl Client {
         self.0.metadata.record_usage_release();
         let effects = self.mutate_name(directory, name, create_operation).await?;
         if effects.inodes.iter().any(|changed| changed.id == inode.id)
-            && let Err(error) = wait_for_removals(self.get_cluster()).await
+            && let Err(error) = wait_for_deletion(self.get_cluster(), Some(inode.id)).await
         {
             tracing::warn!(?name, %error, "link counts can still include a removed tree");
         }
@@ -57,21 +57,33 @@ impl Client {
 
 /// Returns once the shards have deleted the names of all trees that were removed before the call.
 pub async fn wait_for_removals(cluster: &ClusterClient) -> Result<()> {
-    let runtime = cluster.get_runtime();
+    wait_for_deletion(cluster, None).await
+}
+
+/// Without `root`, or before version 4, it waits for all removed trees.
+async fn wait_for_deletion(cluster: &ClusterClient, root: Option<InodeId>) -> Result<()> {
+    let (runtime, root) =
+        (cluster.get_runtime(), root.filter(|_| cluster.get_map().is_version_active(4)));
+    let is_deleted = |shard| async move {
+        let deadline = runtime.now() + cluster.get_settings().request_timeout;
+        if let Some(root) = root {
+            return cluster.call_leader(shard, &DeleteRemovedTree { shard, root }, deadline).await;
+        }
+        let statistics =
+            cluster.call_leader(shard, &GetShardStatistics { shard }, deadline).await?;
+        // It deletes nothing until then, and the other shards can be waiting for it.
+        if statistics.needs_repair {
+            return Err(Error::Unavailable(format!("shard {shard} needs a repair")));
+        }
+        Ok(statistics.pending_removal_count == 0)
+    };
     let deadline = runtime.now() + DELETION_TIMEOUT.get_value();
     let wait_for_shard = |shard| async move {
         while runtime.now() < deadline {
-            let request_deadline = runtime.now() + cluster.get_settings().request_timeout;
-            let request = GetShardStatistics { shard };
-            let statistics = cluster.call_leader(shard, &request, request_deadline).await?;
-            match statistics.pending_removal_count {
-                // It deletes nothing until then, and the other shards can be waiting for it.
-                _ if statistics.needs_repair => {
-                    return Err(Error::Unavailable(format!("shard {shard} needs a repair")));
-                }
-                0 => return Ok(()),
-                _ => runtime.sleep(runtime.add_jitter(DELETION_POLL_INTERVAL.get_value())).await,
+            if is_deleted(shard).await? {
+                return Ok(());
             }
+            runtime.sleep(runtime.add_jitter(DELETION_POLL_INTERVAL.get_value())).await;
         }
         Err(Error::Unavailable(format!("shard {shard} is still deleting removed trees")))
     };

@@ -47,10 +47,12 @@ impl Client {
         let can_raise_usage =
             source_directory != target_directory || matches!(mode, RenameMode::Whiteout { .. });
         let reservation = can_raise_usage.then(|| Box::pin(self.reserve_rename_quota(names, mode)));
-        let _quota_charge = OptionFuture::from(reservation).await.transpose()?;
+        let (_quota_charge, moves) =
+            OptionFuture::from(reservation).await.transpose()?.unwrap_or_default();
         metadata.record_usage_release();
         let is_conditional = expected != [None; 2] && self.can_expect_entries();
         if !is_conditional && metadata.log_rename(names, mode).is_some() {
+            metadata.record_moved_names(moves);
             return Ok(None);
         }
         let create_operation = || {
@@ -68,6 +70,7 @@ impl Client {
             }
         };
         let effects = self.mutate_name(source_directory, source_name, create_operation).await?;
+        metadata.record_moved_names(moves);
         let moved_ids = effects.entries.iter().filter_map(|change| Some(change.entry?.inode));
         let named_ids: Vec<_> = moved_ids.chain([source_directory, target_directory]).collect();
         Ok(effects.inodes.iter().map(|inode| inode.id).find(|id| !named_ids.contains(id)))

@@ -6,7 +6,7 @@ use serde::{Deserialize, Serialize};
 use stripefold_protocol::metadata::{
     ForgetTemporaryTree, Operation, RenewTemporaryTree, TemporaryTree, TreeContent,
 };
-use stripefold_protocol::usage::{TreeUsage, Usage};
+use stripefold_protocol::usage::Usage;
 use stripefold_protocol::{Errno, Error, InodeId, Result};
 
 use super::Client;
@@ -36,16 +36,16 @@ impl Client {
         if !self.get_cluster().get_map().is_version_active(3) {
             return Err(Error::Invalid("temporary trees need version 3; upgrade all nodes".into()));
         }
-        let (metadata, mut usage) = (&self.0.metadata, Usage::ONE_INODE);
-        match &mut content {
+        let (metadata, TemporaryTree { directory, name, .. }) = (&self.0.metadata, &tree);
+        let _quota_charge = match &mut content {
             TreeContent::EmptyDirectory(inode) => {
                 *inode = self.apply_inheritance(tree.directory, inode.clone()).await?;
+                (self.reserve_name_quota(*directory, name, Usage::ONE_INODE).await?, None)
             }
             TreeContent::Image(image, _) => {
-                usage += TreeUsage::from_image(&image.directory).to_usage();
+                self.reserve_clone_quota(*directory, name, image).await?
             }
-        }
-        let _quota_charge = self.reserve_name_quota(tree.directory, &tree.name, usage).await?;
+        };
         let operation = Operation::CreateTemporaryTree(tree.clone(), Box::new(content));
         let attempt = || async {
             let shard = metadata.locate_name(tree.directory, &tree.name).shard;

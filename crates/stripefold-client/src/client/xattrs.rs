@@ -4,9 +4,9 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::SeqCst;
 
 use bytes::Bytes;
-use stripefold_protocol::metadata::{AttributeChanges, Operation, XattrCondition};
+use stripefold_protocol::metadata::{AttributeChanges, ListXattrNames, Operation, XattrCondition};
 use stripefold_protocol::{
-    Acl, Errno, FileKind, Inode, InodeId, MAX_XATTR_BYTES, Result, SecurityXattr,
+    Acl, Errno, FileKind, Inode, InodeId, MAX_XATTR_BYTES, Permission, Result, SecurityXattr,
 };
 
 use super::Client;
@@ -17,7 +17,13 @@ impl Client {
     /// Fails with `NoData` for an absent attribute.
     pub async fn get_xattr(&self, id: InodeId, name: &[u8]) -> Result<Bytes> {
         let Some(xattr) = SecurityXattr::from_name(name) else {
-            let xattrs = self.0.metadata.get_xattrs(&*self.0.metadata.get_inode(id).await?).await?;
+            let inode = self.0.metadata.get_inode(id).await?;
+            if let Some(names) = self.list_unreadable_xattrs(&inode).await?
+                && !names.iter().any(|candidate| candidate == name)
+            {
+                return Err(Errno::NoData.into());
+            }
+            let xattrs = self.0.metadata.get_xattrs(&inode).await?;
             let xattr = xattrs.iter().find(|(candidate, _)| candidate == name);
             return xattr.map(|(_, value)| value.clone()).ok_or(Errno::NoData.into());
         };
@@ -48,8 +54,23 @@ impl Client {
 
     pub async fn list_xattrs(&self, id: InodeId) -> Result<Vec<Bytes>> {
         let inode = self.get_overlaid_inode(id).await?;
+        if let Some(names) = self.list_unreadable_xattrs(&inode).await? {
+            return Ok(inode.security.list_names().chain(names).collect());
+        }
         let xattrs = self.0.metadata.get_xattrs(&inode).await?;
         Ok(inode.security.list_names().chain(xattrs.iter().map(|(name, _)| name.clone())).collect())
+    }
+
+    /// Returns the names if the certificate permits only those, and not the values.
+    async fn list_unreadable_xattrs(&self, inode: &Inode) -> Result<Option<Vec<Bytes>>> {
+        if !inode.has_xattrs
+            || self.get_scope().check_permission(inode, Permission::Read).is_ok()
+            || !self.get_cluster().get_map().is_version_active(4)
+        {
+            return Ok(None);
+        }
+        let request = ListXattrNames { inode: inode.id };
+        Ok(Some(self.0.metadata.query_shard(inode.id.get_shard(), &request).await?.value))
     }
 
     /// A `value` of `None` removes the attribute.

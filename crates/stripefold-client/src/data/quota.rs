@@ -4,7 +4,7 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use stripefold_platform::Instant;
-use stripefold_protocol::timing::Tunable;
+use stripefold_protocol::timing::{MAX_USAGE_DELAY, Tunable};
 use stripefold_protocol::usage::Usage;
 use stripefold_protocol::{Errno, Error, Result};
 
@@ -12,7 +12,7 @@ use super::batch::Change;
 use super::file::File;
 use crate::quota::{QuotaCharge, QuotaList};
 
-/// An open file notices a new quota or a move after this time.
+/// An open file notices a new quota, or another client's move, after this time.
 const REFRESH_INTERVAL: Tunable = Tunable::from_secs(1);
 /// After this time a refresh gives way to the previous list, since an ancestor's shard can be down.
 const REFRESH_TIMEOUT: Tunable = Tunable::from_millis(100);
@@ -20,6 +20,7 @@ const REFRESH_TIMEOUT: Tunable = Tunable::from_millis(100);
 pub(super) struct FileQuotas {
     list: QuotaList,
     refresh_time: Instant,
+    move_count: u64,
 }
 
 impl File {
@@ -37,6 +38,9 @@ impl File {
         let start = offset.unwrap_or(inode.size);
         let overlap = inode.size.saturating_sub(start).min(length);
         let compute_growth = |hole_bytes| Usage::from_bytes(length - overlap + hole_bytes);
+        if inode.link_count == 0 && length > overlap {
+            self.check_unnamed_size(&quotas, length - overlap).await?;
+        }
         // The overlay counts each uncommitted overwrite as allocated again.
         let allocated_bytes = self.state.lock().inode.allocated_bytes;
         let mut hole_bytes = overlap.min(inode.size.saturating_sub(allocated_bytes));
@@ -50,6 +54,19 @@ impl File {
         }
         let start_commits = || self.context.seal_open_batches();
         metadata.charge_quotas(&quotas, compute_growth(hole_bytes), Some(&start_commits)).await
+    }
+
+    /// No usage includes a file without a name, so only this check bounds its size.
+    async fn check_unnamed_size(self: &Arc<Self>, quotas: &QuotaList, growth: u64) -> Result<()> {
+        let is_exceeded = || {
+            let byte_count = self.get_overlaid_inode().0.allocated_bytes + growth;
+            quotas.values().any(|(limit, _)| byte_count > limit.bytes)
+        };
+        if is_exceeded() {
+            // Only the committed count is exact.
+            Box::pin(self.commit()).await?;
+        }
+        if is_exceeded() { Err(Errno::QuotaExceeded.into()) } else { Ok(()) }
     }
 
     async fn count_hole_bytes(self: &Arc<Self>, range: Range<u64>) -> Result<u64> {
@@ -74,25 +91,31 @@ impl File {
 
     async fn list_quotas(&self) -> Result<QuotaList> {
         let (runtime, now) = (&self.context.runtime, self.context.runtime.now());
+        let move_count = self.context.metadata.get_move_count();
         let (inode, previous_list) = {
             let state = self.state.lock();
             match &state.quotas {
-                Some(quotas) if now < quotas.refresh_time => return Ok(quotas.list.clone()),
+                Some(quotas) if now < quotas.refresh_time && quotas.move_count == move_count => {
+                    return Ok(quotas.list.clone());
+                }
                 quotas => (state.inode.clone(), quotas.as_ref().map(|quotas| quotas.list.clone())),
             }
         };
         let refresh = Box::pin(self.context.metadata.list_inode_quotas(&inode));
         let list = match previous_list {
-            Some(list) => runtime
-                .run_until(now + REFRESH_TIMEOUT.get_value(), refresh)
-                .await
-                .ok()
-                .and_then(Result::ok)
-                .unwrap_or(list),
+            Some(list) => {
+                let is_moved = !self.context.metadata.list_new_directories(self.id).is_empty();
+                let timeout = if is_moved { MAX_USAGE_DELAY } else { REFRESH_TIMEOUT.get_value() };
+                let result = runtime.run_until(now + timeout, refresh).await;
+                // A file without a name keeps the quotas of its last one.
+                let is_current = |list: &QuotaList| inode.link_count > 0 || !list.is_empty();
+                result.ok().and_then(Result::ok).filter(is_current).unwrap_or(list)
+            }
             None => refresh.await?,
         };
         let refresh_time = runtime.now() + REFRESH_INTERVAL.get_value();
-        self.state.lock().quotas = Some(FileQuotas { list: list.clone(), refresh_time });
+        self.state.lock().quotas =
+            Some(FileQuotas { list: list.clone(), refresh_time, move_count });
         Ok(list)
     }
 }

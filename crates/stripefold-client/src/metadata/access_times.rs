@@ -10,6 +10,7 @@ use stripefold_platform::Instant;
 use stripefold_protocol::metadata::{
     FileAccess, ForwardAccesses, ListAccessTimes, MAX_BATCH_LENGTH, RecordAccesses, TimeChange,
 };
+use stripefold_protocol::timing::Tunable;
 use stripefold_protocol::{Inode, InodeId};
 use tokio::sync::watch;
 
@@ -21,6 +22,8 @@ const MAX_PENDING_ACCESS_COUNT: usize = 1 << 19;
 const MAX_FORWARDED_ACCESS_COUNT: usize = 1024;
 /// The shard has to store a file of an image for its atime. Most workspaces are removed sooner.
 const UNSTORED_ACCESS_DELAY: Duration = Duration::from_secs(600);
+/// Access times are not worth delaying an unmount for longer.
+const FLUSH_TIMEOUT: Tunable = Tunable::from_secs(2);
 
 #[derive(Default)]
 pub(super) struct PendingAccesses {
@@ -46,11 +49,17 @@ impl Metadata {
         }
     }
 
-    fn queue_due_accesses(&self) {
+    /// Sends the accesses that would otherwise end with this process.
+    pub async fn flush_accesses(&self) {
+        self.queue_due_accesses(self.get_runtime().now() + UNSTORED_ACCESS_DELAY);
+        let timeout = FLUSH_TIMEOUT.get_value();
+        _ = self.get_runtime().run_with_timeout(timeout, self.send_accesses(false)).await;
+    }
+
+    fn queue_due_accesses(&self, time: Instant) {
         let PendingAccesses { by_inode, unstored, .. } = &mut *self.pending_accesses.lock();
-        let (now, free_count) =
-            (self.get_runtime().now(), MAX_PENDING_ACCESS_COUNT.saturating_sub(by_inode.len()));
-        let due = unstored.extract_if(.., |_, (due_time, _)| *due_time <= now).take(free_count);
+        let free_count = MAX_PENDING_ACCESS_COUNT.saturating_sub(by_inode.len());
+        let due = unstored.extract_if(.., |_, (due_time, _)| *due_time <= time).take(free_count);
         due.for_each(|(id, (_, access))| _ = by_inode.entry(id).or_insert(access));
     }
 
@@ -77,7 +86,7 @@ impl Metadata {
         loop {
             let lease_term = self.cluster.get_settings().get_effective_lease_term();
             self.get_runtime().sleep(self.get_runtime().add_jitter(lease_term)).await;
-            self.queue_due_accesses();
+            self.queue_due_accesses(self.get_runtime().now());
             let fetches: Vec<_> =
                 self.iterate_sessions().map(|session| self.fetch_access_times(session)).collect();
             // Forwarding adds a delay, and saves requests only among many clients.
@@ -88,7 +97,7 @@ impl Metadata {
     }
 
     /// Keeps the accesses whose shard does not answer for the next call.
-    pub async fn send_accesses(&self, may_forward: bool) {
+    async fn send_accesses(&self, may_forward: bool) {
         let sent = {
             let mut pending = self.pending_accesses.lock();
             let sent = Arc::new((

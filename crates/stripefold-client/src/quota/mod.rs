@@ -7,10 +7,12 @@ mod credit;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::SeqCst;
 
 use parking_lot::Mutex;
 use stripefold_platform::Instant;
-use stripefold_protocol::timing::Tunable;
+use stripefold_protocol::timing::{MAX_USAGE_DELAY, Tunable};
 use stripefold_protocol::usage::{GetNameCounts, Usage};
 use stripefold_protocol::{Errno, Error, FileKind, Inode, InodeId, Result, ShardId};
 
@@ -23,6 +25,8 @@ const REMOVAL_DELAY: Tunable = Tunable::from_secs(2);
 const MAX_ANCESTOR_COUNT: usize = 65_536;
 /// After this time the read of an ancestor gives way to its last known state.
 const ANCESTOR_TIMEOUT: Tunable = Tunable::from_secs(1);
+/// The number of moves between two removals of the expired [`Quotas::new_names`].
+const NAME_SWEEP_INTERVAL: u64 = 256;
 
 #[derive(Default)]
 pub(crate) struct Quotas {
@@ -30,6 +34,19 @@ pub(crate) struct Quotas {
     min_refusal_time: Mutex<Instant>,
     /// Since when each shard with an overdue read has not answered, until a background read ends.
     unresponsive_shards: Mutex<BTreeMap<ShardId, Instant>>,
+    /// The inode and directory of each own new name below other quotas, with the time by which the
+    /// inode's shard has counted it.
+    new_names: Mutex<BTreeMap<(InodeId, InodeId), Instant>>,
+    /// Counts the changes of `new_names`, each of which can outdate any [`QuotaList`].
+    move_count: AtomicU64,
+    retention_discount: tokio::sync::Mutex<()>,
+}
+
+/// An own link or rename that changes the quotas above `inode`.
+pub(crate) struct MovedName {
+    pub inode: InodeId,
+    pub source: Option<InodeId>,
+    pub target: InodeId,
 }
 
 /// For each directory with a quota, its limit and the number of names through which a change counts.
@@ -43,6 +60,10 @@ impl QuotaCharge {
     /// Returns quota that no commit will use.
     pub fn cancel_charge(self) {
         self.0.into_iter().for_each(CreditShare::cancel_share);
+    }
+
+    pub(crate) fn is_empty(&self) -> bool {
+        self.0.is_empty()
     }
 
     pub(crate) fn merge_charge(&mut self, other: Self) {
@@ -141,15 +162,22 @@ impl Metadata {
         if inode.kind == FileKind::Directory {
             return self.list_directory_quotas(inode.id).await;
         }
+        let new_directories = self.list_new_directories(inode.id);
         // A hard link from an image has never been relinked.
-        if !inode.is_relinked && inode.link_count <= 1 {
+        if !inode.is_relinked && inode.link_count <= 1 && new_directories.is_empty() {
             return self.list_directory_quotas(inode.parent).await;
         }
         let (request, mut quotas) = (GetNameCounts { inode: inode.id }, QuotaList::new());
         let reply = Box::pin(self.query_shard(inode.id.get_shard(), &request)).await?;
-        for (directory, name_count) in reply.value {
+        // The reply can still have the name that an own rename has removed.
+        let max_count =
+            if new_directories.is_empty() { u64::MAX } else { inode.link_count.max(1).into() };
+        let mut name_counts = BTreeMap::from_iter(new_directories.into_iter().map(|id| (id, 1)));
+        name_counts.extend(reply.value);
+        for (directory, name_count) in name_counts {
             for (id, (limit, _)) in self.list_directory_quotas(directory).await? {
-                quotas.entry(id).or_insert((limit, 0)).1 += name_count as u64;
+                let (_, count) = quotas.entry(id).or_insert((limit, 0));
+                *count = max_count.min(*count + name_count as u64);
             }
         }
         Ok(quotas)
@@ -199,6 +227,40 @@ impl Metadata {
             .entry(directory)
             .or_insert_with(|| Credit::new(self.get_runtime(), directory))
             .clone()
+    }
+
+    /// Held by a clone that is charged less because it ends a snapshot's charge.
+    pub async fn lock_retention_discount(&self) -> Result<tokio::sync::MutexGuard<'_, ()>> {
+        self.get_runtime()
+            .run_until(self.create_deadline(), self.quotas.retention_discount.lock())
+            .await
+    }
+
+    pub fn record_moved_names(&self, moves: impl IntoIterator<Item = MovedName>) {
+        for MovedName { inode, source, target } in moves {
+            source.inspect(|directory| self.forget_moved_name(inode, *directory));
+            let (mut names, now) = (self.quotas.new_names.lock(), self.get_runtime().now());
+            if self.quotas.move_count.fetch_add(1, SeqCst).is_multiple_of(NAME_SWEEP_INTERVAL) {
+                names.retain(|_, expiry_time| now < *expiry_time);
+            }
+            names.insert((inode, target), now + MAX_USAGE_DELAY);
+        }
+    }
+
+    pub fn forget_moved_name(&self, inode: InodeId, directory: InodeId) {
+        if self.quotas.new_names.lock().remove(&(inode, directory)).is_some() {
+            self.quotas.move_count.fetch_add(1, SeqCst);
+        }
+    }
+
+    pub fn get_move_count(&self) -> u64 {
+        self.quotas.move_count.load(SeqCst)
+    }
+
+    pub fn list_new_directories(&self, inode: InodeId) -> Vec<InodeId> {
+        let (names, now) = (self.quotas.new_names.lock(), self.get_runtime().now());
+        let rows = names.range((inode, InodeId(0))..=(inode, InodeId(u64::MAX)));
+        rows.filter(|(_, expiry_time)| now < **expiry_time).map(|((_, id), _)| *id).collect()
     }
 
     /// Call it at a change that can lower some usage.

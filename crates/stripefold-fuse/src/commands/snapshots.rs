@@ -11,9 +11,15 @@ use stripefold_protocol::{Errno, Error, InodeId, Name};
 
 use super::{CommandContext, DirectoryToken, MountCommand, Refusal};
 
+/// The kernel's names save listings of the ancestors, which the certificate need not permit.
+async fn find_directory_path(context: &CommandContext, directory: InodeId) -> Result<Vec<Name>> {
+    let expected_names = context.adapter.coherence.list_last_names(directory);
+    Ok(context.client.verify_directory_path(directory, &expected_names).await?)
+}
+
 /// The path from the root of the file system. `removed_names` follow the command's directory.
 async fn build_path(context: &CommandContext, removed_names: Vec<Name>) -> Result<Vec<Name>> {
-    Ok([context.client.find_directory_path(context.directory).await?, removed_names].concat())
+    Ok([find_directory_path(context, context.directory).await?, removed_names].concat())
 }
 
 #[derive(Serialize, Deserialize)]
@@ -127,7 +133,7 @@ pub(super) async fn build_snapshot_query(
     );
     Ok(SnapshotQuery {
         root: client.get_scope().root,
-        key: SnapshotKey { source: client.find_directory_path(source).await?, name },
+        key: SnapshotKey { source: find_directory_path(context, source).await?, name },
         owner_uid: client.get_attributes(source).await?.inode.uid,
         user: context.credentials.clone(),
     })

@@ -20,6 +20,8 @@ const CONCURRENT_BATCH_COUNT: usize = 8;
 const MAX_WALK_DURATION: Tunable = Tunable::from_secs(10);
 const IDLE_INTERVAL: Tunable = Tunable::from_millis(250);
 const MAX_LINK_DROP_COUNT: usize = 64;
+const MAX_DELETION_CALL_DURATION: Tunable = Tunable::from_secs(1);
+const LINK_DROP_POLL_INTERVAL: Tunable = Tunable::from_millis(10);
 
 impl Leader {
     /// Runs `checks` and all below them that their fences cover. Returns the others.
@@ -109,6 +111,45 @@ impl Leader {
         Ok(true)
     }
 
+    /// Deletes some names, from the detached directory before `end` on. Returns a directory whose image
+    /// is unreadable.
+    async fn delete_names(self: &Arc<Self>, end: Bound<InodeId>) -> Result<Option<InodeId>> {
+        match self.propose(Command::DeleteDetachedNames { end }).await {
+            Err(Error::LazyDirectory(directory)) => {
+                let is_blocked = self.materialize_directory(directory).await.is_err()
+                    && self.drop_lazy_links(directory).await != Ok(true);
+                Ok(is_blocked.then_some(directory))
+            }
+            result => result.map(|_| None),
+        }
+    }
+
+    /// See [`stripefold_protocol::metadata::DeleteRemovedTree`].
+    pub async fn delete_removed_tree(self: Arc<Self>, root: InodeId) -> Result<bool> {
+        self.confirm_leadership().await?;
+        let deletion = async {
+            while let Some(directory) =
+                self.read(|reader| reader.state.find_detached_directory(root))
+            {
+                // Twice the limit, so that the background deletion of another tree leaves room.
+                if self.read(|reader| reader.state.count_link_drops()) >= 2 * MAX_LINK_DROP_COUNT {
+                    self.runtime.sleep(LINK_DROP_POLL_INTERVAL.get_value()).await;
+                } else if self.delete_names(Bound::Included(directory)).await?.is_some() {
+                    return Ok(false);
+                }
+            }
+            let last_number = self.read(|reader| reader.state.list_link_drops().last());
+            let find_first_number = || self.read(|reader| reader.state.list_link_drops().next());
+            while find_first_number().is_some_and(|number| Some(number) <= last_number) {
+                self.runtime.sleep(LINK_DROP_POLL_INTERVAL.get_value()).await;
+            }
+            // The state that was read can include entries that are not committed yet.
+            self.query(|_| Ok(true)).await.map(|reply| reply.value)
+        };
+        let timeout = MAX_DELETION_CALL_DURATION.get_value();
+        self.runtime.run_with_timeout(timeout, deletion).await.unwrap_or(Ok(false))
+    }
+
     pub(super) async fn delete_detached_trees(self: Arc<Self>) {
         let has_work = |end| {
             self.read(|reader| {
@@ -120,20 +161,11 @@ impl Leader {
         loop {
             let mut end = Bound::Unbounded;
             while has_work(end) {
-                match self.propose(Command::DeleteDetachedNames { end }).await {
+                match worker.record_result(self.delete_names(end).await) {
                     // An unreadable image must not delay the other trees.
-                    Err(Error::LazyDirectory(directory)) => {
-                        if self.materialize_directory(directory).await.is_err()
-                            && self.drop_lazy_links(directory).await != Ok(true)
-                        {
-                            end = Bound::Excluded(directory);
-                        }
-                    }
-                    result => {
-                        if worker.record_result(result).is_none() {
-                            break;
-                        }
-                    }
+                    Some(Some(directory)) => end = Bound::Excluded(directory),
+                    Some(None) => {}
+                    None => break,
                 }
             }
             self.runtime.sleep(IDLE_INTERVAL.get_value()).await;

@@ -22,6 +22,8 @@ pub struct TimedCommand {
     /// The command may write the records of format 3.
     #[serde(default)]
     pub is_version_3_active: bool,
+    #[serde(default)]
+    pub is_version_4_active: bool,
 }
 
 impl super::ShardState {

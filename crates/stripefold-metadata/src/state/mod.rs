@@ -203,7 +203,7 @@ impl ShardState {
     fn execute_command(
         &mut self,
         index: u64,
-        TimedCommand { time, command, is_version_3_active }: TimedCommand,
+        TimedCommand { time, command, is_version_3_active, is_version_4_active }: TimedCommand,
         store: &mut GroupStore,
         is_format_1: bool,
     ) -> Result<Output> {
@@ -215,8 +215,12 @@ impl ShardState {
             });
         }
         self.header.clock = time.max(Timestamp(self.header.clock.0 + 1));
-        let mut applier =
-            Applier { is_format_1, is_version_3_active, ..Applier::new(self, store, index) };
+        let mut applier = Applier {
+            is_format_1,
+            is_version_3_active,
+            is_version_4_active,
+            ..Applier::new(self, store, index)
+        };
         let reply = separate_fatal_error(applier.apply(command))?.unwrap_or_else(Reply::Refused);
         applier.start_splits()?;
         applier.revoke_implied_leases()?;
@@ -315,6 +319,7 @@ struct Applier<'a> {
     /// The command is from a log of format 1, whose exclusive leases covered only absent names.
     is_format_1: bool,
     is_version_3_active: bool,
+    is_version_4_active: bool,
     /// The cache on whose behalf the entry changes data.
     cache: CacheId,
     effects: Effects,
@@ -422,6 +427,7 @@ impl<'a> Applier<'a> {
             index,
             is_format_1: false,
             is_version_3_active: false,
+            is_version_4_active: false,
             cache: CacheId::default(),
             effects: Effects::default(),
             lease_keys: Vec::new(),
@@ -491,7 +497,10 @@ impl<'a> Applier<'a> {
                 return self.change_locks(session, inode, change).map(Reply::LockGrant);
             }
             Command::InitializeCapabilityKey(secret) => self.initialize_capability_key(secret)?,
-            Command::SkipInodeNumbers => self.skip_inode_numbers(),
+            Command::SkipInodeNumbers => {
+                self.record_mark_start()?;
+                self.skip_inode_numbers()
+            }
             Command::BeginPacking(source) => self.begin_packing(source),
             Command::CommitPack(pack) => self.commit_pack(pack)?,
             Command::Materialize(batches) => self.materialize_batches(batches)?,

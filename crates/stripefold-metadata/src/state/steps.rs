@@ -101,6 +101,19 @@ pub enum Step {
     /// Makes `ReadParent` and `LockParent` of this directory conflict.
     LockParent(InodeId),
     UnlockParent(InodeId),
+    /// `DetachTrees` for the directories of the tree of `root`. Needs version 4.
+    DetachTree {
+        root: InodeId,
+        directories: Vec<InodeId>,
+    },
+    /// `ReplaceEntry` for a file of another shard that comes from another directory, and so can have
+    /// links outside `directory`. Needs version 4.
+    ReceiveEntry {
+        directory: InodeId,
+        name: Name,
+        entry: Entry,
+        must_exist: Option<bool>,
+    },
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -177,6 +190,11 @@ impl Applier<'_> {
                 let previous = self.replace_entry(directory, name, entry, must_exist)?;
                 return Ok(previous.map_or(StepValue::None, StepValue::Entry));
             }
+            Step::ReceiveEntry { directory, name, entry, must_exist } => {
+                let previous = self.replace_entry(directory, name, Some(entry), must_exist)?;
+                self.mark_hard_links(directory)?;
+                return Ok(previous.map_or(StepValue::None, StepValue::Entry));
+            }
             Step::CreateDirectory { parent, inode } => {
                 return Ok(StepValue::Entry(self.create_inode(parent, inode)));
             }
@@ -200,9 +218,10 @@ impl Applier<'_> {
             Step::SealPartition(directory) => {
                 return self.seal_partition(directory).map(StepValue::Shards);
             }
-            Step::FreezeTrees { checks, .. } => self.freeze_trees(&checks),
+            Step::FreezeTrees { checks, .. } => self.freeze_trees(&checks)?,
             Step::UnfreezeTrees(directories) => self.unfreeze_trees(directories),
-            Step::DetachTrees(directories) => self.detach_trees(directories),
+            Step::DetachTrees(directories) => self.detach_trees(directories, None),
+            Step::DetachTree { root, directories } => self.detach_trees(directories, Some(root)),
             Step::UnsealPartition(directory) => self.unseal_partition(directory)?,
             Step::RemovePartition(directory) => self.remove_partition(directory)?,
             Step::InstallPartition { directory, shard_count, entries, is_counted } => {

@@ -88,6 +88,10 @@ impl Execution<'_, '_> {
         self.applier.state.id
     }
 
+    pub fn is_version_4_active(&self) -> bool {
+        self.applier.is_version_4_active
+    }
+
     pub fn run_step(&mut self, shard: ShardId, step: Step) -> WorkflowResult<StepValue> {
         Ok(self.run_steps(vec![(shard, step)])?.pop().unwrap_or(StepValue::None))
     }

@@ -301,7 +301,11 @@ impl Execution<'_, '_> {
             });
         }
         let Location { shard, directory, name } = target.clone();
-        let step = Step::ReplaceEntry { directory, name, entry: Some(entry), must_exist };
+        let is_foreign = source.directory != directory && entry.inode.get_shard() != shard;
+        let step = match is_foreign && self.is_version_4_active() {
+            true => Step::ReceiveEntry { directory, name, entry, must_exist },
+            false => Step::ReplaceEntry { directory, name, entry: Some(entry), must_exist },
+        };
         let previous = self.run_step(shard, step)?.to_entry();
         if previous == Some(entry) {
             return self.release_locks();

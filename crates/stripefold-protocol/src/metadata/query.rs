@@ -184,6 +184,22 @@ pub struct GetXattrs {
 }
 define_request!(114, GetXattrs => Versioned<Vec<(Bytes, Bytes)>>, Role::ANY);
 
+/// Like [`GetXattrs`] without the values, so it needs no read permission. Needs version 4.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ListXattrNames {
+    pub inode: InodeId,
+}
+define_request!(3203, ListXattrNames => Versioned<Vec<Bytes>>, Role::ANY);
+
+/// Deletes names of the removed tree of `root` ahead of other trees. Returns true once `shard` has
+/// none left, and has dropped their links. Needs version 4.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct DeleteRemovedTree {
+    pub shard: ShardId,
+    pub root: InodeId,
+}
+define_request!(3202, DeleteRemovedTree => bool, Role::ANY);
+
 /// Returns the state of each stripe, all owned by `shard`. A majority of the shard's replicas has
 /// confirmed each garbage state (I10).
 #[derive(Clone, Debug, Serialize, Deserialize)]

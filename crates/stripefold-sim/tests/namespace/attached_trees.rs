@@ -303,6 +303,31 @@ fn read_of_an_unstored_file_updates_its_atime_once_the_clone_has_lasted() {
 }
 
 #[test]
+fn read_of_an_unstored_file_updates_its_atime_when_its_mount_ends() {
+    run_image_scenario(async |scenario| {
+        let (Scenario { a, b, .. }, root) = (scenario, attach_listed_clone(scenario).await);
+        let inode = find_unstored_inode(b, root, "/1/x/y/f").await;
+        a.read_file(inode.id).await.unwrap();
+        a.client.shut_down().await.unwrap();
+        scenario.sleep(4 * LEASE_TERM).await;
+        assert!(b.client.get_attributes(inode.id).await.unwrap().inode.atime > inode.atime);
+    });
+}
+
+#[test]
+#[should_panic(expected = "the atime is unchanged")]
+fn known_issue_read_of_an_unstored_file_updates_its_atime_as_soon_as_that_of_others() {
+    run_image_scenario(async |scenario| {
+        let (Scenario { a, b, .. }, root) = (scenario, attach_listed_clone(scenario).await);
+        let inode = find_unstored_inode(b, root, "/1/x/y/f").await;
+        a.read_file(inode.id).await.unwrap();
+        scenario.sleep(6 * LEASE_TERM).await;
+        let atime = b.client.get_attributes(inode.id).await.unwrap().inode.atime;
+        assert!(atime > inode.atime, "the atime is unchanged");
+    });
+}
+
+#[test]
 fn clone_is_changed_while_its_leader_misses_two_storage_nodes_and_a_third_is_corrupt() {
     run_image_scenario(async |Scenario { cluster, a, b }| {
         // Enough records for a stripe that needs four fragments.

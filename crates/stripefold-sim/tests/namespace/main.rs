@@ -33,6 +33,7 @@ mod sticky_directories;
 mod tail_latency;
 mod temporary_trees;
 mod times;
+mod tree_removal;
 mod write_back;
 
 use std::time::Duration;

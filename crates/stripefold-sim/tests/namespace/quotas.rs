@@ -366,8 +366,47 @@ fn usage_of_a_clone_omits_a_lazy_unlistable_directory_after_a_change_of_its_sibl
 }
 
 #[test]
-#[should_panic(expected = "the file exceeds the quota")]
-fn known_issue_open_file_without_a_name_counts_towards_its_quota() {
+fn open_file_gets_the_quota_of_its_own_new_name_at_once() {
+    run_default_scenario(async |scenario @ Scenario { a, .. }| {
+        let source_directory = a.make_directory(ROOT, "source").await.unwrap();
+        // The parents are in several shards.
+        for index in 0..8 {
+            let parent = a.make_directory(ROOT, index.to_string()).await.unwrap();
+            let limited = make_limited_directory(a, parent, build_block_limit(3)).await;
+            let [source, target] =
+                [source_directory, limited].map(|id| create_location(id, index.to_string()));
+            let file = a.create_file(&source).await.unwrap();
+            a.client.append(file.handle, &BLOCK).await.unwrap();
+            match index % 2 {
+                0 => a.link(a.lookup(&source).await.unwrap().unwrap(), &target).await.unwrap(),
+                _ => a.rename(&source, &target, RenameMode::Replace).await.unwrap(),
+            }
+            for expected in [Ok(()), Ok(()), Err(EXCEEDED)] {
+                assert_eq!(a.client.append(file.handle, &BLOCK).await, expected, "round {index}");
+            }
+            file.close().await.unwrap();
+            scenario.sleep(MAX_USAGE_DELAY).await;
+        }
+    });
+}
+
+#[test]
+#[should_panic(expected = "the files exceed the quota")]
+fn known_issue_open_file_without_a_name_leaves_no_room_for_another_file() {
+    run_default_scenario(async |scenario @ Scenario { a, .. }| {
+        let directory = make_limited_directory(a, ROOT, build_block_limit(1)).await;
+        let inode = stripefold_sim::describe_new_inode(FileKind::Regular);
+        let (_, file) = a.client.create_unlinked(directory, inode).await.unwrap();
+        a.client.append(file.handle, &BLOCK).await.unwrap();
+        a.client.fsync(file.handle).await.unwrap();
+        scenario.sleep(3 * MAX_USAGE_DELAY).await;
+        let result = a.write_file(&create_location(directory, "named"), &BLOCK).await;
+        assert_eq!(result, Err(EXCEEDED), "the files exceed the quota");
+    });
+}
+
+#[test]
+fn open_file_without_a_name_stays_within_its_quota() {
     run_default_scenario(async |scenario @ Scenario { a, .. }| {
         let directory = make_limited_directory(a, ROOT, build_block_limit(1)).await;
         let inode = stripefold_sim::describe_new_inode(FileKind::Regular);

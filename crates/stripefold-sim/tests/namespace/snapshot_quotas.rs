@@ -184,8 +184,7 @@ fn snapshot_is_charged_to_its_source_although_another_directory_takes_the_name()
 }
 
 #[test]
-#[should_panic(expected = "cannot clone it back: Posix(QuotaExceeded)")]
-fn known_issue_removed_tree_is_cloned_back_within_its_quota() {
+fn removed_tree_is_cloned_back_within_its_quota() {
     run_image_scenario(async |scenario @ Scenario { a, .. }| {
         let limited = make_limited_directory(a, ROOT, build_limit(1)).await;
         write_output(a, a.make_directory(limited, "job").await.unwrap()).await.unwrap();
@@ -195,6 +194,46 @@ fn known_issue_removed_tree_is_cloned_back_within_its_quota() {
         scenario.sleep(8 * RETENTION).await;
         let root = a.lookup(&(snapshot.directory, snapshot.get_entry_name().unwrap())).await;
         let tree = a.client.find_image_tree(root.unwrap().unwrap()).await.unwrap().unwrap();
-        a.attach_image(&location, tree, Default::default()).await.expect("cannot clone it back");
+        let locations = [location, create_location(limited, "second")];
+        let attach_clone = |location| a.attach_image(location, tree.clone(), Default::default());
+        let results = join_all(locations.iter().map(attach_clone)).await;
+        assert!(results.iter().any(Result::is_ok), "cannot clone it back: {results:?}");
+        assert!(results.iter().any(|result| result.as_ref().err() == Some(&EXCEEDED)));
+        scenario.sleep(MAX_USAGE_DELAY).await;
+        let usage = a.client.get_quota_usage(limited).await.unwrap();
+        assert!(usage.total.is_within(build_limit(1)), "{usage:?}");
+    });
+}
+
+#[test]
+fn clone_gets_no_room_that_another_snapshot_retains() {
+    run_image_scenario(async |scenario @ Scenario { a, .. }| {
+        let limited = make_limited_directory(a, ROOT, build_limit(2)).await;
+        write_output(a, a.make_directory(limited, "job").await.unwrap()).await.unwrap();
+        create_snapshot(a, "retained").await.unwrap();
+        write_output(a, a.lookup(&create_location(limited, "job")).await.unwrap().unwrap())
+            .await
+            .unwrap();
+        let snapshot = create_snapshot(a, "current").await.unwrap();
+        scenario.sleep(8 * RETENTION).await;
+        let root = a.lookup(&(snapshot.directory, snapshot.get_entry_name().unwrap())).await;
+        let tree = a.client.find_image_tree(root.unwrap().unwrap()).await.unwrap().unwrap();
+        let location = create_location(limited, "clone");
+        assert_eq!(a.attach_image(&location, tree, Default::default()).await.err(), Some(EXCEEDED));
+    });
+}
+
+#[test]
+fn content_of_another_directory_must_fit_the_quota_of_the_source() {
+    run_default_scenario(async |Scenario { a, .. }| {
+        let limited = make_limited_directory(a, ROOT, build_limit(1)).await;
+        a.make_directory(limited, "job").await.unwrap();
+        let content = a.make_directory(ROOT, "content").await.unwrap();
+        for (name, expected) in [("first", None), ("second", Some(EXCEEDED))] {
+            write_output(a, a.make_directory(content, name).await.unwrap()).await.unwrap();
+            let result =
+                a.client.prepare_snapshot(build_key(name), Some(content), USER, &drop).await;
+            assert_eq!(result.err(), expected);
+        }
     });
 }

@@ -119,7 +119,8 @@ impl Reader<'_> {
         let source = self.find_lazy_directory(directory)?;
         page.has_hard_links |= self.can_have_hard_links(directory)?
             || source.as_ref().is_some_and(|source| source.directory.has_external_links);
-        // The shard of a file that has moved into a split directory marks it with a delay.
+        page.has_hard_links |= self.is_older_than_marks(directory)?;
+        // Before version 4, only the shard of a file that has moved into a split directory marks it.
         page.has_hard_links |=
             !partition.shards.is_empty() && self.state.usage.has_unreported_name(directory);
         let build_check =

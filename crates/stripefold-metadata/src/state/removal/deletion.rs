@@ -23,14 +23,32 @@ impl ShardState {
         self.fences.range((Bound::Unbounded, end)).rev().filter_map(
             |(directory, fence)| match fence {
                 Fence::Frozen => None,
-                Fence::Detached { next_hash } => Some((*directory, *next_hash)),
+                Fence::Detached { next_hash } | Fence::DetachedInTree { next_hash, .. } => {
+                    Some((*directory, *next_hash))
+                }
             },
         )
     }
 
+    /// The newest detached directory that can be in the tree of `root`.
+    pub fn find_detached_directory(&self, root: InodeId) -> Option<InodeId> {
+        let is_in_tree = |fence: &Fence| {
+            *fence != Fence::Frozen && fence.get_root().is_none_or(|other| other == root)
+        };
+        self.fences.iter().rev().find(|(_, fence)| is_in_tree(fence)).map(|(id, _)| *id)
+    }
+
+    /// The numbers of the transactions that [`Self::count_link_drops`] counts, in ascending order.
+    pub fn list_link_drops(&self) -> impl Iterator<Item = u64> {
+        let transactions = self.transactions.iter();
+        transactions
+            .filter(|(_, transaction)| transaction.is_link_drop())
+            .map(|(number, _)| *number)
+    }
+
     /// The transactions that drop the links of files that are in other shards or have further names.
     pub fn count_link_drops(&self) -> usize {
-        self.transactions.values().filter(|transaction| transaction.is_link_drop()).count()
+        self.list_link_drops().count()
     }
 }
 
@@ -61,8 +79,12 @@ impl Applier<'_> {
 
     /// Call it when `directory` gets entries, which can precede those that are deleted already.
     pub(in crate::state) fn restart_deletion(&mut self, directory: InodeId) {
-        if let Some(Fence::Detached { next_hash: 1.. }) = self.state.fences.get(&directory) {
-            self.detach_trees([directory]);
+        if let Some(
+            fence @ (Fence::Detached { next_hash: 1.. }
+            | Fence::DetachedInTree { next_hash: 1.., .. }),
+        ) = self.state.fences.get(&directory)
+        {
+            self.detach_trees([directory], fence.get_root());
         }
     }
 
@@ -79,11 +101,12 @@ impl Applier<'_> {
             names.extend(record.entry.map(|entry| (name, entry)));
             names.len() < max_count
         })?;
+        let root = self.state.fences.get(&directory).and_then(Fence::get_root);
         for (name, entry) in &names {
             let inode = self.get_reader().read_inode(entry.inode)?;
             self.write_name(self.get_reader().read_name(directory, name.clone())?, None, false)?;
             match (entry.kind, entry.inode.get_shard() == self.state.id) {
-                (FileKind::Directory, true) => self.detach_trees([entry.inode]),
+                (FileKind::Directory, true) => self.detach_trees([entry.inode], root),
                 // It has had a fence in its own shard since the freeze.
                 (FileKind::Directory, false) => {}
                 (_, true) if inode.is_some_and(|inode| inode.link_count <= 1) => {
@@ -93,7 +116,7 @@ impl Applier<'_> {
             }
         }
         if let Some((name, _)) = names.get(max_count - 1) {
-            let fence = Fence::Detached { next_hash: name.compute_hash(directory) };
+            let fence = Fence::from_position(name.compute_hash(directory), root);
             self.state.fences.insert(self.store, directory, fence);
         } else {
             self.state.fences.remove(self.store, directory);

@@ -1,7 +1,8 @@
 //! Marks the directories that can name a file with several links, so that a removal finds them
 //! without reading any file. Its caller then waits until the other names show the new link count.
 
-use stripefold_protocol::{InodeId, Result};
+use stripefold_protocol::image::IMAGE_ID_FLAG;
+use stripefold_protocol::{InodeId, Result, encode};
 
 use crate::state::keys::{Prefix, build_key};
 use crate::state::{Applier, Reader};
@@ -10,13 +11,33 @@ fn build_mark_key(directory: InodeId) -> Vec<u8> {
     build_key(Prefix::LinkedDirectories, &[directory.0], &[])
 }
 
+/// Its value is the last inode number that the shard can have allocated before version 3.
+fn build_start_key() -> Vec<u8> {
+    build_key(Prefix::LinkedDirectories, &[], &[])
+}
+
 impl Reader<'_> {
+    /// True in the home shard of a directory that can have links from before version 3, which have no mark.
+    pub(super) fn is_older_than_marks(&self, directory: InodeId) -> Result<bool> {
+        let number = directory.get_number() & !IMAGE_ID_FLAG;
+        Ok(directory.get_shard() == self.state.id
+            && self.store.get_record::<u64>(&build_start_key())?.is_none_or(|last| number <= last))
+    }
+
     pub(in crate::state) fn can_have_hard_links(&self, directory: InodeId) -> Result<bool> {
         Ok(self.store.get_record::<()>(&build_mark_key(directory))?.is_some())
     }
 }
 
 impl Applier<'_> {
+    /// Only the first call with version 3 has an effect.
+    pub(in crate::state) fn record_mark_start(&mut self) -> Result<()> {
+        if self.is_version_3_active && self.store.get(&build_start_key())?.is_none() {
+            self.store.put_new(build_start_key(), encode(&self.state.header.last_inode_number));
+        }
+        Ok(())
+    }
+
     /// Ignores a directory without a partition in this shard.
     pub(in crate::state) fn mark_hard_links(&mut self, directory: InodeId) -> Result<()> {
         let reader = self.get_reader();

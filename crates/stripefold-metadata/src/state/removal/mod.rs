@@ -31,9 +31,28 @@ pub enum Fence {
     Frozen,
     /// The entries before `next_hash` are deleted.
     Detached { next_hash: u64 },
+    /// Like `Detached`, in the tree of `root`. Needs version 4.
+    DetachedInTree { next_hash: u64, root: InodeId },
+}
+
+impl Fence {
+    fn from_position(next_hash: u64, root: Option<InodeId>) -> Self {
+        root.map_or(Self::Detached { next_hash }, |root| Self::DetachedInTree { next_hash, root })
+    }
+
+    fn get_root(&self) -> Option<InodeId> {
+        if let Self::DetachedInTree { root, .. } = self { Some(*root) } else { None }
+    }
 }
 
 impl Execution<'_, '_> {
+    pub(super) fn build_detach_step(&self, root: InodeId, directories: Vec<InodeId>) -> Step {
+        match self.is_version_4_active() {
+            true => Step::DetachTree { root, directories },
+            false => Step::DetachTrees(directories),
+        }
+    }
+
     /// Freezes and checks the tree of `root`, whose entry is locked. Returns the steps that detach it.
     /// They change the inode of `root` if the tree can have hard links, which tells the client.
     pub(super) fn freeze_tree(
@@ -44,7 +63,7 @@ impl Execution<'_, '_> {
         let mut checks = vec![(root.get_shard(), RemovalCheck::Directory(root))];
         let (mut fences, mut fence_count) = (BTreeMap::<_, Vec<_>>::new(), 0);
         let (lock_step_count, mut has_hard_links) = (self.undo_steps.len(), false);
-        let build_steps = |fences: &BTreeMap<ShardId, Vec<_>>, build_step: fn(_) -> Step| {
+        let build_steps = |fences: &BTreeMap<ShardId, Vec<_>>, build_step: &dyn Fn(_) -> Step| {
             Vec::from_iter(fences.iter().map(|(shard, ids)| (*shard, build_step(ids.clone()))))
         };
         while !checks.is_empty() {
@@ -57,7 +76,7 @@ impl Execution<'_, '_> {
                 fences.entry(shard).or_default().extend(check.get_directory());
                 batches.entry(shard).or_default().push(check);
             }
-            self.undo_steps.splice(lock_step_count.., build_steps(&fences, Step::UnfreezeTrees));
+            self.undo_steps.splice(lock_step_count.., build_steps(&fences, &Step::UnfreezeTrees));
             let steps = (batches.into_iter())
                 .map(|(shard, checks)| (shard, Step::FreezeTrees { checks, user: user.clone() }));
             for value in self.run_steps(steps.collect())? {
@@ -68,7 +87,7 @@ impl Execution<'_, '_> {
             let is_finding = |(_, check): &mut (_, _)| matches!(check, RemovalCheck::HardLinks);
             has_hard_links |= checks.extract_if(.., is_finding).count() > 0;
         }
-        let mut steps = build_steps(&fences, Step::DetachTrees);
+        let mut steps = build_steps(&fences, &|ids| self.build_detach_step(root, ids));
         let touch_step = Step::TouchInode { inode: root, new_parent: None };
         steps.extend(has_hard_links.then_some((root.get_shard(), touch_step)));
         Ok(steps)
@@ -121,10 +140,11 @@ impl Reader<'_> {
 
 impl Applier<'_> {
     /// The leader runs the checks after this entry, in [`crate::leader::Leader::execute_step`].
-    pub(super) fn freeze_trees(&mut self, checks: &[RemovalCheck]) {
+    pub(super) fn freeze_trees(&mut self, checks: &[RemovalCheck]) -> Result<()> {
         for directory in checks.iter().filter_map(RemovalCheck::get_directory) {
             self.state.fences.insert(self.store, directory, Fence::Frozen);
         }
+        self.record_mark_start()
     }
 
     pub(super) fn unfreeze_trees(&mut self, directories: Vec<InodeId>) {
@@ -133,9 +153,13 @@ impl Applier<'_> {
         }
     }
 
-    pub(super) fn detach_trees(&mut self, directories: impl IntoIterator<Item = InodeId>) {
+    pub(super) fn detach_trees(
+        &mut self,
+        directories: impl IntoIterator<Item = InodeId>,
+        root: Option<InodeId>,
+    ) {
         for directory in directories {
-            self.state.fences.insert(self.store, directory, Fence::Detached { next_hash: 0 });
+            self.state.fences.insert(self.store, directory, Fence::from_position(0, root));
         }
     }
 }

@@ -77,6 +77,20 @@ impl Reader<'_> {
             .unwrap_or_default())
     }
 
+    /// See [`stripefold_protocol::usage::GetRetainedBytes`].
+    pub fn sum_retained_bytes(&self, image: ImageId, directory: InodeId) -> Result<u64> {
+        let (start, mut byte_count) = (build_encoded_key(Prefix::StripeHolds, image), 0);
+        self.store.scan_records(&start, &build_encoded_end(&start), |_, stripe: Stripe| {
+            let key = build_encoded_key(Prefix::ChargedStripes, stripe.id);
+            let record: ChargedStripe = self.store.get_record(&key)?.unwrap_or_default();
+            if record.is_retained && record.directory_hold_counts.contains_key(&directory) {
+                byte_count += u64::from(stripe.length);
+            }
+            Ok(true)
+        })?;
+        Ok(byte_count)
+    }
+
     /// True if each hold of the image in this shard has `charge` or a newer one.
     pub fn is_charge_applied(&self, charge: &ImageCharge) -> Result<bool> {
         let ChargedImage { index, remainder, .. } = self.read_charged_image(charge.image)?;

@@ -83,32 +83,54 @@ fn local_writes_give_the_results_of_a_clone_needs_root() {
 }
 
 #[test]
+fn job_uses_a_clone_if_the_local_disk_cannot_hold_its_snapshot_needs_root() {
+    require_root();
+    run_fixture(&TestCluster::start(), "fallback_clone", "");
+}
+
+#[test]
 fn cleanup_spares_renamed_workspaces_and_successors() {
     run_fixture(&TestCluster::start(), "identity", "");
 }
 
 #[test]
 fn local_job_waits_for_the_time_of_its_snapshot() {
+    run_with_clock_offset(3, "clock");
+}
+
+#[test]
+fn job_uses_a_clone_if_the_local_clock_is_far_behind() {
+    run_with_clock_offset(3600, "slow_clock");
+}
+
+/// The cluster's clock is `offset_seconds` ahead of this machine's.
+fn run_with_clock_offset(offset_seconds: u32, fixture_name: &str) {
     let directory = create_directory();
-    let script = r#"cc -shared -fPIC -x c -o offset.so - <<<'#include <sys/syscall.h>
+    let script = r#"cc -DOFFSET=$offset -shared -fPIC -x c -o offset.so - <<<'#include <sys/syscall.h>
         #include <time.h>
         #include <unistd.h>
         int clock_gettime(clockid_t clock, struct timespec *time) {
             int result = syscall(SYS_clock_gettime, clock, time);
-            if (clock == CLOCK_REALTIME) time->tv_sec += 3;
+            if (clock == CLOCK_REALTIME) time->tv_sec += OFFSET;
             return result;
         }'
         printf '#!/bin/sh\nLD_PRELOAD=%s exec %s/stripefold "$@"' $PWD/offset.so $BUILD_DIRECTORY >launcher
         chmod +x launcher"#;
-    run_cli_script(directory.path(), script);
+    run_cli_script(directory.path(), &format!("offset={offset_seconds}; {script}"));
     let cluster = TestCluster::configure().with_executable(&directory.path().join("launcher"));
-    run_fixture(&cluster.start(), "clock", "");
+    run_fixture(&cluster.start(), fixture_name, "");
 }
 
 #[test]
 fn commands_work_for_each_user_on_each_kind_of_mount_needs_root() {
     require_root();
     run_fixture(&TestCluster::start(), "matrix", "");
+}
+
+#[test]
+fn squashing_root_refuses_no_call_that_needs_no_read_permission_needs_root() {
+    require_root();
+    run_fixture(&TestCluster::start(), "unreadable_inodes", "");
 }
 
 #[test]

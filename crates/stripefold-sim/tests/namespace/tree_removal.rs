@@ -1,0 +1,111 @@
+//! `tree remove` returns once the link counts are exact, and waits for nothing else.
+
+use stripefold_protocol::metadata::RenameMode;
+use stripefold_protocol::{NodeKind, ProtocolVersions, UserCredentials};
+
+use crate::*;
+
+const USER: &UserCredentials = &UserCredentials::ROOT;
+
+/// Creates a directory in `shard` below the root, and returns its location and inode.
+async fn make_directory_in_shard(
+    mount: &SimulatedMount,
+    prefix: &str,
+    shard: ShardId,
+) -> (Location, InodeId) {
+    for name in (0..200).map(|index| format!("{prefix}-{index}")) {
+        let directory = mount.make_directory(ROOT, &name).await.unwrap();
+        if directory.get_shard() == shard {
+            return (create_location(ROOT, name), directory);
+        }
+    }
+    panic!("no directory {prefix}-* is in shard {shard}");
+}
+
+/// Returns a file in the root that has a second name in `directory`.
+async fn create_outer_link(mount: &SimulatedMount, directory: InodeId) -> InodeId {
+    let file = mount.make_node(&create_location(ROOT, "kept"), FileKind::Regular).await.unwrap();
+    mount.link(file, &create_location(directory, "link")).await.unwrap();
+    file
+}
+
+#[test]
+fn removal_with_a_hard_link_does_not_wait_for_a_newer_tree_of_its_shard() {
+    run_default_scenario(async |scenario @ Scenario { a, b, .. }| {
+        let small = a.make_directory(ROOT, "small").await.unwrap();
+        let file = create_outer_link(a, a.make_directory(small, "child").await.unwrap()).await;
+        let (location, large) = make_directory_in_shard(a, "large", small.get_shard()).await;
+        create_files(a, large, "file", 4000).await;
+        for node in scenario.cluster.get_nodes(NodeKind::Metadata) {
+            let latency = Duration::from_millis(30);
+            node.machine.get_disk().set_sync_latency(latency..=latency);
+        }
+        a.remove_tree(&location, USER).await.unwrap();
+        a.remove_tree(&create_location(ROOT, "small"), USER).await.unwrap();
+        let statistics = scenario.get_shard_statistics().await;
+        assert!(statistics.iter().any(|shard| shard.pending_removal_count > 0), "it has waited");
+        assert_eq!(b.get_attributes(file).await.unwrap().link_count, 1);
+    });
+}
+
+/// The write lease of a paused mount delays the check of the other partitions, during which the home
+/// shard learns of the name.
+#[test]
+fn link_count_is_exact_if_a_moved_name_is_counted_between_the_checks_of_two_partitions() {
+    let configure = |settings: &mut Settings| settings.directory_split_entries = 16;
+    run_scenario(1, configure, async |scenario @ Scenario { cluster, a, b }| {
+        for round in (0..4).map(|round| round.to_string()) {
+            let tree = a.make_directory(ROOT, &round).await.unwrap();
+            let (location, split) = make_directory_in_shard(a, "split", tree.get_shard()).await;
+            a.rename(&location, &create_location(tree, "split"), RenameMode::NoReplace)
+                .await
+                .unwrap();
+            create_files(a, split, "file", 32).await;
+            let (_, outside) = make_directory_in_shard(a, &round, tree.get_shard()).await;
+            let [kept, moved] = ["kept", "moved"].map(|name| create_location(outside, name));
+            let file = a.make_node(&kept, FileKind::Regular).await.unwrap();
+            a.link(file, &moved).await.unwrap();
+            scenario.sleep(Duration::from_secs(2)).await;
+            let holder = cluster.add_mount(&format!("holder-{round}")).await;
+            let leased = holder.make_directory(tree, "leased").await.unwrap();
+            holder.make_node(&create_location(leased, "file"), FileKind::Regular).await.unwrap();
+            a.rename(&moved, &create_location(split, &round), RenameMode::NoReplace).await.unwrap();
+            holder.machine.pause();
+            let resumption = async {
+                scenario.sleep(Duration::from_secs(3)).await;
+                holder.machine.resume();
+            };
+            let location = create_location(ROOT, &round);
+            futures::join!(a.remove_tree(&location, USER), resumption).0.unwrap();
+            assert_eq!(b.get_attributes(file).await.unwrap().link_count, 1, "round {round}");
+            for index in 0..200 {
+                _ = a.remove_directory(&create_location(ROOT, format!("split-{index}"))).await;
+            }
+        }
+    });
+}
+
+#[test]
+fn link_count_is_exact_for_a_link_from_before_version_3() {
+    Simulation::new(1).run(|world| async move {
+        let (options, versions) =
+            (ClusterOptions::default(), ProtocolVersions { oldest: 2, newest: 2 });
+        let cluster = SimulatedCluster::start_with_versions(&world, options, versions).await;
+        let mount = cluster.add_mount("mount").await;
+        let file =
+            create_outer_link(&mount, mount.make_directory(ROOT, "tree").await.unwrap()).await;
+        stripefold_sim::upgrade_nodes(&cluster).await;
+        mount.remove_tree(&create_location(ROOT, "tree"), USER).await.unwrap();
+        assert_eq!(mount.get_attributes(file).await.unwrap().link_count, 1);
+    });
+}
+
+#[test]
+fn removal_without_a_hard_link_does_not_wait_for_the_deletion() {
+    run_default_scenario(async |scenario @ Scenario { a, .. }| {
+        create_files(a, a.make_directory(ROOT, "tree").await.unwrap(), "file", 1000).await;
+        a.remove_tree(&create_location(ROOT, "tree"), USER).await.unwrap();
+        let statistics = scenario.get_shard_statistics().await;
+        assert!(statistics.iter().any(|shard| shard.pending_removal_count > 0));
+    });
+}

@@ -1,0 +1,26 @@
+# Space that no quota counts
+
+**Found by** a model that read the manual.
+
+## Open files without a name
+
+Usage is a sum over names. So a process that wrote to a deleted log file, or to an `O_TMPFILE`, could fill the cluster from below a quota.
+
+Such a file can no longer grow beyond the limit of a quota above its last name. **Open:** it leaves the room of other files unchanged.
+
+| Option | Why it was not built |
+|---|---|
+| Charge the last parent until the purge | Every removal would free its quota only after `garbage_retention`. The parent can be removed first, and the charge then reaches no ancestor |
+| Charge it while a session pins it | The same lost parent. Each ancestor would need its own record, as for snapshots, and no rename of an ancestor could move it |
+| Let the mount hold credit for it | Other mounts would get `EDQUOT` after `request_timeout`, while `df` and `quota show` report room |
+
+Tests: `open_file_without_a_name_stays_within_its_quota`, `known_issue_open_file_without_a_name_leaves_no_room_for_another_file`.
+
+## The last file of a clone
+
+**Open.** A clone refers to the stripes of other shards only through its image, which is what makes it take constant time. So the image
+and all its stripes stay until the last file from it is purged. To release it earlier, each surviving file would have to be rewritten or
+get holds of its own, by a background task that knows that no lazy directory is left. The [unlanded](../unlanded-work.md) repacking
+does that as a new feature. A mistake there deletes data, so it was not ported for a leak of space.
+
+Test: `known_issue_last_file_of_a_clone_keeps_only_its_own_data`.

@@ -9,7 +9,7 @@ cluster, and most of the accepted data was dropped.
 **Fix.** The wait counts only from the last upload that succeeded. A client starts with two concurrent large uploads, adds
 one after each that took under an eighth of `request_timeout`, and removes one after each that took over a quarter.
 
-**What remains.** A fragment must arrive within 15 s. By calculation, writes fail below about 3.5 Mbit/s at 4+2.
+Short uploads and still slower links needed [another fix](slow-link-failed-short-uploads.md).
 
 **Test.** `slow_link_of_the_client_delays_a_stream_and_fails_no_write`. It fails with `Timeout` after 21 s if the wait in the
 queue counts again.

@@ -14,6 +14,7 @@ use bytes::Bytes;
 use futures::future::{BoxFuture, Fuse, FusedFuture, Join, Ready, join, ready};
 use futures::stream::{FuturesUnordered, unfold};
 use futures::{FutureExt, StreamExt};
+use parking_lot::Mutex;
 use stripefold_platform::{Connection, Instant, Runtime};
 use stripefold_protocol::{Error, Role};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
@@ -119,16 +120,25 @@ async fn read_frame(
         never = report_wait => never,
     };
     let timeout = if server_budget.is_some() { BODY_TIMEOUT } else { IDLE_TIMEOUT };
+    let start = runtime.now();
+    let progress_time = Mutex::new(start);
     let on_progress = || {
+        *progress_time.lock() = runtime.now();
         if header.get_body_length() > MAX_SMALL_REQUEST_LENGTH {
             on_bulk_progress();
         }
     };
-    let body = runtime.run_with_timeout(timeout, header.read_body(reader, on_progress)).await;
-    let (message, payload) = body.map_err(|_| {
-        io::Error::new(io::ErrorKind::TimedOut, format!("frame is incomplete after {timeout:?}"))
-    })??;
-    Ok(IncomingFrame { header, message, payload, admission })
+    // A frame on a slow link can take longer than `timeout`.
+    let get_expiry_time = || (start + IDLE_TIMEOUT).min(*progress_time.lock() + timeout);
+    let mut body = pin!(header.read_body(reader, on_progress));
+    while runtime.now() < get_expiry_time() {
+        if let Ok(result) = runtime.run_until(get_expiry_time(), &mut body).await {
+            let (message, payload) = result?;
+            return Ok(IncomingFrame { header, message, payload, admission });
+        }
+    }
+    let reason = format!("frame is incomplete after {:?}", runtime.now() - start);
+    Err(io::Error::new(io::ErrorKind::TimedOut, reason))
 }
 
 /// Returns the reason for which the connection ended.

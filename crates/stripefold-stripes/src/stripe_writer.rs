@@ -1,6 +1,7 @@
 //! Stores bytes as stripes whose k + m fragments are all durable (I2).
 
 use std::collections::BTreeSet;
+use std::ops::RangeInclusive;
 use std::pin::pin;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
@@ -31,23 +32,40 @@ const MAX_CONCURRENT_ATTEMPTS: usize = 4;
 const MAX_POSTPONEMENT_COUNT: usize = 8;
 /// More nodes that refuse a write point to overload, which a narrower stripe would increase.
 const MAX_AVOIDED_FAILURE_COUNT: usize = 2;
-/// Shorter uploads do not queue behind streams for `upload_permits`.
+/// Shorter uploads have their own window, so that they do not queue behind streams.
 const MIN_THROTTLED_LENGTH: usize = 512 << 10;
 /// Limits the queue in front of small requests, and the bytes to rewrite when a node fails.
 const MAX_CONCURRENT_LARGE_UPLOADS: usize = 8;
 /// More would time out together on a slow link, before the first shows its speed.
 const INITIAL_LARGE_UPLOAD_COUNT: usize = 2;
+/// The window of short uploads counts bytes. Metadata requests share the link's queue with them.
+const INITIAL_SHORT_UPLOAD_BYTES: usize = 1 << 20;
+const MAX_SHORT_UPLOAD_BYTES: usize = 256 << 20;
 
 pub struct StripeWriter {
     pub nodes: Arc<StorageNodes>,
     parity_buffers: Arc<BufferPool>,
-    upload_permits: Semaphore,
-    uploads: Mutex<LargeUploads>,
+    short_uploads: UploadWindow,
+    large_uploads: UploadWindow,
 }
 
-struct LargeUploads {
+/// Limits the concurrent uploads to those that complete in a fraction of `request_timeout`.
+struct UploadWindow {
+    permits: Semaphore,
+    permit_range: RangeInclusive<usize>,
+    state: Mutex<WindowState>,
+}
+
+struct WindowState {
     permit_count: usize,
     last_success_time: Instant,
+}
+
+impl UploadWindow {
+    fn new(permit_count: usize, permit_range: RangeInclusive<usize>) -> Self {
+        let state = Mutex::new(WindowState { permit_count, last_success_time: Instant::default() });
+        Self { permits: Semaphore::new(permit_count), permit_range, state }
+    }
 }
 
 impl StripeWriter {
@@ -56,11 +74,14 @@ impl StripeWriter {
         Self {
             nodes,
             parity_buffers: BufferPool::new(data_capacity / 2, 2 * MAX_CONCURRENT_LARGE_UPLOADS),
-            upload_permits: Semaphore::new(INITIAL_LARGE_UPLOAD_COUNT),
-            uploads: Mutex::new(LargeUploads {
-                permit_count: INITIAL_LARGE_UPLOAD_COUNT,
-                last_success_time: Instant::default(),
-            }),
+            short_uploads: UploadWindow::new(
+                INITIAL_SHORT_UPLOAD_BYTES,
+                MIN_THROTTLED_LENGTH..=MAX_SHORT_UPLOAD_BYTES,
+            ),
+            large_uploads: UploadWindow::new(
+                INITIAL_LARGE_UPLOAD_COUNT,
+                1..=MAX_CONCURRENT_LARGE_UPLOADS,
+            ),
         }
     }
 }
@@ -104,31 +125,34 @@ pub async fn store_stripes<R>(
     mut deadline: Instant,
     class: SpaceClass,
 ) -> Result<StoredData<R>> {
-    if data.len() < MIN_THROTTLED_LENGTH {
-        return attempt_until_stored(writer, reserve_stripe, data, deadline, class).await;
-    }
+    let (window, cost) = match data.len() {
+        length @ ..MIN_THROTTLED_LENGTH => (&writer.short_uploads, length),
+        _ => (&writer.large_uploads, 1),
+    };
     let (runtime, timeout) =
         (&writer.nodes.runtime, writer.nodes.cluster.get_settings().request_timeout);
     let queue_time = runtime.now();
-    let permit = writer.upload_permits.acquire().await.expect("the semaphore is never closed");
-    let (start, last_success_time) = (runtime.now(), writer.uploads.lock().last_success_time);
+    let mut permit =
+        window.permits.acquire_many(cost as u32).await.expect("the semaphore is never closed");
+    let (start, last_success_time) = (runtime.now(), window.state.lock().last_success_time);
     // The wait in a queue that moves is backpressure, and does not count.
     deadline = deadline + (last_success_time - queue_time);
     let result = attempt_until_stored(writer, reserve_stripe, data, deadline, class).await;
-    let (duration, mut uploads) = (runtime.now() - start, writer.uploads.lock());
+    let (duration, mut state) = (runtime.now() - start, window.state.lock());
     if result.is_ok() {
-        uploads.last_success_time = runtime.now();
+        state.last_success_time = runtime.now();
     }
+    // An upload in a window with room says nothing about a larger one.
+    let is_window_full = window.permits.available_permits() < cost;
     // A fragment write gets half of `timeout`.
-    if duration > timeout / 4 && uploads.permit_count > 1 {
-        uploads.permit_count -= 1;
-        permit.forget();
-    } else if result.is_ok()
-        && duration < timeout / 8
-        && uploads.permit_count < MAX_CONCURRENT_LARGE_UPLOADS
-    {
-        uploads.permit_count += 1;
-        writer.upload_permits.add_permits(1);
+    if duration > timeout / 4 {
+        let decrease = cost.min(state.permit_count - window.permit_range.start());
+        state.permit_count -= decrease;
+        permit.split(decrease).expect("`decrease` is at most `cost`").forget();
+    } else if result.is_ok() && duration < timeout / 8 && is_window_full {
+        let increase = cost.min(window.permit_range.end() - state.permit_count);
+        state.permit_count += increase;
+        window.permits.add_permits(increase);
     }
     result
 }

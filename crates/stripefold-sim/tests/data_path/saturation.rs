@@ -2,6 +2,8 @@
 
 use std::time::Duration;
 
+use futures::future::join_all;
+
 use crate::fixture::*;
 
 const STREAM_LENGTH: usize = 96 * MIB;
@@ -56,6 +58,44 @@ fn slow_link_of_the_client_delays_a_stream_and_fails_no_write() {
             fixture.world.get_network().set_link_rate(&fixture.writer_machine, 2_000_000);
             let (inode, data) = fixture.write_file(48 * MIB).await;
             fixture.assert_content(inode, &data).await;
+        },
+    );
+}
+
+/// Returns the bytes that the writer sends per byte of data and parity.
+async fn measure_parallel_files(fixture: &Fixture, file_count: usize, length: usize) -> f64 {
+    let files = join_all((0..file_count).map(|_| fixture.write_file(length))).await;
+    let sent_bytes = fixture.world.get_network().get_sent_bytes(&fixture.writer_machine);
+    for (inode, data) in files {
+        fixture.assert_content(inode, &data).await;
+    }
+    sent_bytes as f64 / (1.5 * (file_count * length) as f64)
+}
+
+#[test]
+fn slow_link_with_retransmissions_fails_none_of_many_short_uploads() {
+    run_test(
+        2,
+        |_| {},
+        async |fixture| {
+            let network = fixture.world.get_network();
+            network.set_link_rate(&fixture.writer_machine, 2_000_000);
+            network.set_send_delay(&fixture.writer_machine, 0.0005, Duration::from_secs(6));
+            let ratio = measure_parallel_files(fixture, 256, 500 * KIB).await;
+            assert!(ratio < 1.5, "{ratio}");
+        },
+    );
+}
+
+#[test]
+fn fragments_that_take_longer_than_the_request_timeout_are_sent_once() {
+    run_test(
+        2,
+        |_| {},
+        async |fixture| {
+            fixture.world.get_network().set_link_rate(&fixture.writer_machine, 250_000);
+            let ratio = measure_parallel_files(fixture, 2, 4 * MIB).await;
+            assert!(ratio < 1.1, "{ratio}");
         },
     );
 }

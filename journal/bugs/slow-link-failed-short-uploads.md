@@ -1,0 +1,20 @@
+# A slow link failed parallel writes of short files
+
+**Found by** an independent test of the mount, run by a model. Parallel writes of files below 512 KiB failed with `EIO` on a slow link.
+
+**Causes.**
+
+1. Only uploads from 512 KiB on had a window, so shorter ones queued minutes of data on the connections. Since
+   [writes wait for a node that answers](write-overload-failed-writes.md), that alone fails nothing. But one long retransmission timed out
+   all writes to its node, and their rewrites queued behind the abandoned fragments.
+2. A server closed a connection whose frame took 15 s, even while its bytes arrived. Two files of 4 MiB failed at 2 Mbit/s.
+
+**Fix.** Short uploads have a window in bytes, with the rules of the other one. The 15 s count from a frame's latest bytes, up to 300 s in all.
+
+**Cost.** A new mount sends 1 MiB of short uploads at once, and doubles that with each round trip. A client that trickles a frame holds its share
+of a server's budget for 300 s instead of 15 s.
+
+**Limit.** In the simulator, a commit timed out behind the uploads with one of five seeds at 0.8 Mbit/s, and with the first seed at 0.4 Mbit/s.
+
+**Tests.** Without the fix, `slow_link_with_retransmissions_fails_none_of_many_short_uploads` sends 3.7 times the bytes with one seed, and
+fails a write with the other. `fragments_that_take_longer_than_the_request_timeout_are_sent_once` sends 9 and 16 times the bytes.

@@ -14,7 +14,15 @@
 **Cost.** A new mount sends 1 MiB of short uploads at once, and doubles that with each round trip. A client that trickles a frame holds its share
 of a server's budget for 300 s instead of 15 s.
 
-**Limit.** In the simulator, a commit timed out behind the uploads with one of five seeds at 0.8 Mbit/s, and with the first seed at 0.4 Mbit/s.
+| Real mount behind `tc tbf`; one run each | Before | After |
+|---|---|---|
+| 384 files of 100 KiB, 10 Mbit/s | 76 s | 51 s |
+| 64 files of 200 KiB, 4 Mbit/s | 82 s | 44 s |
+| 32 files of 300 KiB, 2 Mbit/s | Unfinished after 170 s | 63 s |
+| 2 files of 4 MiB, 2 Mbit/s with a queue of 100 ms that drops 10 to 18% of the packets | `EIO` | **`EIO`** |
+
+**What remains.** The last row. In the simulator, a commit timed out behind the uploads with one of five seeds at 0.8 Mbit/s, and with the first seed at 0.4 Mbit/s.
 
 **Tests.** Without the fix, `slow_link_with_retransmissions_fails_none_of_many_short_uploads` sends 3.7 times the bytes with one seed, and
 fails a write with the other. `fragments_that_take_longer_than_the_request_timeout_are_sent_once` sends 9 and 16 times the bytes.
+With the first version of the window, `queued_uploads_fail_together_in_an_outage` took 33 s, so an outage now bypasses the windows.

@@ -61,6 +61,11 @@ impl StorageNodes {
         if Box::pin(failed.probe_nodes(cluster, &failed.list_nodes(cluster))).await {
             failed.clear();
         }
-        !failed.list_nodes(cluster).is_empty()
+        self.has_recorded_write_failure()
+    }
+
+    /// Sends nothing.
+    pub fn has_recorded_write_failure(&self) -> bool {
+        !self.outage.writes.list_nodes(&self.cluster).is_empty()
     }
 }

@@ -137,6 +137,11 @@ pub async fn store_stripes<R>(
     let (start, last_success_time) = (runtime.now(), window.state.lock().last_success_time);
     // The wait in a queue that moves is backpressure, and does not count.
     deadline = deadline + (last_success_time - queue_time);
+    // In an outage each upload waits for a round of probes, which only concurrent ones share.
+    if writer.nodes.has_recorded_write_failure() {
+        drop(permit);
+        return attempt_until_stored(writer, reserve_stripe, data, deadline, class).await;
+    }
     let result = attempt_until_stored(writer, reserve_stripe, data, deadline, class).await;
     let (duration, mut state) = (runtime.now() - start, window.state.lock());
     if result.is_ok() {

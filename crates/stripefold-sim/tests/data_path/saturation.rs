@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use futures::future::join_all;
+use stripefold_protocol::Errno;
 
 use crate::fixture::*;
 
@@ -96,6 +97,27 @@ fn fragments_that_take_longer_than_the_request_timeout_are_sent_once() {
             fixture.world.get_network().set_link_rate(&fixture.writer_machine, 250_000);
             let ratio = measure_parallel_files(fixture, 2, 4 * MIB).await;
             assert!(ratio < 1.1, "{ratio}");
+        },
+    );
+}
+
+#[test]
+fn queued_uploads_fail_together_in_an_outage() {
+    run_test(
+        2,
+        |_| {},
+        async |fixture| {
+            let files = join_all((0..128).map(|_| fixture.create_file())).await;
+            let data = fixture.generate_data(500 * KIB);
+            for (_, handle) in &files {
+                fixture.writer.write(*handle, 0, &data).await.unwrap();
+            }
+            fixture.storage_nodes[2..].iter().for_each(|node| node.machine.pause());
+            let syncs = join_all(files.iter().map(|(_, handle)| fixture.writer.fsync(*handle)));
+            let (results, duration) = fixture.measure_duration(syncs).await;
+            assert!(results.into_iter().all(|result| result.unwrap_err().to_errno() == Errno::Io));
+            let timeout = fixture.cluster.get_settings().request_timeout;
+            assert!(duration <= timeout + Duration::from_secs(3), "{duration:?}");
         },
     );
 }

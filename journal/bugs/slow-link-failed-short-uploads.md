@@ -21,7 +21,9 @@ of a server's budget for 300 s instead of 15 s.
 | 32 files of 300 KiB, 2 Mbit/s | Unfinished after 170 s | 63 s |
 | 2 files of 4 MiB, 2 Mbit/s with a queue of 100 ms that drops 10 to 18% of the packets | `EIO` | **`EIO`** |
 
-**What remains.** The last row. In the simulator, a commit timed out behind the uploads with one of five seeds at 0.8 Mbit/s, and with the first seed at 0.4 Mbit/s.
+**What remains.** The last row: a stripe is abandoned when one of its nodes is silent for 5 s, and each attempt takes 25 s or more
+(`known_issue_long_write_survives_retransmissions_on_a_very_slow_link`). Resending only that fragment is not tried.
+In the simulator, a commit timed out behind the uploads with one of five seeds at 0.8 Mbit/s, and with the first seed at 0.4 Mbit/s.
 
 **Tests.** Without the fix, `slow_link_with_retransmissions_fails_none_of_many_short_uploads` sends 3.7 times the bytes with one seed, and
 fails a write with the other. `fragments_that_take_longer_than_the_request_timeout_are_sent_once` sends 9 and 16 times the bytes.

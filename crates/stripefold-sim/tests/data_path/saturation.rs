@@ -121,3 +121,19 @@ fn queued_uploads_fail_together_in_an_outage() {
         },
     );
 }
+
+#[test]
+#[should_panic(expected = "the write failed")]
+fn known_issue_long_write_survives_retransmissions_on_a_very_slow_link() {
+    run_test(
+        8,
+        |_| {},
+        async |fixture| {
+            let (network, (_, handle)) = (fixture.world.get_network(), fixture.create_file().await);
+            network.set_link_rate(&fixture.writer_machine, 250_000);
+            network.set_send_delay(&fixture.writer_machine, 0.02, Duration::from_secs(6));
+            fixture.writer.write(handle, 0, &fixture.generate_data(8 * MIB)).await.unwrap();
+            close_file(&fixture.writer, handle).await.expect("the write failed");
+        },
+    );
+}

@@ -6,10 +6,10 @@
 **Cause.** A rebuild abandoned only stripes that fewer than k slots list, and the node with the corrupt block reported it for as long as
 the stripe was committed.
 
-**Fix.** Once all sources that do not list their slots are removed, a rebuild asks every other source for such a stripe. It abandons the
-stripe if all answer and the decoding fails. A node does not report damage in an abandoned stripe, and keeps the fragment.
+**Failed attempt.** Once all sources that did not list their slots were removed, a rebuild asked every other source for such a stripe, and
+abandoned it if the decoding failed. Another independent test showed that a plain `admin remove` and one temporary read fault then sufficed.
+The health was `ok` with a lost file, or with a stripe that never regained its parity. That is worse than this bug, so the change is undone.
 
-**What remains.** A stripe with more than m bad sectors and no removed node is reported as damaged until its last backup or clone is
-deleted, and `fsck` names only files that have a path.
+**Open.** The map would have to record whether a node's loss was accepted, and an abandoned stripe with k listed fragments would have to be retried.
 
-**Test.** `accepted_loss_ends_although_a_damaged_stripe_stays_referenced`.
+**Test.** `known_issue_accepted_loss_ends_although_a_damaged_stripe_stays_referenced`.

@@ -7,23 +7,15 @@ use std::time::Duration;
 use stripefold_protocol::metadata::{FindAbandonedStripes, MAX_PAGE_LENGTH, StripeState};
 use stripefold_protocol::{Result, StripeId};
 
-use super::fetch::decode_fragments;
 use super::listing::ListedFragment;
-use super::source::list_sources;
 use crate::node::Node;
-use crate::store::{Fragment, FragmentKey};
 
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(5);
 
 /// Abandons the stripes of `unrestored` that only removed nodes could complete.
 pub async fn abandon_lost_stripes(node: &Node, unrestored: &[ListedFragment]) -> Result<()> {
-    let lost = unrestored.iter().filter(|listed| listed.is_loss_accepted);
-    let mut fragments = Vec::new();
-    for listed in lost {
-        if listed.is_partial || is_undecodable(node, listed.fragment).await {
-            fragments.push(listed.fragment);
-        }
-    }
+    let lost = unrestored.iter().filter(|listed| listed.is_partial && listed.is_loss_accepted);
+    let mut fragments = Vec::from_iter(lost.map(|listed| listed.fragment));
     if fragments.is_empty() {
         return Ok(());
     }
@@ -38,23 +30,6 @@ pub async fn abandon_lost_stripes(node: &Node, unrestored: &[ListedFragment]) ->
         "the stripes are lost with removed nodes; `fsck` names their files"
     );
     Ok(())
-}
-
-/// True if every source that is not removed has answered, and their fragments are too damaged.
-async fn is_undecodable(node: &Node, fragment: Fragment) -> bool {
-    let (FragmentKey { slot, stripe }, map) = (fragment.get_key(), node.cluster.get_map());
-    let Some(group) = map.get_placement_group(slot.group) else { return false };
-    let mut responses = Vec::new();
-    // Previous holders come first, because they delete a fragment once its holder has it.
-    for source in list_sources(group).into_iter().rev() {
-        if !source.is_removed(&map) {
-            let Ok(response) = source.pull_fragments(node, slot, vec![stripe]).await else {
-                return false;
-            };
-            responses.extend(response);
-        }
-    }
-    node.runtime.run_blocking(move || decode_fragments(slot, responses).is_empty()).await
 }
 
 /// Leaves out the stripes of a shard that does not answer.

@@ -12,7 +12,6 @@ use stripefold_protocol::metadata::StripeState;
 use stripefold_protocol::{Error, Result};
 use tokio::sync::Notify;
 
-use super::abandonment::select_abandoned;
 use super::fetch::{Pull, pull_and_store};
 use super::source::list_sources;
 use crate::node::{Node, find_slot};
@@ -177,10 +176,6 @@ async fn repair_fragment(node: &Node, key: FragmentKey) -> Result<Outcome> {
     }
     if state().await == Some(StripeState::Dead) {
         node.store.delete_stripes(&[(key.slot.group, key.stripe)]).await?;
-        return Ok(Outcome::Resolved);
-    }
-    // The fragment stays, because its other blocks are readable.
-    if !select_abandoned(node, &[key.stripe].into()).await.is_empty() {
         return Ok(Outcome::Resolved);
     }
     tracing::error!(stripe = %key.stripe, slot = ?key.slot, %error, "cannot repair fragment");

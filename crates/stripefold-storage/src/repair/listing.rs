@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
-use stripefold_protocol::{Error, PlacementGroup, Result, StripeId};
+use stripefold_protocol::{Error, Membership, PlacementGroup, Result, StripeId};
 
 use super::source::{FragmentPage, ListFragments, Source, list_sources};
 use crate::node::Node;
@@ -24,7 +24,7 @@ pub struct ListedFragment {
     /// listed ones. If it is uncommitted, then either the fence has failed its write for good, or
     /// that write has this epoch and goes to the target itself.
     pub is_partial: bool,
-    /// Some sources have not listed their slots, and all of those are removed.
+    /// More than m slots are missing, and every source that has not listed its slot is removed.
     pub is_loss_accepted: bool,
 }
 
@@ -148,10 +148,13 @@ impl<'a> GroupListing<'a> {
         let missed_count = missed_slots.count();
         // Waiting gains nothing if every node that can ever answer has answered.
         let map = self.node.cluster.get_map();
+        let is_retired = |source: &Source| {
+            map.nodes.get(&source.node).is_some_and(|node| node.membership == Membership::Removed)
+        };
         let is_beyond_parity = missed_count > self.group.code.parity_count.into();
-        let are_all_retired = absent_sources.iter().all(|source| source.is_removed(&map));
-        if (!is_beyond_parity || are_all_retired) && !absent_sources.contains(&self.target) {
-            return Ok(are_all_retired && !absent_sources.is_empty());
+        let is_covered = !is_beyond_parity || absent_sources.iter().all(is_retired);
+        if is_covered && !absent_sources.contains(&self.target) {
+            return Ok(is_beyond_parity && !absent_sources.is_empty());
         }
         let group = self.group.id;
         Err(Error::Unavailable(format!("listings of group {group} miss {missed_count} slots")))

@@ -6,8 +6,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use stripefold_protocol::{
-    Address, ClusterMap, Error, Membership, NodeId, PlacementGroup, Request, Result, Role, Stripe,
-    StripeId, define_request,
+    Address, Error, NodeId, PlacementGroup, Request, Result, Role, Stripe, StripeId, define_request,
 };
 
 use super::pacer::Activity;
@@ -78,10 +77,6 @@ pub fn list_sources(group: &PlacementGroup) -> Vec<Source> {
 }
 
 impl Source {
-    pub fn is_removed(self, map: &ClusterMap) -> bool {
-        map.nodes.get(&self.node).is_some_and(|node| node.membership == Membership::Removed)
-    }
-
     pub async fn list_fragments(self, node: &Node, request: ListFragments) -> Result<FragmentPage> {
         if self.node == node.id {
             return serve_listing(node, request).await;

@@ -21,6 +21,7 @@ mod leader;
 mod method_metrics;
 mod outage;
 mod pacing;
+mod pause_detector;
 mod peer_certificates;
 mod preconnect;
 mod quorum;

@@ -10,6 +10,7 @@ use stripefold_protocol::{ClusterId, Error, Result};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, watch};
 
 use crate::handshake::{HANDSHAKE_TIMEOUT, create_timeout_error, exchange_greetings};
+use crate::pause_detector::PauseDetector;
 use crate::server_connection::{RequestBudget, serve_connection};
 use crate::{ClusterClient, Congestion, Router};
 
@@ -28,6 +29,7 @@ pub(crate) struct ServerState {
     pub router: Router,
     pub budget: RequestBudget,
     pub congestion: Arc<Congestion>,
+    pub pause_detector: PauseDetector,
     /// Closed when the [`Server`] is dropped.
     pub revoked_certificates: watch::Receiver<Vec<u64>>,
     cluster_id: ClusterId,
@@ -103,6 +105,7 @@ impl ServerState {
                 router,
                 budget,
                 congestion,
+                pause_detector: PauseDetector::default(),
                 revoked_certificates,
                 cluster_id,
             }),
@@ -137,6 +140,9 @@ async fn listen(
 }
 
 async fn accept_connections(state: Arc<ServerState>, mut listener: Box<dyn Listener>) {
+    let server = state.clone();
+    let detect_pauses = async move { server.pause_detector.detect_pauses(&server.runtime).await };
+    let _pause_task = state.runtime.spawn_scoped(detect_pauses);
     let connection_slots = Arc::new(Semaphore::new(MAX_CONNECTION_COUNT));
     let mut worker = Worker::new(&state.runtime, "accept a connection");
     while let Ok(permit) = connection_slots.clone().acquire_owned().await {

@@ -149,8 +149,10 @@ pub(crate) async fn serve_connection(state: &ServerState, connection: Connection
         revoked_certificates.wait_for(|revoked| revoked.contains(&certificate_id)).await.is_ok()
     };
     let mut running = FuturesUnordered::new();
+    let mut pauses = state.pause_detector.watch_pauses();
     let error = tokio::select! {
         biased;
+        _ = pauses.changed() => create_pause_error(),
         is_revoked = revocation => match is_revoked {
             true => create_protocol_error(format!("certificate {certificate_id:016x} is revoked")),
             false => io::Error::other("server stopped"),
@@ -161,6 +163,10 @@ pub(crate) async fn serve_connection(state: &ServerState, connection: Connection
         state.runtime.spawn(running.for_each(|_| ready(())));
     }
     error
+}
+
+fn create_pause_error() -> io::Error {
+    io::Error::other("server was paused")
 }
 
 async fn serve_requests(
@@ -195,6 +201,7 @@ async fn serve_requests(
             .await;
             Some((frame, (reader, pong_time)))
         }));
+    let pauses = state.pause_detector.watch_pauses();
     let mut queue = SendQueue::default();
     let (mut needs_flush, mut unflushed_request_count) = (false, 0);
     let mut coalescing_timer = Fuse::terminated();
@@ -224,6 +231,10 @@ async fn serve_requests(
                 queue.push(FrameKind::Response, get_delay(), header.call_id, response);
             }
             Some(frame) = frames.next(), if can_read => {
+                // The sender's locks can have passed to another client during the pause.
+                if state.pause_detector.has_paused(&state.runtime, &pauses) {
+                    return Err(create_pause_error());
+                }
                 let IncomingFrame { header, message, payload, admission } = frame?;
                 (is_idle, unflushed_request_count) = (false, unflushed_request_count + 1);
                 match (header.kind, admission) {

@@ -172,3 +172,21 @@ fn connection_without_a_greeting_is_closed() {
         assert_eq!(world.now().as_secs(), 5);
     });
 }
+
+#[test]
+fn request_that_waits_through_a_long_pause_of_the_server_is_discarded() {
+    for (pause_seconds, expected_count) in [(3, 2), (12, 1), (31, 1)] {
+        simulate(move |Fixture { world, machine, client, address }| async move {
+            assert_eq!(client.call(&address, &NO_DELAY, TIMEOUT).await, Ok(0));
+            machine.pause();
+            let pause = Duration::from_secs(pause_seconds);
+            let (result, ()) =
+                futures::join!(client.call(&address, &NO_DELAY, pause), world.sleep(pause));
+            assert!(result.is_err());
+            machine.resume();
+            world.sleep(Duration::from_secs(2)).await;
+            let count = client.call(&address, &NO_DELAY, TIMEOUT).await;
+            assert_eq!(count, Ok(expected_count), "after a pause of {pause:?}");
+        });
+    }
+}

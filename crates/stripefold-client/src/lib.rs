@@ -1,5 +1,6 @@
 //! File system client library: an inode-based API that works with or without a mount.
 
+mod abandonment;
 mod cache;
 mod client;
 mod clock;
@@ -16,6 +17,7 @@ mod space;
 mod striped;
 mod types;
 
+pub use abandonment::finish_abandoned_call;
 pub use client::{
     Client, DirectChange, ImportRecord, MAX_IMPORT_PATH_LENGTH, Permissions, Remover,
     RevalidationCause, RootAccess, SavedClient, TemporaryTreeHandle, TreeImport, UsageReport,

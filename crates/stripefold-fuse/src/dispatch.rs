@@ -244,7 +244,9 @@ impl Call {
                 }
                 None => {
                     reply.send_error(Errno::Interrupted);
-                    if let (Ok(response), _permit) = operation.await {
+                    if let (Ok(response), _permit) =
+                        stripefold_client::finish_abandoned_call(operation).await
+                    {
                         response.discard(&self.adapter);
                         self.invalidate_changes().await;
                     }

@@ -7,6 +7,7 @@ use stripefold_protocol::metadata::{LeaseKey, Operation, OwnershipChange};
 use stripefold_protocol::{Errno, Error, InodeId, Result, ShardId};
 
 use super::Metadata;
+use crate::abandonment::is_call_abandoned;
 
 const OWNER_POLL_INTERVAL: Duration = Duration::from_millis(500);
 
@@ -55,6 +56,10 @@ impl Metadata {
                 return result;
             }
             self.get_runtime().sleep(OWNER_POLL_INTERVAL).await;
+            // A killed process must not change what the next owner has saved.
+            if is_call_abandoned() {
+                return result;
+            }
             total_delay += OWNER_POLL_INTERVAL;
         }
     }

@@ -136,6 +136,20 @@ fn calls_in_the_tree_of_a_dead_owner_succeed() {
 }
 
 #[test]
+fn killed_call_that_waits_for_a_dead_owner_changes_nothing() {
+    run_default_scenario(async |scenario @ Scenario { a, b, .. }| {
+        let (_, location) = own_tree(scenario).await;
+        a.machine.kill();
+        scenario.sleep(2 * LEASE_TERM).await;
+        let mut call = std::pin::pin!(b.make_directory(location.0, "new"));
+        assert_pending(scenario, call.as_mut()).await;
+        drop(stripefold_client::finish_abandoned_call(call).await);
+        scenario.sleep(AFTER_SESSION_TIMEOUT).await;
+        assert_eq!(b.lookup(&create_location(location.0, "new")).await, Ok(None));
+    });
+}
+
+#[test]
 fn ownership_ends_with_the_session_of_a_dead_owner() {
     run_default_scenario(async |scenario @ Scenario { cluster, a, b }| {
         let (tree, log) = own_tree(scenario).await;

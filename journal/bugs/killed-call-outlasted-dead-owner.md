@@ -1,0 +1,10 @@
+# A killed call that waited for a dead owner erased later data
+
+**Found by** an independent test of the mount, run by a model. An `ftruncate` waited in the tree of a dead owner, and its process was killed.
+Another mount took the tree over and saved the file, which then became empty. [The wait](dead-owner-gave-ebusy.md) had introduced this.
+
+**Cause.** A killed caller's operation runs to its end, and that included new attempts for up to two `session_timeout`s.
+
+**Fix.** The mount marks the rest of such an operation, and the wait then ends with the shard's last refusal. It has no cost.
+
+**Test.** `killed_call_that_waits_for_a_dead_owner_changes_nothing`.

@@ -64,7 +64,10 @@ fn directory_sync_reports_a_create_that_was_lost_earlier() {
         a.client.change_ownership(tree, OwnershipChange::Own).await.unwrap();
         let location = create_location(tree, "file");
         a.lookup(&location).await.unwrap();
-        let _file = a.create_exclusively(&location).await.unwrap();
+        // Until the background requests of `Own` have returned, a create is not logged.
+        scenario.sleep(PROPAGATION_DELAY).await;
+        let file = futures::FutureExt::now_or_never(a.create_exclusively(&location));
+        let _file = file.expect("a create without a message").unwrap();
         // The logged create must not reach the shard before the eviction.
         cluster.get_world().get_network().isolate_machine(&a.machine);
         assert_eq!(create_inspector(cluster).evict_client(a.client.get_id()).await, []);

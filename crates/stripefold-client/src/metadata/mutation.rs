@@ -14,6 +14,10 @@ use crate::continuation::Continuation;
 use crate::pauses::retry_after_pauses;
 use crate::space::{can_space_return, compute_reclamation_deadline};
 
+fn can_erase_data(change: &FileChange) -> bool {
+    matches!(change, FileChange::SetSize { .. } | FileChange::PunchHole { .. })
+}
+
 impl Metadata {
     /// Runs `operation` exactly once, in a new session if the old one has expired, and updates the
     /// cache. After its first poll it continues even if the future is dropped.
@@ -107,6 +111,10 @@ impl Metadata {
             result = match operation {
                 // For these `Busy` has other causes.
                 Operation::ChangeOwnership { .. } | Operation::ChangeImage { .. } => {
+                    attempt().await
+                }
+                // A file's commits run in a task that cannot tell whether the caller was killed.
+                Operation::Commit { changes, .. } if changes.iter().any(can_erase_data) => {
                     attempt().await
                 }
                 _ => self.wait_for_silent_owner(attempt).await,

@@ -149,6 +149,41 @@ fn killed_call_that_waits_for_a_dead_owner_changes_nothing() {
     });
 }
 
+/// Returns a file that `b` has opened before the death of its owner `a`.
+async fn open_file_of_dead_owner(scenario: &Scenario) -> (InodeId, OpenHandle) {
+    let Scenario { a, b, .. } = scenario;
+    let (_, location) = own_tree(scenario).await;
+    let file = b.create_exclusively(&location).await.unwrap();
+    let inode = a.write_file(&location, b"saved").await.unwrap();
+    scenario.sleep(2 * LEASE_TERM).await;
+    for index in 0..100 {
+        a.write_file(&create_location(location.0, format!("{index}")), b"").await.unwrap();
+    }
+    a.machine.kill();
+    scenario.sleep(2 * LEASE_TERM).await;
+    (inode, file)
+}
+
+#[test]
+fn killed_truncation_in_the_tree_of_a_dead_owner_erases_nothing() {
+    run_default_scenario(async |scenario @ Scenario { b, .. }| {
+        let (inode, _file) = open_file_of_dead_owner(scenario).await;
+        let call = b.client.set_attributes(inode, Some(0), Default::default());
+        drop(stripefold_client::finish_abandoned_call(call).await);
+        scenario.sleep(AFTER_SESSION_TIMEOUT).await;
+        assert_eq!(b.read_file(inode).await.unwrap(), b"saved"[..]);
+    });
+}
+
+#[test]
+#[should_panic(expected = "Busy")]
+fn known_issue_truncation_in_the_tree_of_a_dead_owner_succeeds() {
+    run_default_scenario(async |scenario @ Scenario { b, .. }| {
+        let (inode, _file) = open_file_of_dead_owner(scenario).await;
+        b.client.set_attributes(inode, Some(0), Default::default()).await.unwrap();
+    });
+}
+
 #[test]
 fn ownership_ends_with_the_session_of_a_dead_owner() {
     run_default_scenario(async |scenario @ Scenario { cluster, a, b }| {

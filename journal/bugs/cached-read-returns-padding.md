@@ -10,6 +10,8 @@ The kernel pads the last page with zeros. They become data if its size rises whi
 | An append ends at the kernel's outdated size plus its length, and the kernel takes that size after the reply. A helper read the size before that, so a READ was answered short | The end of an append, and the size in a notification, count until a helper has seen them or has had the inode lock. An append whose drop of the pages waits for such a READ lets it pass and drops them again |
 | That end was also recorded as the start of the padding, which hid the next growth | It is limited to the file's size |
 | The reply to a helper that was lowering the size raised it, if the file had grown again | The kernel is made to ignore that reply |
+| The kernel applied a helper's SETATTR late, after the file had shrunk | That size counts like the end of an append |
+| The file shrank and grew again between the drop and the notification | The drop is repeated if a READ has padded a page since |
 | The reply to `chmod` or `utimes` carried another mount's growth | The padding is dropped first, as for `stat` |
 | `filemap_read` takes its pages first and reads the size afterwards. A thread that loses its CPU in between holds a page that has been dropped | After the drop, the mount waits until each thread that has opened or read the file has slept or run |
 

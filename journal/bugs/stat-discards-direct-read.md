@@ -12,14 +12,18 @@ which makes the kernel pass the reply only to `stat`.
 The periodic check also dropped the pages of a new file once, because an `ftruncate` before the first use of its handle
 left their version unconfirmed.
 
-**What remains.** Pages are still dropped under such a read by another mount's commit to the mapped file, and by the
-kernel itself at an `ftruncate` or an `mmap` of a direct descriptor.
+A truncation that grows the file from a page boundary now raises the kernel's size before its reply, since
+`fuse_do_setattr` drops the pages only at a new size.
 
-**Cost.** A `stat` of a mapped file starts a helper, but no longer empties its page cache. The helper opens the
-file, which `inotify` reports and which breaks an `F_SETLEASE` write lease. That is a new fault, but loses no data:
-`known_issue_stat_of_a_mapped_file_causes_no_inotify_event`.
+**What remains.** Pages are still dropped under such a read by another mount's commit to the mapped file, by any other
+truncation, and by an `mmap` of a direct descriptor. `invalidate_complete_folio2` ignores pins, and no request shows them.
+No notification lowers the size. A partial last page can have stores beyond the end, which must become zeros. Storing those
+zeros was not built: the notification can wait for that page until after the reply, and would then erase new stores.
 
-**Test.** `stat_keeps_the_pages_that_a_direct_read_is_filling`, and for what remains
+**Cost.** A `stat` of a mapped file starts a helper, but no longer empties its page cache. The helper
+[needs a descriptor](stat-opened-mapped-file.md).
+
+**Tests.** `stat_keeps_the_pages_that_a_direct_read_is_filling`, `growth_by_whole_pages_keeps_*`, and for what remains
 `known_issue_ftruncate_keeps_the_pages_that_a_direct_read_is_filling`.
 
-The test of the fix fails with the binary of release 0.3.0.
+The first fails with the binary of release 0.3.0.

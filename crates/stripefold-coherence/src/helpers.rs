@@ -17,7 +17,7 @@ use stripefold_protocol::{Errno, Error, FileKind, InodeId, Name, Result};
 
 use crate::{
     Coherence, HelperAction, HelperCall, HelperThread, KernelId, Location, NameInvalidation,
-    Request, Resolution, ThreadId,
+    Request, Resolution, TEMPORARY_NAME_PREFIX, ThreadId,
 };
 
 const POLL_INTERVAL: Tunable = Tunable::from_millis(1);
@@ -40,6 +40,8 @@ pub struct Helper {
     expected_inode: Option<InodeId>,
     /// Its purpose is that the kernel applies the attributes in a reply.
     is_refresh: bool,
+    /// It can hold a duplicate of a program's descriptor.
+    can_hold_descriptor: bool,
     thread: OnceLock<HelperThread>,
     has_sent_getattr: AtomicBool,
     has_looked_up_name: AtomicBool,
@@ -122,6 +124,14 @@ impl Coherence {
         self.0.helpers.read().get(&thread).is_some_and(|helper| helper.is_refresh)
     }
 
+    /// The helpers that can hold a duplicate of a descriptor of the file `id`.
+    pub fn list_descriptor_holders(&self, id: KernelId) -> Vec<ThreadId> {
+        let helpers = self.0.helpers.read();
+        let holders =
+            helpers.iter().filter(|(_, helper)| helper.target == id && helper.can_hold_descriptor);
+        holders.map(|(thread, _)| *thread).collect()
+    }
+
     /// Runs `action` on the regular file `id` to its end, even if the result is dropped.
     pub fn start_file_action(
         &self,
@@ -138,7 +148,8 @@ impl Coherence {
     }
 
     fn generate_unused_name(&self) -> Name {
-        let name = format!("\x01stripefold {:x}", self.0.client.get_runtime().generate_u64());
+        let name =
+            format!("{TEMPORARY_NAME_PREFIX}{:x}", self.0.client.get_runtime().generate_u64());
         Name::new(name.as_bytes()).expect("the name is valid")
     }
 
@@ -175,6 +186,7 @@ impl Coherence {
             invalidation,
             expected_inode,
             is_refresh: matches!(action, HelperAction::RefreshPermissions | HelperAction::SetTimes),
+            can_hold_descriptor: matches!(&action, HelperAction::WriteBack(call) if !call.thread_ids.is_empty()),
             thread: OnceLock::new(),
             has_sent_getattr: false.into(),
             has_looked_up_name: false.into(),
@@ -186,7 +198,15 @@ impl Coherence {
             helpers.write().insert(id, registered);
             Box::new(Registration(helpers, id))
         });
-        let call = self.0.kernel.run_helper(target, HelperCall { path, action, register_thread });
+        let call = self.0.kernel.run_helper(
+            target,
+            HelperCall {
+                path,
+                is_temporary: helper.temporary_name.is_some(),
+                action,
+                register_thread,
+            },
+        );
         let (sender, receiver) = oneshot::channel();
         self.0.client.get_runtime().spawn(async move { drop(sender.send(call.await)) });
         let result = Box::pin(async { receiver.await.map_err(io::Error::other)? });

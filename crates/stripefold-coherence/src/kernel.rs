@@ -21,6 +21,9 @@ impl From<InodeId> for KernelId {
 /// The timeout of a name that a path walk may have to wait for.
 pub const SHORT_NAME_TIMEOUT: Duration = Duration::from_millis(500);
 
+/// Starts the names under which helpers find regular files.
+pub const TEMPORARY_NAME_PREFIX: &str = "\x01stripefold ";
+
 /// A directory and a name in it.
 pub type Location = (KernelId, Name);
 
@@ -47,8 +50,17 @@ pub enum HelperAction {
     SetTimes,
     /// Stores the kernel's size of the file, without a request.
     ReadSize(Arc<OnceLock<u64>>),
-    /// Opens the file for reading, sets this, and writes the dirty pages back.
-    WriteBack(Arc<OnceLock<()>>),
+    /// Writes the dirty pages back.
+    WriteBack(Arc<WriteBack>),
+}
+
+#[derive(Debug, Default)]
+pub struct WriteBack {
+    /// The helper duplicates a descriptor of one of these threads, or else opens the file for reading.
+    pub thread_ids: Vec<ThreadId>,
+    pub is_open: OnceLock<()>,
+    /// The `close` of a duplicate then waits for the inode lock.
+    pub is_written: OnceLock<()>,
 }
 
 pub struct HelperThread {
@@ -60,6 +72,8 @@ pub struct HelperThread {
 pub struct HelperCall {
     /// From the root to the inode, for a mount that may not open file handles.
     pub path: Option<Vec<Name>>,
+    /// The path is one name that no directory has, and any other directory can stand for the root.
+    pub is_temporary: bool,
     pub action: HelperAction,
     /// The thread calls it before its first request, and drops the result after its last.
     pub register_thread: Box<dyn FnOnce(HelperThread) -> Box<dyn Send> + Send>,

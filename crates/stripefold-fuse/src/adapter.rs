@@ -214,7 +214,7 @@ impl Adapter {
             match result {
                 Ok((entry, file)) => {
                     self.acls.record_inode(&entry.attributes.inode, true);
-                    return Ok((entry, self.describe_open_file(file, flags)?));
+                    return Ok((entry, self.describe_open_file(caller, file, flags)?));
                 }
                 Err(Error::Posix(Errno::Exists)) if !is_exclusive => {}
                 Err(error) => return Err(error),

@@ -1,8 +1,8 @@
 //! Requests for the data of regular files.
 
 use std::ops::Range;
+use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
-use std::sync::{Arc, OnceLock};
 
 use bytes::Bytes;
 use fuser::{FopenFlags, OpenAccMode, OpenFlags, WriteFlags};
@@ -10,7 +10,7 @@ use futures::{FutureExt, TryFutureExt};
 use stripefold_client::{
     AllocateMode, AttributeReply, DirectChange, FileHandle, OpenOptions, OpenReply, SeekTarget,
 };
-use stripefold_coherence::HelperAction;
+use stripefold_coherence::{HelperAction, WriteBack};
 use stripefold_protocol::timing::{MAX_NOTIFICATION_DELAY, Tunable};
 use stripefold_protocol::{Errno, Error, InodeId, Result};
 
@@ -21,6 +21,9 @@ use crate::response::OpenedFile;
 
 /// A helper that cannot open handles needs the lock of the root directory, which its caller can hold.
 const HELPER_OPEN_TIMEOUT: Tunable = Tunable::from_secs(1);
+const HELPER_POLL_INTERVAL: Tunable = Tunable::from_millis(1);
+/// Limits the helpers of one file that wait for its inode lock in order to close their duplicate.
+const MAX_DUPLICATE_COUNT: usize = 16;
 
 /// A WRITE request without its bytes.
 #[derive(Clone, Copy)]
@@ -74,7 +77,7 @@ impl Adapter {
         let should_truncate = flags.0 & libc::O_TRUNC != 0;
         let is_writable = flags.acc_mode() != OpenAccMode::O_RDONLY || should_truncate;
         let reply = self.client.open(inode, OpenOptions { is_writable, should_truncate }).await?;
-        let mut file = self.describe_open_file(reply, flags)?;
+        let mut file = self.describe_open_file(caller, reply, flags)?;
         if flags.acc_mode() != OpenAccMode::O_WRONLY {
             // A read from the page cache sends no request, so the open counts as the access.
             if self.should_update_atime && flags.0 & libc::O_NOATIME == 0 {
@@ -98,11 +101,15 @@ impl Adapter {
 
     pub fn describe_open_file(
         &self,
+        caller: Caller,
         reply: OpenReply,
         open_flags: OpenFlags,
     ) -> Result<OpenedFile> {
         let can_keep_pages = open_flags.acc_mode() != OpenAccMode::O_RDWR
             || self.client.allow_mapping(reply.handle)?;
+        if open_flags.acc_mode() == OpenAccMode::O_RDWR && caller.is_visible() {
+            self.client.record_mapping_thread(reply.handle, caller.thread_id)?;
+        }
         let flags =
             self.choose_open_flags(open_flags, reply.is_page_cache_current && can_keep_pages);
         Ok(OpenedFile { handle: reply.handle, flags })
@@ -224,7 +231,7 @@ impl Adapter {
     async fn drop_bypassed_pages(&self, inode: InodeId, range: Range<u64>) -> Result<()> {
         match self.client.find_padding(inode) {
             Some(start) if range.end > start => {
-                self.drop_padding(inode, range.start.min(start)..u64::MAX).await
+                self.drop_padding(inode, range.start.min(start)..u64::MAX).await.map(drop)
             }
             Some(_) => Ok(self.invalidator.drop_page_range(inode, range).await?),
             None => Ok(()),
@@ -350,19 +357,38 @@ impl Adapter {
         if !self.client.has_mapped_pages(inode) {
             return Ok(());
         }
-        let (runtime, is_open) = (self.client.get_runtime(), Arc::new(OnceLock::new()));
-        let action = HelperAction::WriteBack(is_open.clone());
+        let runtime = self.client.get_runtime();
+        let mut thread_ids = self.client.list_mapping_threads(inode);
+        if self.coherence.list_descriptor_holders(inode.into()).len() >= MAX_DUPLICATE_COUNT {
+            thread_ids.clear();
+        }
+        let state = Arc::new(WriteBack { thread_ids, ..WriteBack::default() });
+        let action = HelperAction::WriteBack(state.clone());
         let mut call = self.coherence.start_file_action(inode.into(), action);
-        let is_written =
-            match runtime.run_with_timeout(HELPER_OPEN_TIMEOUT.get_value(), &mut call).await {
-                Ok(result) => result.is_ok(),
-                Err(_) => is_open.get().is_some() && call.await.is_ok(),
-            };
+        let open_deadline = runtime.now() + HELPER_OPEN_TIMEOUT.get_value();
+        let is_written = loop {
+            match runtime.run_with_timeout(HELPER_POLL_INTERVAL.get_value(), &mut call).await {
+                Ok(result) => break result.is_ok(),
+                Err(_) if state.is_written.get().is_some() => break true,
+                Err(_) if state.is_open.get().is_none() && runtime.now() >= open_deadline => {
+                    break false;
+                }
+                Err(_) => {}
+            }
+        };
         if !is_written {
             // The only notification that writes pages back also drops them.
             self.invalidator.drop_pages(inode).await?;
         }
         Ok(())
+    }
+
+    /// A helper's duplicate would keep the locks and the write access of a closed descriptor.
+    pub async fn wait_for_duplicates(&self, inode: InodeId) {
+        let holders = self.coherence.list_descriptor_holders(inode.into());
+        while holders.iter().any(|id| self.coherence.is_helper(*id)) {
+            self.client.get_runtime().sleep(HELPER_POLL_INTERVAL.get_value()).await;
+        }
     }
 
     /// Adds the times and blocks that stores to mappings have changed. The kernel then passes `reply`

@@ -27,6 +27,7 @@ use crate::convert::*;
 use crate::dispatch::Call;
 use crate::file_data::WriteRequest;
 use crate::handover::KernelProtocol;
+use crate::helper_directory;
 use crate::kernel::{Device, Host, TaskSpawner};
 use crate::mount::MountOptions;
 use crate::response::{ChangedAttributes, ErrorReply, XattrData};
@@ -275,6 +276,12 @@ impl Filesystem for RequestHandler {
             let attributes = FileAttr { nlink: 2, ..build_empty_attributes(BOUND_ROOT_NODE) };
             return self.0.readers.run_handler(|| reply.entry(&Duration::ZERO, &attributes, Generation(0)));
         }
+        if name == helper_directory::get_name() {
+            let attributes = helper_directory::build_attributes();
+            return self.0.readers.run_handler(|| reply.entry(&helper_directory::TIMEOUT, &attributes, Generation(0)));
+        }
+        let is_temporary = parent == helper_directory::NODE && self.0.coherence.is_helper(request.pid());
+        let parent = if is_temporary { INodeNo::ROOT } else { parent };
         if name == "." || name == ".." {
             let (call, is_parent) = (self.begin(Opcode::Lookup, request, parent), name == "..");
             let Call { inode, kernel_id, .. } = call;
@@ -297,6 +304,9 @@ impl Filesystem for RequestHandler {
     }
 
     fn getattr(&self, request: &Request, inode: INodeNo, handle: Option<FileHandle>, reply: ReplyAttr) {
+        if inode == helper_directory::NODE {
+            return self.0.readers.run_handler(|| reply.attr(&helper_directory::TIMEOUT, &helper_directory::build_attributes()));
+        }
         let mut call = self.begin(Opcode::Getattr, request, inode).with_gate(None);
         let tracking = call.track_request();
         let Call { caller, inode, kernel_id, .. } = call;
@@ -428,9 +438,11 @@ impl Filesystem for RequestHandler {
     ) {
         let inode = to_new_inode(FileType::RegularFile, mode, umask, owner);
         let directory = self.get_inode_id(parent);
-        respond!(self.begin(Opcode::Tmpfile, request, parent).with_access(RootAccess::Mode(WRITE_ACCESS | EXECUTE_ACCESS)), reply, |adapter| {
+        let call = self.begin(Opcode::Tmpfile, request, parent);
+        let caller = call.caller;
+        respond!(call.with_access(RootAccess::Mode(WRITE_ACCESS | EXECUTE_ACCESS)), reply, |adapter| {
             let (inode, file) = adapter.client.create_unlinked(directory, inode).await?;
-            Ok((inode, adapter.describe_open_file(file, flags)?))
+            Ok((inode, adapter.describe_open_file(caller, file, flags)?))
         });
     }
 
@@ -491,8 +503,13 @@ impl Filesystem for RequestHandler {
         &self, request: &Request, inode: INodeNo, handle: FileHandle, owner: LockOwner,
         reply: ReplyEmpty,
     ) {
+        if self.0.coherence.is_helper(request.pid()) {
+            return self.0.readers.run_handler(|| reply.ok());
+        }
         respond!(self.begin(Opcode::Flush, request, inode), reply, |adapter| {
-            adapter.client.flush(to_handle(handle), owner.0).await
+            let result = adapter.client.flush(to_handle(handle), owner.0).await;
+            adapter.wait_for_duplicates(to_id(inode)).await;
+            result
         });
     }
 

@@ -2,6 +2,7 @@
 
 use std::io;
 use std::os::fd::{AsRawFd, FromRawFd, OwnedFd};
+use std::os::unix::ffi::OsStrExt;
 use std::thread::Builder;
 
 use fuser::INodeNo;
@@ -10,6 +11,8 @@ use rustix::thread::CapabilitySet;
 use stripefold_coherence::{HelperAction, HelperCall, HelperThread};
 use stripefold_protocol::Name;
 
+use crate::foreign_descriptors::duplicate_descriptor;
+use crate::helper_directory;
 use crate::root_binding::RootBinding;
 
 /// `FILEID_INO64_GEN`.
@@ -30,7 +33,7 @@ pub fn run_helper(binding: RootBinding, node: INodeNo, call: HelperCall) -> io::
         let proc_path = std::fs::read_link("/proc/thread-self").unwrap_or_default();
         let _registration =
             (call.register_thread)(HelperThread { id, proc_path: proc_path.display().to_string() });
-        run_action(&open_inode(&binding, node, call.path)?, call.action)
+        run_action(&open_inode(&binding, node, call.path, call.is_temporary)?, call.action)
     })?;
     thread.join().map_err(|_| io::Error::other("the helper thread has panicked"))?
 }
@@ -39,6 +42,7 @@ fn open_inode(
     binding: &RootBinding,
     node: INodeNo,
     path: Option<Vec<Name>>,
+    is_temporary: bool,
 ) -> io::Result<OwnedFd> {
     let root = rustix::fs::open(&binding.mountpoint, OFlags::PATH, Mode::empty())?;
     let status = read_status(&root, AtFlags::STATX_DONT_SYNC)?;
@@ -55,7 +59,11 @@ fn open_inode(
         return Ok(inode);
     }
     let path = path.ok_or_else(|| io::Error::other("the kernel has no path to the directory"))?;
-    path.iter().try_fold(root, |directory, name| open_name(&directory, name))
+    let start = match is_temporary {
+        true => open_name(&root, helper_directory::get_name().as_bytes())?,
+        false => root,
+    };
+    path.iter().try_fold(start, |directory, name| open_name(&directory, name.as_bytes()))
 }
 
 /// Unlike a path, a handle also reaches a directory that is unhashed or covered by a mount.
@@ -73,15 +81,9 @@ fn open_handle(root: &OwnedFd, INodeNo(node): INodeNo) -> io::Result<OwnedFd> {
     }
 }
 
-fn open_name(directory: &OwnedFd, name: &Name) -> io::Result<OwnedFd> {
+fn open_name(directory: &OwnedFd, name: &[u8]) -> io::Result<OwnedFd> {
     let flags = OFlags::PATH | OFlags::NOFOLLOW;
-    Ok(rustix::fs::openat2(
-        directory,
-        name.as_bytes(),
-        flags,
-        Mode::empty(),
-        ResolveFlags::NO_XDEV,
-    )?)
+    Ok(rustix::fs::openat2(directory, name, flags, Mode::empty(), ResolveFlags::NO_XDEV)?)
 }
 
 fn read_status(inode: &OwnedFd, flags: AtFlags) -> io::Result<Statx> {
@@ -90,7 +92,7 @@ fn read_status(inode: &OwnedFd, flags: AtFlags) -> io::Result<Statx> {
 
 fn run_action(inode: &OwnedFd, action: HelperAction) -> io::Result<()> {
     match action {
-        HelperAction::OpenName(name) => open_name(inode, &name).map(drop),
+        HelperAction::OpenName(name) => open_name(inode, name.as_bytes()).map(drop),
         HelperAction::RefreshPermissions => {
             let [replied, cached] =
                 [AtFlags::STATX_FORCE_SYNC, AtFlags::STATX_DONT_SYNC].map(|flags| {
@@ -103,18 +105,22 @@ fn run_action(inode: &OwnedFd, action: HelperAction) -> io::Result<()> {
             let _ = size.set(read_status(inode, AtFlags::STATX_DONT_SYNC)?.stx_size);
             Ok(())
         }
-        HelperAction::WriteBack(is_open) => {
+        HelperAction::WriteBack(call) => {
             let path = format!("/proc/thread-self/fd/{}", inode.as_raw_fd());
-            let file = rustix::fs::open(path, OFlags::RDONLY | OFlags::NONBLOCK, Mode::empty())?;
-            let _ = is_open.set(());
+            let file = match duplicate_descriptor(inode, &call.thread_ids) {
+                Some(file) => file,
+                None => rustix::fs::open(path, OFlags::RDONLY | OFlags::NONBLOCK, Mode::empty())?,
+            };
+            let _ = call.is_open.set(());
             let flags = libc::SYNC_FILE_RANGE_WAIT_BEFORE
                 | libc::SYNC_FILE_RANGE_WRITE
                 | libc::SYNC_FILE_RANGE_WAIT_AFTER;
             // SAFETY: the call takes no pointer.
             match unsafe { libc::sync_file_range(file.as_raw_fd(), 0, 0, flags) } {
-                0 => Ok(()),
-                _ => Err(io::Error::last_os_error()),
+                0 => _ = call.is_written.set(()),
+                _ => return Err(io::Error::last_os_error()),
             }
+            Ok(())
         }
         HelperAction::SetTimes => {
             let now = Timespec { tv_sec: 0, tv_nsec: rustix::fs::UTIME_NOW };

@@ -27,7 +27,7 @@ use crate::file_data::WriteRequest;
 const REFRESH_TIMEOUT: Tunable = Tunable::from_millis(10);
 const MIN_RETRY_DELAY: Tunable = Tunable::from_millis(1);
 /// Each further attempt needs another change of the size.
-const MAX_LOAD_ATTEMPTS: usize = 100;
+pub const MAX_LOAD_ATTEMPTS: usize = 100;
 /// The thread that is about to raise the size can wait for the page of a READ that waits for it.
 const PENDING_SIZE_TIMEOUT: Duration = Duration::from_millis(500);
 /// The same for an append that is not answered yet, which then drops the pages again.
@@ -47,8 +47,9 @@ pub struct KernelSize {
     /// The size that a helper has read last.
     #[serde(skip)]
     observed_size: u64,
+    /// That of an append or a helper's SETATTR. Both hold the inode lock until it is applied.
     #[serde(skip)]
-    pending_append: PendingSize,
+    pending_reply: PendingSize,
     #[serde(skip)]
     pending_notification: PendingSize,
     /// The helper whose SETATTR was answered last.
@@ -61,13 +62,13 @@ pub struct KernelSize {
 
 impl KernelSize {
     pub fn new(max_size: u64) -> Self {
-        let (recent_size, observed_size, pending_append, pending_notification) = Default::default();
+        let (recent_size, observed_size, pending_reply, pending_notification) = Default::default();
         let (setattr_thread, lock) = Default::default();
         Self {
             max_size,
             recent_size,
             observed_size,
-            pending_append,
+            pending_reply,
             pending_notification,
             setattr_thread,
             lock,
@@ -76,7 +77,7 @@ impl KernelSize {
 
     fn record_observation(&mut self, size: u64, now: Instant) {
         (self.observed_size, self.max_size) = (size, size.max(self.recent_size));
-        for pending in [&mut self.pending_append, &mut self.pending_notification] {
+        for pending in [&mut self.pending_reply, &mut self.pending_notification] {
             pending.take_if(|(pending_size, deadline)| *pending_size == size || *deadline <= now);
             self.max_size = self.max_size.max(pending.map_or(0, |(size, _)| size));
         }
@@ -100,6 +101,23 @@ impl Adapter {
         records.get_mut(&inode.into()).map(|record| access(&mut record.size)).unwrap_or_default()
     }
 
+    /// Call before the first request. Releases up to 0.3.0 hand over their open files without the
+    /// kernel's sizes and without the copies of its pages.
+    pub fn adopt_open_files(self: &Arc<Self>) {
+        if !self.kernel_permissions.0.lock().is_empty() {
+            return;
+        }
+        for inode in self.client.list_open_files() {
+            self.kernel_permissions.record_reply(inode.id.into(), &inode, 0);
+        }
+        let adapter = self.clone();
+        self.client.get_runtime().spawn(async move {
+            for inode in adapter.client.list_mappable_files() {
+                drop(adapter.reload_file(inode).await);
+            }
+        });
+    }
+
     /// Call before a reply or notification from which the kernel can take `size`.
     pub fn record_size(&self, inode: InodeId, size: u64) {
         self.access_size(inode, |kernel| {
@@ -109,8 +127,8 @@ impl Adapter {
     }
 
     /// Call for a request that holds the inode lock.
-    pub fn end_pending_append(&self, inode: InodeId) {
-        self.access_size(inode, |kernel| kernel.pending_append = None);
+    pub fn end_pending_reply(&self, inode: InodeId) {
+        self.access_size(inode, |kernel| kernel.pending_reply = None);
     }
 
     /// The reply to the SETATTR of the helper `caller`.
@@ -119,22 +137,25 @@ impl Adapter {
         caller: Caller,
         inode: InodeId,
     ) -> Result<AttributeReply> {
-        self.end_pending_append(inode);
+        self.end_pending_reply(inode);
         let attributes = self.client.get_attributes(inode).await?;
         self.prepare_attribute_reply(caller, &attributes.inode).await;
         self.access_size(inode, |kernel| kernel.setattr_thread = Some(caller.thread_id));
         let attributes = self.client.get_open_attributes(inode).unwrap_or(attributes);
-        match self.can_expose_padding(&attributes.inode) {
-            true => Err(Errno::WouldBlock.into()),
-            false => Ok(attributes),
+        if self.can_expose_padding(&attributes.inode) {
+            return Err(Errno::WouldBlock.into());
         }
+        let pending =
+            (attributes.inode.size, self.client.get_runtime().now() + PENDING_SIZE_TIMEOUT);
+        self.access_size(inode, |kernel| kernel.pending_reply = Some(pending));
+        Ok(attributes)
     }
 
     /// True if a helper's reply with `inode` can raise the size, instead of lowering it, over padding.
     pub fn can_expose_padding(&self, inode: &Inode) -> bool {
-        self.is_lowering_size(inode.id)
-            && self.client.find_padding(inode.id).is_some_and(|start| start < inode.size)
-            && self.access_size(inode.id, |kernel| kernel.observed_size < inode.size)
+        self.client.find_padding(inode.id).is_some_and(|start| start < inode.size)
+            && (!self.is_lowering_size(inode.id)
+                || self.access_size(inode.id, |kernel| kernel.observed_size < inode.size))
     }
 
     /// Raises the kernel's size to `size`.
@@ -149,8 +170,28 @@ impl Adapter {
         Ok(result?)
     }
 
+    /// True if a truncation to `size` changes no page of a file that can be mapped. A partial last page
+    /// has to be dropped, since it can have stores beyond the end.
+    pub fn can_grow_in_place(&self, inode: InodeId, size: u64) -> bool {
+        self.client.has_mapped_pages(inode)
+            && self.client.find_open_size(inode).is_some_and(|old_size| {
+                old_size < size
+                    && old_size.is_multiple_of(rustix::param::page_size() as u64)
+                    && self.client.find_padding(inode) == Some(old_size)
+            })
+    }
+
+    /// At a new size in the reply to a truncation, the kernel would drop all pages, even those that a
+    /// direct read is filling. The notification can queue behind others that wait for that reply.
+    pub async fn grow_in_place(self: &Arc<Self>, inode: InodeId, size: u64) {
+        let (adapter, (sender, receiver)) = (self.clone(), futures::channel::oneshot::channel());
+        let runtime = self.client.get_runtime();
+        runtime.spawn(async move { drop(sender.send(adapter.notify_size(inode, size).await)) });
+        drop(runtime.run_with_timeout(PENDING_SIZE_TIMEOUT, receiver).await);
+    }
+
     /// Drops the pages in `range`, which include the padded one, and waits for their readers.
-    pub async fn drop_padding(&self, inode: InodeId, range: Range<u64>) -> Result<()> {
+    pub async fn drop_padding(&self, inode: InodeId, range: Range<u64>) -> Result<u64> {
         let runtime = self.client.get_runtime();
         let wait_for_threads = |ids| self.processes.wait_for_progress(runtime, ids);
         let invalidation = self.invalidator.drop_page_range(inode, range);
@@ -208,22 +249,22 @@ impl Adapter {
         drop_pages: impl Fn() -> F,
     ) -> Result<()> {
         let (inode, runtime) = (request.inode, self.client.get_runtime());
-        let replace_pending_append = |timeout| {
+        let replace_pending_reply = |timeout| {
             let pending = (end, runtime.now() + timeout);
-            self.access_size(inode, |kernel| kernel.pending_append.replace(pending))
+            self.access_size(inode, |kernel| kernel.pending_reply.replace(pending))
         };
         for _ in 0..MAX_LOAD_ATTEMPTS {
-            replace_pending_append(PENDING_REPLY_TIMEOUT.get_value());
+            replace_pending_reply(PENDING_REPLY_TIMEOUT.get_value());
             self.record_size(inode, end);
             drop_pages().await?;
             // Otherwise a READ has stopped waiting. During a cached write it cannot lower the size.
-            if replace_pending_append(PENDING_SIZE_TIMEOUT).is_some()
+            if replace_pending_reply(PENDING_SIZE_TIMEOUT).is_some()
                 || !request.is_direct()
                 || self.get_max_size(inode) == 0
             {
                 break;
             }
-            self.end_pending_append(inode);
+            self.end_pending_reply(inode);
             runtime.sleep(MIN_RETRY_DELAY.get_value()).await;
         }
         self.record_size(inode, end);
@@ -286,10 +327,12 @@ impl Adapter {
         if !self.has_shrunk(inode) {
             return false;
         }
+        let setattr_thread = self.access_size(inode, |kernel| kernel.setattr_thread);
+        let has_helper = setattr_thread.is_some_and(|id| self.coherence.is_helper(id));
         let has_writer = self.client.is_open_for_writing(inode);
         self.access_size(inode, |kernel| {
             kernel.recent_size = 0;
-            kernel.pending_append.take_if(|_| !has_writer);
+            kernel.pending_reply.take_if(|_| !has_writer && !has_helper);
         });
         let now = self.client.get_runtime().now();
         // The kernel now ignores the replies to its earlier requests.

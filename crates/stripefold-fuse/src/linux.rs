@@ -17,7 +17,7 @@ use rustix::fs::Access;
 use rustix::io::Errno;
 use rustix::process::{Pid, getpriority_process};
 use rustix::time::ClockId;
-use stripefold_coherence::{HelperCall, NameInvalidation, ThreadId};
+use stripefold_coherence::{HelperCall, NameInvalidation, TEMPORARY_NAME_PREFIX, ThreadId};
 use stripefold_platform::{BoxFuture, Instant, Runtime};
 
 use crate::adapter::Adapter;
@@ -28,7 +28,7 @@ use crate::kernel::{Device, Host, Notification, NotificationCallback};
 use crate::readers::Readers;
 use crate::request_barrier::RequestBarrier;
 use crate::root_binding::RootBinding;
-use crate::suspend;
+use crate::{helper_directory, suspend};
 
 const BARRIER_POLL_INTERVAL: Duration = Duration::from_millis(1);
 const FUSE_NOTIFY_STORE: i32 = 4;
@@ -106,6 +106,9 @@ fn write_notification(
         Notification::RaiseSize { node, size } => raise_size(descriptor, node, size),
         Notification::InvalidateName { directory, name, invalidation } => {
             let name = OsStr::from_bytes(name.as_bytes());
+            if name.as_bytes().starts_with(TEMPORARY_NAME_PREFIX.as_bytes()) {
+                drop(notifier.inval_entry(helper_directory::NODE, name));
+            }
             match invalidation {
                 NameInvalidation::Expire => notifier.expire_entry(directory, name),
                 NameInvalidation::Remove => notifier.inval_entry(directory, name),

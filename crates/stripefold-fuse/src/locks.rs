@@ -1,7 +1,6 @@
 //! File locks.
 
 use std::sync::{Arc, Weak};
-use std::time::Duration;
 
 use stripefold_client::{FileHandle, KernelFiles};
 use stripefold_platform::BoxFuture;
@@ -46,7 +45,7 @@ impl Adapter {
         let mut refreshed_count = self.refreshed_grant_count.lock().await;
         if *refreshed_count < required_count {
             let count = self.client.get_lock_grant_count();
-            Box::pin(self.poll_files(Duration::ZERO)).await?;
+            Box::pin(self.poll_files(self.client.list_unverified_files())).await?;
             *refreshed_count = count;
         }
         Ok(())

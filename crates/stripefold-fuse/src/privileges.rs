@@ -3,6 +3,8 @@
 //! A request only marks its change. The shard clears them in the commit of that change, because another
 //! mount can have set them since the kernel last had the attributes.
 
+use std::sync::Arc;
+
 use stripefold_client::{AttributeReply, FileHandle};
 use stripefold_protocol::metadata::{AttributeChanges, XattrCondition};
 use stripefold_protocol::{
@@ -71,14 +73,14 @@ impl Adapter {
 
     /// `has_handle` is true for `ftruncate`.
     pub async fn set_attributes(
-        &self,
+        self: &Arc<Self>,
         caller: CallerIds,
         inode: InodeId,
         size: Option<u64>,
         mut changes: AttributeChanges,
         has_handle: bool,
     ) -> Result<AttributeReply> {
-        self.end_pending_append(inode);
+        self.end_pending_reply(inode);
         if size.is_none() && changes == AttributeChanges::default() {
             changes.should_clear_setid = self.check_empty_change(caller, inode).await?;
         }
@@ -92,9 +94,12 @@ impl Adapter {
             // A later write-back would replace the mtime.
             self.write_back_mappings(inode).await?;
         }
+        let can_keep_pages = size.is_some_and(|size| self.can_grow_in_place(inode, size));
         let reply = self.client.set_attributes(inode, size, changes).await?;
         if size.is_none() {
             self.announce_growth(inode).await;
+        } else if can_keep_pages {
+            self.grow_in_place(inode, reply.inode.size).await;
         }
         Ok(reply)
     }

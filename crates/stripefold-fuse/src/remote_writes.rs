@@ -7,10 +7,11 @@ use futures::StreamExt;
 use futures::channel::oneshot;
 use stripefold_client::{AttributeReply, FileHandle, RevalidationCause};
 use stripefold_protocol::timing::Tunable;
-use stripefold_protocol::{Error, FileKind, Inode, InodeId, Result};
+use stripefold_protocol::{Errno, Error, FileKind, Inode, InodeId, Result};
 
 use crate::adapter::Adapter;
 use crate::dispatch::Caller;
+use crate::kernel_size::MAX_LOAD_ATTEMPTS;
 
 const POLL_INTERVAL: Tunable = Tunable::from_millis(500);
 const MAX_CONCURRENT_POLLS: usize = 16;
@@ -71,13 +72,14 @@ impl Adapter {
             loop {
                 runtime.sleep(POLL_INTERVAL.get_value()).await;
                 let Some(adapter) = Weak::upgrade(&adapter) else { return };
-                drop(adapter.poll_files(POLL_INTERVAL.get_value()).await);
+                let inodes = adapter.client.list_files_with_readers(POLL_INTERVAL.get_value());
+                drop(adapter.poll_files(inodes).await);
             }
         });
     }
 
-    /// Refreshes the files that have been open for `min_duration`. Fails if the cluster does not answer.
-    pub async fn poll_files(&self, min_duration: Duration) -> Result<()> {
+    /// Refreshes the open files `inodes`. Fails if the cluster does not answer.
+    pub async fn poll_files(&self, inodes: Vec<InodeId>) -> Result<()> {
         let poll_file = |inode| async move {
             let result = self.poll_file(inode).await;
             result.or_else(|error| {
@@ -89,7 +91,7 @@ impl Adapter {
                 }
             })
         };
-        futures::stream::iter(self.client.list_files_with_readers(min_duration))
+        futures::stream::iter(inodes)
             .map(poll_file)
             .buffer_unordered(MAX_CONCURRENT_POLLS)
             .fold(Ok(()), |first, next| async { first.and(next) })
@@ -158,9 +160,15 @@ impl Adapter {
     /// Gives the kernel the size of the open file `inode`, once it has dropped the padding. A reply could
     /// not, because the kernel ignores one that a notification has overtaken.
     pub async fn raise_size(&self, inode: InodeId) -> Result<()> {
-        let Some(growth) = self.client.find_growth(inode) else { return Ok(()) };
-        self.drop_padding(inode, growth.start..u64::MAX).await?;
-        self.wait_for_helper_setattr(inode).await;
-        self.client.raise_kernel_size(inode, growth.end, |size| self.notify_size(inode, size)).await
+        for _ in 0..MAX_LOAD_ATTEMPTS {
+            let Some(growth) = self.client.find_growth(inode) else { return Ok(()) };
+            let load_count = self.drop_padding(inode, growth.start..u64::MAX).await?;
+            self.wait_for_helper_setattr(inode).await;
+            let raise = |size| self.notify_size(inode, size);
+            if self.client.raise_kernel_size(inode, (growth.end, load_count), raise).await? {
+                return Ok(());
+            }
+        }
+        Err(Errno::Io.into())
     }
 }

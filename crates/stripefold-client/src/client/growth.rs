@@ -31,6 +31,9 @@ pub(super) struct Padding {
     reader_threads: Mutex<Vec<u32>>,
     /// Counts the padded pages that the kernel has been given. The first is from before the open.
     page_count: AtomicU64,
+    /// The padded pages that READs have loaded, and where the padding starts in the last.
+    load_count: AtomicU64,
+    last_loaded_start: AtomicU64,
     /// No reader holds one of this many pages any more.
     released_page_count: AtomicU64,
 }
@@ -40,7 +43,16 @@ impl Padding {
         Self { start: size.into(), page_count: 1.into(), ..Self::default() }
     }
 
-    pub fn record_padded_page(&self) {
+    /// A write through the page cache keeps the last page padded.
+    pub fn record_written_page(&self) {
+        self.page_count.fetch_add(1, SeqCst);
+    }
+
+    /// A READ has ended at `size`.
+    pub fn record_short_load(&self, size: u64) {
+        self.record_max_size(size);
+        self.last_loaded_start.store(size, SeqCst);
+        self.load_count.fetch_add(1, SeqCst);
         self.page_count.fetch_add(1, SeqCst);
     }
 
@@ -103,22 +115,24 @@ impl Client {
     }
 
     /// Runs `invalidation`, which drops the padded page of `inode`. A `read` takes its pages before it
-    /// reads the size, so `wait_for_threads` then gets the threads that can still hold that page.
+    /// reads the size, so `wait_for_threads` then gets the threads that can still hold that page. Returns
+    /// the number of padded pages that were loaded before the invalidation.
     pub async fn drop_padding<F: Future<Output = ()>>(
         &self,
         inode: InodeId,
         invalidation: impl Future<Output = std::io::Result<()>>,
         wait_for_threads: impl FnOnce(Vec<u32>) -> F,
-    ) -> Result<()> {
-        let Some(open) = self.0.open_inodes.find(inode) else { return Ok(invalidation.await?) };
+    ) -> Result<u64> {
+        let Some(open) = self.0.open_inodes.find(inode) else { return Ok(0) };
         let (padding, dropped_count) = (&open.padding, open.padding.page_count.load(SeqCst));
+        let load_count = padding.load_count.load(SeqCst);
         invalidation.await?;
         if padding.released_page_count.load(SeqCst) < padding.page_count.load(SeqCst) {
             let threads = padding.reader_threads.lock().clone();
             wait_for_threads(threads).await;
             padding.released_page_count.fetch_max(dropped_count, SeqCst);
         }
-        Ok(())
+        Ok(load_count)
     }
 
     /// Where padding can start, if the kernel can have loaded pages of the open file `inode`.
@@ -144,19 +158,32 @@ impl Client {
         Some(self.0.files.reopen(inode)?.get_overlaid_inode().0.size)
     }
 
-    /// Passes the size of the open file `inode` to `raise`, unless the kernel has it. The kernel must have
-    /// no padding below `max_size`, which limits that size.
+    /// Passes the size of the open file `inode` to `raise`, unless the kernel has it. `max_size` is the
+    /// size from before [`Self::drop_padding`], and `load_count` its result.
+    /// Returns false if a later page can have padding below that size.
     pub async fn raise_kernel_size<F: Future<Output = Result<()>>>(
         &self,
         inode: InodeId,
-        max_size: u64,
+        (max_size, load_count): (u64, u64),
         raise: impl FnOnce(u64) -> F,
-    ) -> Result<()> {
-        let Some(open) = self.0.open_inodes.find(inode) else { return Ok(()) };
-        let _size_lock = open.padding.size_lock.lock().await;
-        let Some(growth) = self.find_growth(inode) else { return Ok(()) };
+    ) -> Result<bool> {
+        let Some(open) = self.0.open_inodes.find(inode) else { return Ok(true) };
+        let (padding, _size_lock) = (&open.padding, open.padding.size_lock.lock().await);
+        let Some(growth) = self.find_growth(inode) else { return Ok(true) };
         let size = growth.end.min(max_size);
-        raise(size).await.map(|()| open.padding.record_min_size(size))
+        // The file can have shrunk and grown again.
+        let has_padding = || {
+            padding.load_count.load(SeqCst) > load_count
+                && padding.last_loaded_start.load(SeqCst) < size
+        };
+        if has_padding() {
+            return Ok(false);
+        }
+        raise(size).await?;
+        if !has_padding() {
+            self.confirm_growth(inode, size);
+        }
+        Ok(true)
     }
 
     /// The kernel no longer has a page whose padding starts below `new_size`.

@@ -47,6 +47,8 @@ pub(super) struct Mappings {
     stale_ranges: Mutex<Vec<(u64, Range<u64>)>>,
     /// Those since the last cached write whose pages the kernel can still have.
     recent_loads: Mutex<Vec<PageLoad>>,
+    /// Each handle that allows a writable mapping, with the thread that has opened it.
+    pub threads: Mutex<Vec<(FileHandle, u32)>>,
     /// Orders the changes and the loads.
     next_id: AtomicU64,
 }
@@ -86,6 +88,7 @@ impl Mappings {
             ordering: RwLock::default(),
             stale_ranges: Mutex::default(),
             recent_loads: Mutex::default(),
+            threads: Mutex::default(),
             next_id: AtomicU64::new(0),
         }
     }
@@ -153,6 +156,18 @@ impl Client {
         Ok(!is_first)
     }
 
+    /// The thread `thread_id` has opened `handle`, which allows a writable mapping.
+    pub fn record_mapping_thread(&self, handle: FileHandle, thread_id: u32) -> Result<()> {
+        self.0.file_handles.get(handle.0)?.inode.mappings.threads.lock().push((handle, thread_id));
+        Ok(())
+    }
+
+    /// The threads of [`Self::record_mapping_thread`] whose handles of `inode` are still open.
+    pub fn list_mapping_threads(&self, inode: InodeId) -> Vec<u32> {
+        let Some(open) = self.0.open_inodes.find(inode) else { return Vec::new() };
+        open.mappings.threads.lock().iter().map(|(_, id)| *id).collect()
+    }
+
     /// The size of `inode`, if the kernel can have pages of it that it has not written back.
     pub fn find_mapped_size(&self, inode: InodeId) -> Option<u64> {
         let open = self.0.open_inodes.find(inode)?;
@@ -195,8 +210,7 @@ impl Client {
             // This ends, since a direct change of these pages waits for their load.
             if !handle.inode.mappings.record_load(&range).await {
                 if data.len() < length {
-                    handle.inode.padding.record_max_size(offset + data.len() as u64);
-                    handle.inode.padding.record_padded_page();
+                    handle.inode.padding.record_short_load(offset + data.len() as u64);
                 }
                 if handle.inode.mappings.is_mappable() {
                     self.0.page_bases.record_load(handle.inode.id, data_version, offset, &data);
@@ -216,7 +230,7 @@ impl Client {
         let open = self.get_handle(handle)?;
         let data_version = open.file.get_data_version();
         open.inode.mappings.record_page();
-        open.inode.padding.record_padded_page();
+        open.inode.padding.record_written_page();
         self.write(handle, offset, data).await?;
         self.0.page_bases.record_write(open.inode.id, Some(data_version), offset, data);
         Ok(())

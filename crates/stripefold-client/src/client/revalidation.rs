@@ -157,6 +157,17 @@ impl Client {
         inodes.iter().filter(is_selected).map(|open| open.id).collect()
     }
 
+    /// The files of which the kernel can have pages, unless a lease proves that those are current.
+    pub fn list_unverified_files(&self) -> Vec<InodeId> {
+        let metadata = &self.0.metadata;
+        let mut inodes = self.list_files_with_readers(Duration::ZERO);
+        inodes.retain(|id| {
+            (metadata.find_inode(*id))
+                .is_none_or(|inode| !metadata.page_cache.has_current_pages(*id, inode.data_version))
+        });
+        inodes
+    }
+
     /// A request through `handle` proves that the kernel has dropped the pages that its open outdated.
     pub fn confirm_open(&self, handle: FileHandle) -> Result<()> {
         self.get_handle(handle).map(drop)

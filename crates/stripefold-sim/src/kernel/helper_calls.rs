@@ -60,10 +60,10 @@ impl Thread {
                 return Ok(replied.mode == inode.get_attributes().mode);
             }
             HelperAction::ReadSize(size) => _ = size.set(inode.get_size() as u64),
-            HelperAction::WriteBack(is_open) => {
+            HelperAction::WriteBack(call) => {
                 let open = self.open_inode(&inode, libc::O_RDONLY);
                 let _file = self.run_system_call((libc::SYS_openat, 0), open).await?;
-                let _ = is_open.set(());
+                let _ = call.is_open.set(());
                 self.kernel.write_back_pages(&inode, ALL_BYTES).await?;
             }
             HelperAction::SetTimes => {

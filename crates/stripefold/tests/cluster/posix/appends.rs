@@ -2,7 +2,9 @@
 
 use std::fs::{self, File};
 use std::io::{IoSlice, Write};
-use std::os::unix::fs::OpenOptionsExt;
+use std::os::unix::fs::{FileExt, OpenOptionsExt};
+use std::thread::sleep;
+use std::time::Duration;
 
 use rustix::fs::OFlags;
 use rustix::io::ReadWriteFlags;
@@ -65,4 +67,32 @@ os.close(file)";
     let mut command = std::process::Command::new("python3");
     assert_eq!(capture_output(command.args(["-c", program]).current_dir(a)), "96 4096");
     assert_eq!(fs::read(b.join("log")).unwrap().len(), 4096);
+}
+
+#[test]
+fn reader_beside_an_appender_sees_no_zeros_after_remote_truncations() {
+    let cluster = TestCluster::start();
+    let [a, b] = cluster.get_mounts().map(|mount| mount.join("log"));
+    save_file(&a, [1; 5000]).unwrap();
+    let [remote_file, appender] =
+        [&a, &b].map(|path| File::options().append(true).open(path).unwrap());
+    let reader = File::open(&b).unwrap();
+    let access_file = |thread_index, _| {
+        if thread_index == 0 {
+            (&appender).write_all(&[2; 100]).unwrap();
+            return sleep(Duration::from_millis(2));
+        }
+        let mut data = vec![0; 1 << 16];
+        let length = reader.read_at(&mut data, 0).unwrap();
+        assert_eq!(data[..length].iter().position(|byte| *byte == 0), None, "of {length} bytes");
+    };
+    repeat_during(2, access_file, || {
+        for _ in 0..100 {
+            (&remote_file).write_all(&[1; 30_000]).unwrap();
+            remote_file.sync_all().unwrap();
+            sleep(Duration::from_millis(10));
+            remote_file.set_len(5000).unwrap();
+            sleep(Duration::from_millis(10));
+        }
+    });
 }

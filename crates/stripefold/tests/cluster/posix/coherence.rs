@@ -566,3 +566,31 @@ fn known_issue_sendfile_of_an_open_descriptor_sees_the_close_of_another_mount_at
         assert_eq!(splice_file(&file), [value], "stale sendfile");
     }
 }
+
+/// Without file handles, a helper needs a name for the file. `isolation` runs it so.
+#[test]
+fn read_of_a_shrunken_file_does_not_wait_for_its_rename_in_the_root() {
+    let cluster =
+        TestCluster::configure().with_mounts(1).with_setting("request_timeout=60s").start();
+    let paths = ["file", "other"].map(|name| cluster.get_mountpoint(0).join(name));
+    let writer = File::create(&paths[0]).unwrap();
+    let reader = File::open(&paths[0]).unwrap();
+    let access_file = |thread_index, iteration: usize| {
+        let start = std::time::Instant::now();
+        match thread_index {
+            0 => _ = reader.read_at(&mut [0; 1 << 16], 0).unwrap(),
+            _ => fs::rename(&paths[iteration % 2], &paths[1 - iteration % 2]).unwrap(),
+        }
+        assert!(start.elapsed().as_secs() < 50, "a request has timed out");
+    };
+    // The first helper still needs the lock of the root.
+    writer.set_len(2).and_then(|()| writer.set_len(1)).unwrap();
+    access_file(0, 0);
+    repeat_during(2, access_file, || {
+        for round in 0..300 {
+            writer.set_len(0).unwrap();
+            writer.write_all_at(&vec![1; 1 + round * 997 % 30_000], 0).unwrap();
+            writer.sync_all().unwrap();
+        }
+    });
+}

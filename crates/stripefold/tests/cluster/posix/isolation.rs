@@ -10,7 +10,8 @@ use crate::harness::*;
 use crate::operations::HelperMount;
 
 /// The tests of cached names. `STRIPEFOLD_FULL_SIZE=1` runs all of `MODULES`.
-const TESTS: [&str; 11] = [
+const TESTS: [&str; 12] = [
+    "read_of_a_shrunken_file_does_not_wait_for_its_rename_in_the_root",
     "kernel_caches_names_only_for_visible_threads",
     "cached_absence_does_not_hide_a_new_file",
     "cached_names_and_attributes_follow_the_other_mount",
@@ -126,6 +127,12 @@ fn block_mount_refuses_a_restart_with_release_0_3_needs_root_needs_host() {
 #[should_panic(expected = "right: \"HEAD line line \"")]
 fn known_issue_append_flags_of_a_hidden_caller_apply_needs_root_needs_linux_6_9() {
     run_command(&mut build_isolated_command("no-ptrace", ":", &["append_flags_of_pwritev2"]));
+}
+
+#[test]
+fn known_issue_sometimes_split_append_of_a_hidden_caller_is_atomic_needs_root() {
+    let mut command = build_isolated_command("no-ptrace", ":", &["split_append_is_atomic_after"]);
+    run_known_issue("torn record", || drop(run_command(&mut command)));
 }
 
 /// Whether the kernel forwards it depends on its FUSE version.

@@ -11,7 +11,7 @@ use rustix::fs::{FallocateFlags, SeekFrom};
 
 use super::shared_mapping::SharedMapping;
 use super::support::*;
-use crate::harness::{TestCluster, wait_until};
+use crate::harness::{TestCluster, run_known_issue, wait_until};
 
 const PAGE_LENGTH: usize = 4096;
 
@@ -222,22 +222,61 @@ fn known_issue_ftruncate_keeps_the_pages_that_a_direct_read_is_filling() {
 }
 
 #[test]
+fn growth_by_whole_pages_keeps_the_pages_that_a_direct_read_is_filling() {
+    read_directly_into_mapping(|_, file| {
+        file.set_len(file.metadata().unwrap().len() + PAGE_LENGTH as u64).unwrap()
+    });
+}
+
+#[test]
 fn mmap_keeps_the_pages_that_a_direct_read_is_filling() {
     read_directly_into_mapping(|_, file| drop(SharedMapping::new(file, 1, false).unwrap()));
 }
 
 #[test]
+fn stat_of_a_mapped_file_causes_no_inotify_event() {
+    watch_stat_calls(Some);
+}
+
+#[test]
 #[should_panic(expected = "stat has opened the file")]
-fn known_issue_stat_of_a_mapped_file_causes_no_inotify_event() {
+fn known_issue_stat_of_a_mapped_file_without_a_descriptor_causes_no_inotify_event() {
+    watch_stat_calls(|_| None);
+}
+
+/// `keep_file` gets the descriptor of the mapped file before the store.
+fn watch_stat_calls(keep_file: fn(File) -> Option<File>) {
     use rustix::fs::inotify;
     let cluster = TestCluster::start();
     let path = cluster.get_mountpoint(0).join("file");
     let (file, mapping) = create_mapped_file(&path, 1);
+    let _file = keep_file(file);
     mapping.store_bytes(0, &[1]);
     let events = inotify::init(inotify::CreateFlags::NONBLOCK).unwrap();
-    inotify::add_watch(&events, &path, inotify::WatchFlags::OPEN).unwrap();
-    (0..3).for_each(|_| _ = file.metadata().unwrap());
+    inotify::add_watch(&events, &path, inotify::WatchFlags::ALL_EVENTS).unwrap();
+    (0..3).for_each(|_| assert!(fs::metadata(&path).unwrap().blocks() > 0));
     assert!(rustix::io::read(&events, &mut [0; 256]).is_err(), "stat has opened the file");
+}
+
+#[test]
+fn close_frees_the_lock_of_a_mapped_file_during_stat_calls() {
+    let cluster = TestCluster::configure().with_mounts(1).start();
+    let path = cluster.get_mountpoint(0).join("file");
+    save_file(&path, [0]).unwrap();
+    repeat_during(
+        2,
+        |_, _| _ = fs::metadata(&path).unwrap(),
+        || {
+            for _ in 0..200 {
+                let (file, mapping) = create_mapped_file(&path, 1);
+                file.try_lock().unwrap();
+                mapping.store_bytes(0, &[1]);
+                drop(mapping);
+                file.set_modified(std::time::UNIX_EPOCH).unwrap();
+                close_file(file).unwrap();
+            }
+        },
+    );
 }
 
 /// Calls `access_target` with the path and a descriptor of the mapped file during the read.
@@ -370,4 +409,40 @@ fn truncations_of_a_file_that_two_mounts_map_do_not_wait_for_each_other() {
     }
     files.iter().for_each(|(file, _)| file.sync_all().unwrap());
     assert_eq!(fs::read(&paths[0]).unwrap()[..2], [20, 20]);
+}
+
+#[test]
+fn known_issue_sometimes_store_and_write_of_two_mounts_to_the_same_bytes_do_not_mix() {
+    let cluster = TestCluster::start();
+    let [a, b] = cluster.get_mounts().map(|mount| mount.join("file"));
+    save_file(&a, b"AAAAAAAA").unwrap();
+    let (_file, mapping) = create_mapped_file(&a, 8);
+    mapping.store_bytes(0, b"AAAACCCC");
+    let remote_file = open_read_write(&b);
+    remote_file.write_all_at(b"BBBBBBBB", 0).unwrap();
+    close_file(remote_file).unwrap();
+    mapping.sync_pages().unwrap();
+    let content = fs::read(&b).unwrap();
+    run_known_issue("mixed bytes", || {
+        assert!(content == b"AAAACCCC" || content == b"BBBBBBBB", "mixed bytes: {content:?}")
+    });
+}
+
+#[test]
+fn known_issue_sometimes_page_without_a_copy_is_merged_with_the_write_of_another_mount() {
+    // The mount keeps copies of 64 MiB.
+    const LENGTH: usize = 68 << 20;
+    let cluster = TestCluster::start();
+    let [a, b] = cluster.get_mounts().map(|mount| mount.join("file"));
+    save_file(&b, [1; PAGE_LENGTH]).unwrap();
+    let (_file, mapping) = create_mapped_file(&a, LENGTH);
+    (0..LENGTH).step_by(PAGE_LENGTH).for_each(|offset| _ = mapping.load_bytes(offset, 1));
+    mapping.store_bytes(0, &[2]);
+    let remote_file = open_read_write(&b);
+    remote_file.write_all_at(&[3], 1).unwrap();
+    close_file(remote_file).unwrap();
+    run_known_issue("the page was refused", || {
+        mapping.sync_pages().expect("the page was refused");
+        assert_eq!(fs::read(&b).unwrap()[..3], [2, 3, 1]);
+    });
 }

@@ -373,3 +373,37 @@ fn install_script(mount: &HelperMount, script: &str) {
     fs::write(path, format!("#!/bin/sh\n{script}\n")).unwrap();
     fs::set_permissions(path, fs::Permissions::from_mode(0o755)).unwrap();
 }
+
+#[test]
+fn state_without_sizes_and_page_copies_is_resumed() {
+    let cluster = TestCluster::configure().with_mounts(1).start();
+    let mut mount = HelperMount::configure(&cluster, "rw");
+    run_command(&mut mount.command);
+    let [remote, local] = [cluster.get_mountpoint(0), mount.mountpoint.clone()];
+    ["log", "mapped"].iter().for_each(|name| save_file(remote.join(name), [1; 20_000]).unwrap());
+    let log = File::options().write(true).open(local.join("log")).unwrap();
+    let mapping = SharedMapping::new(&open_read_write(local.join("mapped")), 2, true).unwrap();
+    mapping.load_bytes(0, 1);
+    // Renames the fields that release 0.3.0 lacks.
+    let script = format!(
+        "#!/usr/bin/env python3
+import glob, os, sys
+for path in glob.glob('/proc/self/fd/*'):
+    if 'mount-state' in os.path.realpath(path):
+        state = open(path, 'rb').read()
+        for field in b'permissions', b'page_bases':
+            os.pwrite(int(os.path.basename(path)), b'_', state.rindex(field))
+os.execv('{EXECUTABLE}', ['stripefold'] + sys.argv[1:])"
+    );
+    let link = Path::new(mount.command.get_program());
+    fs::remove_file(link).and_then(|()| fs::write(link, script)).unwrap();
+    fs::set_permissions(link, fs::Permissions::from_mode(0o755)).unwrap();
+    restart_mount(&local);
+
+    open_read_write(remote.join("log")).set_len(100).unwrap();
+    assert_eq!(rustix::fs::seek(&log, rustix::fs::SeekFrom::End(0)), Ok(100));
+    mapping.store_bytes(0, &[2]);
+    open_read_write(remote.join("mapped")).write_all_at(&[3], 1).unwrap();
+    mapping.sync_pages().unwrap();
+    assert_eq!(fs::read(remote.join("mapped")).unwrap()[..3], [2, 3, 1]);
+}

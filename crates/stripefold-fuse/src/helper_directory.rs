@@ -1,0 +1,28 @@
+//! A directory that exists only in the kernel, in which helpers without file handles find regular files.
+//!
+//! A LOOKUP of a new name needs the lock of its directory. A `rename` or `link` can hold that of the root
+//! while it waits for the request that the helper serves. This directory stays cached, and nobody changes it.
+
+use std::ffi::OsStr;
+use std::sync::LazyLock;
+use std::time::Duration;
+
+use fuser::{FileAttr, INodeNo};
+
+use crate::convert::build_empty_attributes;
+
+/// No inode has number 0.
+pub const NODE: INodeNo = INodeNo(2 << 48);
+pub const TIMEOUT: Duration = Duration::from_secs(u32::MAX as u64);
+
+/// Its name in the root, which no user can guess.
+pub fn get_name() -> &'static OsStr {
+    static NAME: LazyLock<String> =
+        LazyLock::new(|| format!("\x01stripefold helpers {:x}", rand::random::<u128>()));
+    OsStr::new(&*NAME)
+}
+
+pub fn build_attributes() -> FileAttr {
+    let (uid, gid) = (rustix::process::geteuid().as_raw(), rustix::process::getegid().as_raw());
+    FileAttr { perm: 0o100, nlink: 2, uid, gid, ..build_empty_attributes(NODE) }
+}

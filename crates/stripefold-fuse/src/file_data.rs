@@ -182,7 +182,8 @@ impl Adapter {
         }
         let write = async {
             match request.is_append() {
-                true => self.client.append(handle, data).await,
+                true if request.is_direct() => self.client.append(handle, data).await,
+                true => self.client.append_through_pages(handle, offset, data).await,
                 false if request.is_direct() => self.client.write(handle, offset, data).await,
                 false => self.client.write_through_pages(handle, offset, data).await,
             }
@@ -206,6 +207,12 @@ impl Adapter {
         let (inode, range) = (request.inode, request.get_range(length));
         self.record_size(inode, range.end);
         if request.is_append() && !request.is_write_back() {
+            // A page that was loaded again lacks the bytes that its copy has.
+            if !request.is_direct() && direct_change.is_some() {
+                let invalidation = self.invalidator.drop_page_range(inode, range.clone());
+                let runtime = self.client.get_runtime();
+                drop(runtime.run_with_timeout(MAX_NOTIFICATION_DELAY, invalidation).await);
+            }
             let drop_pages = async || match request.is_direct() {
                 true => self.drop_bypassed_pages(inode, range.clone()).await,
                 false => self.drop_appended_pages(inode, range.clone()).await,

@@ -15,9 +15,9 @@ use crate::kernel_size::MAX_LOAD_ATTEMPTS;
 
 const POLL_INTERVAL: Tunable = Tunable::from_millis(500);
 const MAX_CONCURRENT_POLLS: usize = 16;
-/// The kernel writes nothing back during a truncation, which can be waiting for another mount that
+/// A commit that keeps the kernel from dropping pages can be waiting for another mount that
 /// is in the same state. So a revocation does not wait for a longer one.
-const TRUNCATION_TIMEOUT: Duration = Duration::from_millis(50);
+const BLOCKING_COMMIT_TIMEOUT: Duration = Duration::from_millis(50);
 
 impl Adapter {
     /// A GETATTR with a handle, which precedes each `read` unless a lease covers the attributes.
@@ -54,13 +54,13 @@ impl Adapter {
                 drop(sender.send(adapter.reload_file(inode).await));
             });
             Box::pin(async move {
-                let (runtime, interval) = (client.get_runtime(), TRUNCATION_TIMEOUT / 5);
+                let (runtime, interval) = (client.get_runtime(), BLOCKING_COMMIT_TIMEOUT / 5);
                 let start = runtime.now();
                 while runtime.run_with_timeout(interval, &mut receiver).await.is_err()
-                    && (client.find_truncation_start(inode))
-                        .is_none_or(|time| runtime.now() - time.max(start) < TRUNCATION_TIMEOUT)
-                {
-                }
+                    && (client.find_blocking_commit_start(inode)).is_none_or(|time| {
+                        runtime.now() - time.max(start) < BLOCKING_COMMIT_TIMEOUT
+                    })
+                {}
             })
         });
     }

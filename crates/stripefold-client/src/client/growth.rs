@@ -99,7 +99,7 @@ impl Padding {
 
 impl Client {
     /// The start of the running truncation of the open file `inode`.
-    pub fn find_truncation_start(&self, inode: InodeId) -> Option<Instant> {
+    pub(super) fn find_truncation_start(&self, inode: InodeId) -> Option<Instant> {
         *self.0.open_inodes.find(inode)?.padding.truncation_start.lock()
     }
 

@@ -10,6 +10,7 @@ use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize, Ordering::SeqCst};
 use bytes::Bytes;
 use futures::FutureExt;
 use parking_lot::Mutex;
+use stripefold_platform::Instant;
 use stripefold_protocol::{Error, Inode, InodeId, Result};
 use tokio::sync::RwLock;
 
@@ -234,6 +235,27 @@ impl Client {
         self.write(handle, offset, data).await?;
         self.0.page_bases.record_write(open.inode.id, Some(data_version), offset, data);
         Ok(())
+    }
+
+    /// Like [`Self::append`], for bytes that the kernel has also put into its pages at `offset`, which
+    /// can be outdated. The write-back of such a page must not take them for stores.
+    pub async fn append_through_pages(
+        &self,
+        handle: FileHandle,
+        offset: u64,
+        data: &[u8],
+    ) -> Result<()> {
+        let open = self.get_handle(handle)?;
+        let data_version = open.file.get_data_version();
+        self.0.page_bases.record_write(open.inode.id, Some(data_version), offset, data);
+        self.append(handle, data).await
+    }
+
+    /// The start of the oldest wait for a commit of `inode` during which the kernel can be unable to drop
+    /// its pages. A truncation suspends write-back, and a READ behind appends locks its pages.
+    pub fn find_blocking_commit_start(&self, inode: InodeId) -> Option<Instant> {
+        let read_start = self.0.files.reopen(inode).and_then(|file| file.find_blocked_read_start());
+        read_start.into_iter().chain(self.find_truncation_start(inode)).min()
     }
 
     /// Like [`Self::write`], for the dirty pages of a mapping. Each open descriptor reports a failure

@@ -28,6 +28,8 @@ pub(super) struct File {
     /// Each running write of an unprivileged process holds a clone.
     pub unprivileged_writes: Arc<()>,
     pub state: Mutex<FileState>,
+    /// The start of each read that waits for the commit of appends, oldest first.
+    pub blocked_read_starts: Mutex<Vec<Instant>>,
 }
 
 pub(super) struct FileState {
@@ -63,6 +65,7 @@ impl File {
             budget: context.write_budget.create_file_budget(),
             batch_ready: Notify::new(),
             unprivileged_writes: Arc::default(),
+            blocked_read_starts: Mutex::default(),
             state: Mutex::new(FileState {
                 inode,
                 validation_time: context.runtime.now(),

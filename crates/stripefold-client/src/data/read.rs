@@ -23,6 +23,11 @@ const MAX_CONCURRENT_PIECES: usize = 64;
 const MAX_SHORT_READ_LENGTH: u64 = 128 << 10;
 
 impl OpenFile {
+    /// The start of the oldest read that waits for the commit of appends.
+    pub fn find_blocked_read_start(&self) -> Option<Instant> {
+        self.file.blocked_read_starts.lock().first().copied()
+    }
+
     pub fn cache_short_reads(&self) {
         self.file.state.lock().should_cache_short_reads = true;
     }
@@ -41,6 +46,14 @@ impl File {
             (state.has_appends(), is_old || is_at_end)
         };
         if has_appends {
+            let start = self.context.runtime.now();
+            self.blocked_read_starts.lock().push(start);
+            scopeguard::defer! {
+                let mut starts = self.blocked_read_starts.lock();
+                if let Some(index) = starts.iter().position(|time| *time == start) {
+                    starts.remove(index);
+                }
+            }
             // Only the commit determines the offsets of appended bytes.
             self.commit().await?;
         } else if needs_revalidation

@@ -9,6 +9,7 @@ use std::time::Duration;
 use rustix::fs::OFlags;
 use rustix::io::ReadWriteFlags;
 
+use super::shared_mapping::SharedMapping;
 use super::support::*;
 use crate::harness::TestCluster;
 
@@ -95,4 +96,47 @@ fn reader_beside_an_appender_sees_no_zeros_after_remote_truncations() {
             sleep(Duration::from_millis(10));
         }
     });
+}
+
+#[test]
+fn append_into_a_dirty_mapped_page_keeps_the_append_of_another_mount() {
+    let cluster = TestCluster::start();
+    let [a, b] = cluster.get_mounts().map(|mount| mount.join("log"));
+    for _ in 0..5 {
+        save_file(&a, b"0").unwrap();
+        let mut file = open_read_write(&a);
+        rustix::fs::fcntl_setfl(&file, OFlags::APPEND).unwrap();
+        let header = SharedMapping::new(&file, 1, true).unwrap();
+        let mut remote_file = File::options().append(true).open(&b).unwrap();
+        header.store_bytes(0, b"1");
+        file.write_all(b"a").unwrap();
+        remote_file.write_all(b"b").unwrap();
+        close_file(remote_file).unwrap();
+        file.sync_all().unwrap();
+        let content = fs::read_to_string(&b).unwrap();
+        assert!(content == "1ab" || content == "1ba", "the content is {content:?}");
+    }
+}
+
+#[test]
+fn readers_behind_the_appends_of_two_mounts_do_not_wait_for_each_other() {
+    let configuration = TestCluster::configure().with_setting("lease_term=60s");
+    let cluster = configuration.with_setting("session_timeout=120s").start();
+    let paths = cluster.get_mounts().map(|mount| mount.join("log"));
+    save_file(&paths[0], [1]).unwrap();
+    let readers = paths.each_ref().map(|path| File::open(path).unwrap());
+    let read_file = |index: usize, _| {
+        readers[index].read_at(&mut [0; 4096], 0).unwrap();
+        sleep(Duration::from_millis(2));
+    };
+    let append_bytes = |index: usize| {
+        let mut file = File::options().read(true).append(true).open(&paths[index]).unwrap();
+        for _ in 0..200 {
+            let start = std::time::Instant::now();
+            file.write_all(&[1]).and_then(|()| file.sync_all()).unwrap();
+            assert!(start.elapsed().as_secs() < 30, "a revocation has timed out");
+        }
+    };
+    repeat_during(2, read_file, || _ = run_concurrently(|| append_bytes(0), || append_bytes(1)));
+    assert_eq!(fs::read(&paths[0]).unwrap(), [1; 401]);
 }

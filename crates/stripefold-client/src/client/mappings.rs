@@ -17,7 +17,7 @@ use tokio::sync::RwLock;
 use super::Client;
 use super::files::{OpenHandle, OpenInode};
 use crate::FileHandle;
-use crate::data::WriteBase;
+use crate::data::{BaseContent, WriteBase};
 
 /// The mode, owner and group of an inode.
 pub type Permissions = (u16, u32, u32);
@@ -42,6 +42,8 @@ pub(super) struct Mappings {
     has_pages: AtomicBool,
     /// Each page of the kernel includes the commits up to this data version.
     pub min_page_version: AtomicU64,
+    /// From this offset on, a page can have an append where the file has other bytes.
+    min_append_offset: AtomicU64,
     /// Held for writing while a direct change is applied and recorded.
     ordering: RwLock<()>,
     /// The bytes of each unfinished direct change whose pages the kernel has not loaded again.
@@ -86,6 +88,7 @@ impl Mappings {
             handle_count: AtomicUsize::new(0),
             has_pages: AtomicBool::new(true),
             min_page_version: inode.data_version.into(),
+            min_append_offset: u64::MAX.into(),
             ordering: RwLock::default(),
             stale_ranges: Mutex::default(),
             recent_loads: Mutex::default(),
@@ -129,6 +132,28 @@ impl Mappings {
             ranges.extend(subtract_range(stale.clone(), loaded).map(|part| (*id, part)));
         }
         !overlapping.is_empty()
+    }
+
+    /// The ranges of `data`, a write-back at `offset`, without the bytes that can be from an append.
+    fn select_written_bytes(
+        &self,
+        offset: u64,
+        data: &[u8],
+        base: &WriteBase,
+    ) -> Vec<Range<usize>> {
+        let BaseContent::Bytes(base) = &base.content else {
+            return std::iter::once(0..data.len()).collect();
+        };
+        let prefix_length = self.min_append_offset.load(SeqCst).saturating_sub(offset);
+        let prefix_length = prefix_length.min(data.len() as u64) as usize;
+        let mut runs = Vec::from_iter((prefix_length > 0).then_some(0..prefix_length));
+        for index in (prefix_length..data.len()).filter(|&index| data[index] != base[index]) {
+            match runs.last_mut().filter(|run| run.end == index) {
+                Some(run) => run.end += 1,
+                None => runs.push(index..index + 1),
+            }
+        }
+        runs
     }
 
     fn list_current_parts(&self, range: Range<u64>) -> Vec<Range<u64>> {
@@ -248,6 +273,7 @@ impl Client {
         let open = self.get_handle(handle)?;
         let data_version = open.file.get_data_version();
         self.0.page_bases.record_write(open.inode.id, Some(data_version), offset, data);
+        open.inode.mappings.min_append_offset.fetch_min(offset, SeqCst);
         self.append(handle, data).await
     }
 
@@ -294,8 +320,18 @@ impl Client {
         for Range { start, end } in inode.mappings.list_current_parts(range) {
             let bytes = &data[(start - offset) as usize..(end - offset) as usize];
             for (part, base) in bases.list_bases(inode.id, min_version, start, bytes.len()) {
-                let base = has_conditions.then(|| WriteBase { claim: Some(claim.clone()), ..base });
-                handle.file.write_with_base(start + part.start as u64, &bytes[part], base).await?;
+                let (part_start, bytes) = (start + part.start as u64, &bytes[part]);
+                let mut base = WriteBase { claim: Some(claim.clone()), ..base };
+                let mut index = 0;
+                for run in inode.mappings.select_written_bytes(part_start, bytes, &base) {
+                    base.split_to(run.start - index);
+                    index = run.end;
+                    let base = has_conditions.then_some(base.split_to(run.len()));
+                    handle
+                        .file
+                        .write_with_base(part_start + run.start as u64, &bytes[run], base)
+                        .await?;
+                }
             }
             bases.record_write(inode.id, None, start, bytes);
         }

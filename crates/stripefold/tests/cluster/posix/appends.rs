@@ -140,3 +140,31 @@ fn readers_behind_the_appends_of_two_mounts_do_not_wait_for_each_other() {
     repeat_during(2, read_file, || _ = run_concurrently(|| append_bytes(0), || append_bytes(1)));
     assert_eq!(fs::read(&paths[0]).unwrap(), [1; 401]);
 }
+
+#[test]
+fn known_issue_sometimes_concurrent_appends_into_a_dirty_mapped_page_are_saved_once() {
+    let cluster = TestCluster::start();
+    let [a, b] = cluster.get_mounts().map(|mount| mount.join("log"));
+    let check_round = |_| {
+        save_file(&a, [0]).unwrap();
+        let files = [open_read_write(&a), File::options().append(true).open(&b).unwrap()];
+        rustix::fs::fcntl_setfl(&files[0], OFlags::APPEND).unwrap();
+        let header = SharedMapping::new(&files[0], 1, true).unwrap();
+        let append_locally = |value| {
+            header.store_bytes(0, &[value]);
+            (&files[0]).write_all(&[value]).unwrap();
+            sleep(Duration::from_millis(1));
+        };
+        let append_remotely =
+            |value| (&files[1]).write_all(&[value]).and_then(|()| files[1].sync_all()).unwrap();
+        run_concurrently(
+            || (1..41).for_each(append_locally),
+            || (41..81).for_each(append_remotely),
+        );
+        files[0].sync_all().unwrap();
+        let mut records = fs::read(&b).unwrap().split_off(1);
+        records.sort();
+        assert_eq!(records, Vec::from_iter(1..81), "lost record");
+    };
+    crate::harness::run_known_issue("lost record", || (0..10).for_each(check_round));
+}

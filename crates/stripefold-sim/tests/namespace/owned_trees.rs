@@ -153,8 +153,8 @@ fn killed_call_that_waits_for_a_dead_owner_changes_nothing() {
 async fn open_file_of_dead_owner(scenario: &Scenario) -> (InodeId, OpenHandle) {
     let Scenario { a, b, .. } = scenario;
     let (_, location) = own_tree(scenario).await;
-    let file = b.create_exclusively(&location).await.unwrap();
     let inode = a.write_file(&location, b"saved").await.unwrap();
+    let file = b.open_for_writing(inode).await.unwrap();
     scenario.sleep(2 * LEASE_TERM).await;
     for index in 0..100 {
         a.write_file(&create_location(location.0, format!("{index}")), b"").await.unwrap();

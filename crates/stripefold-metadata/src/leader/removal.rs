@@ -127,27 +127,46 @@ impl Leader {
     /// See [`stripefold_protocol::metadata::DeleteRemovedTree`].
     pub async fn delete_removed_tree(self: Arc<Self>, root: InodeId) -> Result<bool> {
         self.confirm_leadership().await?;
-        let deletion = async {
-            while let Some(directory) =
-                self.read(|reader| reader.state.find_detached_directory(root))
-            {
-                // Twice the limit, so that the background deletion of another tree leaves room.
-                if self.read(|reader| reader.state.count_link_drops()) >= 2 * MAX_LINK_DROP_COUNT {
-                    self.runtime.sleep(LINK_DROP_POLL_INTERVAL.get_value()).await;
-                } else if self.delete_names(Bound::Included(directory)).await?.is_some() {
-                    return Ok(false);
-                }
+        let deadline = self.runtime.now() + MAX_DELETION_CALL_DURATION.get_value();
+        // The deadline must not cancel a proposal, whose transactions would then get no driver.
+        let (sender, receiver) = futures::channel::oneshot::channel();
+        let leader = self.clone();
+        self.spawn(
+            async move { drop(sender.send(leader.delete_tree_until(root, deadline).await)) },
+        );
+        match self.runtime.run_until(deadline, receiver).await {
+            Ok(Ok(result)) => result,
+            _ => Ok(false),
+        }
+    }
+
+    /// Starts no step after `deadline`.
+    async fn delete_tree_until(
+        self: &Arc<Self>,
+        root: InodeId,
+        deadline: stripefold_platform::Instant,
+    ) -> Result<bool> {
+        while let Some(directory) = self.read(|reader| reader.state.find_detached_directory(root)) {
+            if self.runtime.now() >= deadline {
+                return Ok(false);
             }
-            let last_number = self.read(|reader| reader.state.list_link_drops().last());
-            let find_first_number = || self.read(|reader| reader.state.list_link_drops().next());
-            while find_first_number().is_some_and(|number| Some(number) <= last_number) {
+            // Twice the limit, so that the background deletion of another tree leaves room.
+            if self.read(|reader| reader.state.count_link_drops()) >= 2 * MAX_LINK_DROP_COUNT {
                 self.runtime.sleep(LINK_DROP_POLL_INTERVAL.get_value()).await;
+            } else if self.delete_names(Bound::Included(directory)).await?.is_some() {
+                return Ok(false);
             }
-            // The state that was read can include entries that are not committed yet.
-            self.query(|_| Ok(true)).await.map(|reply| reply.value)
-        };
-        let timeout = MAX_DELETION_CALL_DURATION.get_value();
-        self.runtime.run_with_timeout(timeout, deletion).await.unwrap_or(Ok(false))
+        }
+        let last_number = self.read(|reader| reader.state.list_link_drops().last());
+        let find_first_number = || self.read(|reader| reader.state.list_link_drops().next());
+        while find_first_number().is_some_and(|number| Some(number) <= last_number) {
+            if self.runtime.now() >= deadline {
+                return Ok(false);
+            }
+            self.runtime.sleep(LINK_DROP_POLL_INTERVAL.get_value()).await;
+        }
+        // The state that was read can include entries that are not committed yet.
+        self.query(|_| Ok(true)).await.map(|reply| reply.value)
     }
 
     pub(super) async fn delete_detached_trees(self: Arc<Self>) {

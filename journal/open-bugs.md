@@ -6,22 +6,15 @@ The [README](../README.md#known-issues) lists the open bugs with their tests. Th
 
 | Bug | Next attempt |
 |---|---|
-| A leader replicates a damaged record, or answers from one | A checksum after each inode, entry, extent and attribute value. Postcard values end by themselves, so records without one stay readable |
-| Appends tear if `fcntl` sets `O_APPEND` on an `O_RDWR` descriptor, or with `RWF_APPEND` | Direct I/O for `O_RDWR` was built and undone, because it lost reads into mappings. Keep a batch open until the rest of a split append arrives |
-| Cached reads return zeros beside a local appender, above all with remote truncations | Not traced beyond the kernel's race with growth |
-| A mapping stays stale under a lock on another file | Revalidate all mapped files when a lock comes from another mount |
-| Another user's `syncfs` consumes the error of a lost write | Keep the error per descriptor, as the kernel does |
-| A pause beyond `session_timeout` fails the calls in flight if the mount holds a lock | Accept a reply that has arrived before the locks are verified |
-| Busy slow disks count as hung | `experiments/slow-disks.patch` has a fix with its test. It has not had a full CI run, and its two changed tests need an independent check |
-| `status` advises starting storage nodes that have moved | `experiments/recovery-advice.patch`, likewise. It loosens a test's assertion, and recovery seed 1000036 fails with it |
-| Two mounts that store to and resize one mapped file stall | Their revocations wait for each other |
-| Write overload fails writes instead of slowing them | Clients abandon and rewrite stripes that the nodes still store |
-| Written-back changes are invisible while their mount is silent | Only `exclusive_leases = false` ends it. Its cost as the default is not measured |
-| A snapshot transfer restarts without end | Not attempted |
-| Quotas: files without a name, the last file of a clone, a clone back from a snapshot, `snapshot create --from`, and the second after a link | Not attempted |
-| `--squash-root` refuses other users' `exec`, `flock` and attribute listings of root's unreadable files | Not attempted. `exec` needs the bytes on a machine whose root is not trusted |
+| Concurrent appends into a dirty mapped page lose records | Two causes are fixed. The test still fails in 2 of 5 runs, which is not traced |
+| Needless fences, `EIO` for a free lock, slow returns of locks, the space of a pinned file, the wait of `tree take-over`, a hot directory's times | `experiments/lock-fixes.patch`. Its area's tests passed once. It lacks stress runs, the seeds, two journal entries and a check of two replaced tests. Its claims that tests fail without their fixes are unverified |
+| `fsck` on silent nodes, a backup after an accepted loss, checksums of old values, quotas after `repair` | `experiments/recovery-fixes.patch`. Only its new tests have run. The wait for quotas needs a request of its own, since it changes `RecoveryDetails` |
+| `tree remove` hides a delayed deletion | `experiments/delayed-deletion.patch`, which predates `delete_tree_until` |
+| A restore revives a released backup | `list_deleted_backups` requires every fragment to be missing |
+| Two mounts that store to and resize one mapped file stall | The limit of 50 ms covers only a running truncation; the remaining cycle is not traced |
+| Quotas: files without a name, the last file of a clone | Not attempted |
+| `--squash-root` refuses other users' `exec` of root's unreadable files | Not attempted. `exec` needs the bytes on a machine whose root is not trusted |
 | A restricted mount loses an open file that it replaces, if that has an outer link | The shard cannot tell that from a move out of the subtree without a record of who removed the name |
-| `tree remove` of a tree with a hard link waits for unrelated removals, and link counts lag for links of 0.2.0 | Not attempted |
 | A crash of the new binary during `restart-mount` ends the mount | A standby process was built, and the connection was aborted under it |
 | The rebuild's rate on 400 nodes | The [unlanded](unlanded-work.md) rate control reached 7.8 of 8.4 MB/s |
 
@@ -29,10 +22,17 @@ The [README](../README.md#known-issues) lists the open bugs with their tests. Th
 
 | Test | Failures |
 |---|---|
-| `fsck_names_a_lost_file_that_moves_*` | 1 of 50 runs. Either the test's choice of nodes, or `fsck` still misses a moving file |
-| `rotating_the_authority_under_load_causes_no_error` | 1 of 28 runs |
-| `slow_operation_names_a_silent_lease_holder_and_escapes_the_path` | Once, on an overloaded machine |
-| The simulator's slow-link test | 1 of about 58 other seeds |
+| The simulator's slow-link test | 1 of about 58 other seeds; none of 30 with the window for short uploads |
+| Recovery states, run with `recovery-fixes.patch` | Seed 1000154: an inode has no name. 1000057: a released or truncated backup was restored. 1000281: `NotLeader` at a mount |
+
+## Checks that are weaker than they should be
+
+| Check | Repair |
+|---|---|
+| Nearly all simulator scenarios set `unowned_write_back`, and the procedure seeds mostly do not | Run both settings |
+| The verifier of `owned-trees` has no bound of two `session_timeout`s, and the mutant `keep-dead-owner` names another check | A timeout around `verify_name` |
+| `forget_lost_files` exempts every unreadable file | Exempt only those with more than m lost fragments |
+| [Two refusals](bugs/fault-plans-beyond-the-promises.md) have left the fault plans | A scenario for each |
 
 ## Without a known fix
 

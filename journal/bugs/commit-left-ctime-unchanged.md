@@ -11,3 +11,6 @@ cut of that mount around its `unlink`. No call failed, and no mount was fenced.
 
 **Test.** `commit_of_a_write_that_precedes_a_chmod_raises_the_ctime`. The first test,
 `replayed_unlink_keeps_a_file_whose_last_commit_has_an_older_write`, also passes without the fix.
+
+**The finder's script** no longer reaches its trigger with the default settings, because the `unlink` now
+[waits for its commit](silent-mount-hid-completed-changes.md). That is no pass. It passes on a cluster with `unowned_write_back = true`.

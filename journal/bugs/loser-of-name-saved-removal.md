@@ -13,3 +13,6 @@ right, but would make the call wait.
 **Cost.** Such a removal becomes durable one commit later.
 
 **Test.** `loser_of_a_name_saves_no_removal_in_another_shard`.
+
+**The finder's script** no longer reaches its trigger with the default settings, because the removal outside the owned tree now
+[waits for its commit](silent-mount-hid-completed-changes.md). That is no pass. It passes on a cluster with `unowned_write_back = true`.

@@ -376,3 +376,24 @@ stripefold_golden::define_golden_tests!("log-2", change: Change, change_with_dow
 
 #[cfg(test)]
 stripefold_golden::define_golden_tests!("disk-2", header: Header, node: Node, node_record: (NodeId, NodeRecord), placement_group: (PlacementGroup, u32), downtimes: Downtimes);
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn inconsistent_store_is_damage() {
+        let changes: [fn(&mut ClusterState); 4] = [
+            |state| state.map.raft_groups = vec![vec![NodeId(7)]],
+            |state| state.map.replica_plan.founded_group_count = 1,
+            |state| state.cohorts = vec![1, 0],
+            |state| state.sequence = u64::MAX,
+        ];
+        assert_eq!(check_loaded_state(&ClusterState::default()), Ok(()));
+        for change in changes {
+            let mut state = ClusterState::default();
+            change(&mut state);
+            assert!(matches!(check_loaded_state(&state), Err(Error::Corrupt(_))));
+        }
+    }
+}

@@ -17,13 +17,15 @@ does not stop: it hashes a substitute that no other replica has, so equal damage
 | A checksum that is local to the replica | Chosen. No message, digest or backup changes, and it covers the controller too |
 
 A tag marks a value with a checksum. It depends on the replica's random generation, so no older value imitates it, by chance or by design.
+A background pass adds checksums to the values from before version 4. Nothing records its end, so each start of a node reads its store once more.
 
 **Cost.** 12 bytes per stored value before compression, and a hash per read and per change; the time was not measured. The store gets
 checksums only once protocol version 4 is active. One damaged value that a leader reads replaces all replicas of its node.
 
-**Left.** A value from before version 4 has none until it changes. A checksum cannot show that a key is missing, which would need an
+**Left.** A checksum cannot show that a key is missing, which would need an
 authenticated index or a second replica's read: `known_issue_leader_does_not_replicate_the_loss_of_a_record`. Decoded tables in memory,
 such as the sessions, are not covered.
 
 **Tests.** `leader_does_not_replicate_a_damaged_record`, which was an expected failure, `leader_does_not_answer_from_a_damaged_record`,
-`equal_damage_of_two_replicas_does_not_outvote_the_intact_one`, `damaged_value_of_an_overlay_is_not_read` and `no_flipped_bit_yields_another_value`.
+`equal_damage_of_two_replicas_does_not_outvote_the_intact_one`, `damaged_value_of_an_overlay_is_not_read`,
+`values_from_before_version_4_get_checksums` and `no_flipped_bit_yields_another_value`.

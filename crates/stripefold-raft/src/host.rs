@@ -16,6 +16,7 @@ use tokio::sync::{Notify, Semaphore};
 
 use crate::apply::{AppliedState, ApplyQueues, run_applier};
 use crate::checkpoint::run_checkpointer;
+use crate::checksum_backfill::backfill_checksums;
 use crate::comparison::{MAX_PASS_INTERVAL, run_comparisons};
 use crate::entry::EntryId;
 use crate::group::GroupCore;
@@ -364,6 +365,7 @@ async fn open_core<M: StateMachine>(
             state.machine = Some(Box::new(machine));
             core.update(&node, |replica| replica.open(&node, founding_rank));
             node.spawn_task(run_comparisons(node.clone(), core.clone()));
+            node.spawn_task(backfill_checksums(node.clone(), core.clone()));
         }
     }
     drop(state);

@@ -8,6 +8,7 @@ mod apply;
 mod cache_misses;
 mod change_feed;
 mod checkpoint;
+mod checksum_backfill;
 mod comparison;
 #[cfg(test)]
 mod election_tests;

@@ -63,7 +63,10 @@ impl IncomingSnapshot {
         if changes.is_empty() {
             return Ok(());
         }
-        node.run_disk_job(move |node| node.store.write_changes(key_space, &changes)).await
+        node.run_disk_job(move |node| {
+            node.store.write_changes(key_space, &changes, |store, batch| store.write_bulk(batch))
+        })
+        .await
     }
 }
 

@@ -17,7 +17,7 @@ use std::task::Poll;
 
 use bytes::{BufMut, Bytes, BytesMut};
 use serde::{Deserialize, Serialize};
-use stripefold_platform::{KeyValueReader, KeyValueStore, Runtime, WriteBatch};
+use stripefold_platform::{KeyValueReader, KeyValueStore, Runtime, ScanVisitor, WriteBatch};
 use stripefold_protocol::{Error, RaftGroupId, Result, decode, encode};
 
 use crate::GroupMembers;
@@ -183,6 +183,19 @@ impl StateStore {
         self.scan_range(reader, key_space, range, visitor)
     }
 
+    /// Visits the keys of `key_space` from `start`, with their trailers.
+    pub fn scan_stored_values(
+        &self,
+        key_space: KeySpace,
+        start: &[u8],
+        visitor: ScanVisitor<'_>,
+    ) -> Result<()> {
+        let (start, end) = (key_space.add_prefix(start), key_space.get_end_key());
+        self.convert_result(self.access_key_space(key_space, |store| {
+            store.scan(&start, &end, &mut |key, stored| visitor(&key[PREFIX_LENGTH..], stored))
+        }))
+    }
+
     fn scan_range(
         &self,
         reader: &dyn KeyValueReader,
@@ -221,6 +234,7 @@ impl StateStore {
         &self,
         key_space: KeySpace,
         changes: &BTreeMap<Bytes, Option<Bytes>>,
+        write: fn(&dyn KeyValueStore, WriteBatch) -> io::Result<()>,
     ) -> Result<()> {
         let convert_change = |(key, value): (&Bytes, &Option<Bytes>)| {
             let add_trailer = |value: &Bytes| {
@@ -229,9 +243,7 @@ impl StateStore {
             (key_space.add_prefix(key), value.as_ref().map(add_trailer))
         };
         let create_batch = || changes.iter().map(convert_change).collect();
-        self.run_write(|| {
-            self.access_key_space(key_space, |store| store.write_bulk(create_batch()))
-        })
+        self.run_write(|| self.access_key_space(key_space, |store| write(store, create_batch())))
     }
 
     pub fn write_checkpoint(

@@ -39,13 +39,16 @@ pub(crate) fn check_stored_value<'a>(
     key: &[u8],
     stored: &'a [u8],
 ) -> Option<&'a [u8]> {
-    if let Some((rest, checksum)) = stored.split_last_chunk()
-        && let Some((value, tag)) = rest.split_last_chunk()
-        && (u64::from_le_bytes(*tag) ^ compute_tag(key_space)).count_ones() <= MAX_TAG_DISTANCE
-    {
-        return (u32::from_le_bytes(*checksum) == compute_checksum(key, value)).then_some(value);
-    }
-    Some(stored)
+    let Some((value, checksum)) = split_trailer(key_space, stored) else { return Some(stored) };
+    (checksum == compute_checksum(key, value)).then_some(value)
+}
+
+/// Returns the value and its checksum, if `stored` has a trailer.
+pub(crate) fn split_trailer(key_space: KeySpace, stored: &[u8]) -> Option<(&[u8], u32)> {
+    let (rest, checksum) = stored.split_last_chunk()?;
+    let (value, tag) = rest.split_last_chunk()?;
+    let distance = (u64::from_le_bytes(*tag) ^ compute_tag(key_space)).count_ones();
+    (distance <= MAX_TAG_DISTANCE).then(|| (value, u32::from_le_bytes(*checksum)))
 }
 
 /// Stops the host of `store`, so that another replica takes over.

@@ -140,7 +140,7 @@ pub(crate) async fn run_comparisons(node: Arc<Node>, group: Arc<GroupCore>) -> R
 }
 
 /// Proportional to the time that the range took, so that a loaded node is compared more slowly.
-fn get_range_delay(node: &Node, range_duration: Duration, is_urgent: bool) -> Duration {
+pub(crate) fn get_range_delay(node: &Node, range_duration: Duration, is_urgent: bool) -> Duration {
     let core_count = match is_urgent {
         true if node.is_congested() => CONGESTED_URGENT_CORE_COUNT,
         true => URGENT_CORE_COUNT,

@@ -236,3 +236,24 @@ fn the_leader_is_preferred_once_after_a_migration() {
         wait_for_state(&cluster, &states[cluster.wait_for_leader(GROUP).await]).await;
     });
 }
+
+#[test]
+fn values_from_before_version_4_get_checksums() {
+    Simulation::new(6).run(|world| async move {
+        let cluster = start_cluster(world, Settings::default(), LARGE_PAYLOAD_LENGTH).await;
+        let (last_key, _) = read_state(&cluster, 0).pop_last().unwrap();
+        cluster.is_version_4_active.store(true, std::sync::atomic::Ordering::Relaxed);
+        restart_nodes(&cluster, &[0, 1, 2]).await;
+        for _ in 0..20 {
+            cluster.write_many(GROUP, 1, 8).await;
+            cluster.world.sleep(SETTLING_TIME).await;
+        }
+        cluster.check_convergence(GROUP).await;
+        cluster.machines[0].get_disk().edit_stores(|entries| {
+            let (_, value) = entries.iter_mut().find(|(key, _)| key.ends_with(&last_key)).unwrap();
+            *value = [&[!value[0]], &value[1..]].concat().into();
+        });
+        let result = cluster.find_group(0, GROUP).unwrap().read(|_, store, _| store.get(&last_key));
+        assert!(matches!(result, Err(Error::Corrupt(_))));
+    });
+}

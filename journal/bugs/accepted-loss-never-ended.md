@@ -13,7 +13,7 @@ record was rejected, because the next inventory comparison or rebuild would wait
 uncommitted would have stalled the sweep.
 
 **Cost.** The health returns to `ok` before the lost files are deleted, so only `fsck` names them. It needs protocol
-version 4. A restore onto empty disks of a backup from before the loss lacks the records.
+version 4. A [restore](restore-forgot-accepted-loss.md) keeps the records.
 
 **Test.** `accepted_loss_ends_although_a_backup_keeps_the_lost_stripes` in the simulator, and
 `fsck_names_a_lost_file_that_moves_and_is_clean_once_the_clone_lacks_it` with real processes.

@@ -5,9 +5,10 @@ use std::io::{Read, Seek};
 
 use futures::future::join_all;
 use futures::{StreamExt, TryStreamExt, stream};
+use itertools::Itertools;
 use stripefold_controller::recovery::{RecoveryOptions, install_backup_map, recover_groups};
 use stripefold_protocol::history::get_timeline;
-use stripefold_protocol::{Error, Membership, Node, NodeKind, Result, ShardId, Stripe, StripeId};
+use stripefold_protocol::{Error, Membership, NodeKind, Result, ShardId, Stripe, StripeId};
 use stripefold_rpc::ClusterClient;
 use stripefold_scratch::{Scratch, ScratchMap};
 use stripefold_stripes::{FragmentState, StripeChecker, StripeHealth};
@@ -42,12 +43,16 @@ pub async fn restore_backup(
     let cluster_id = cluster.get_config().cluster_id;
     let (mut reader, manifest) = BackupFile::open(&mut file, cluster_id)?;
     let (mut stripes, mut backup_stripes) = (scratch.create_map(), scratch.create_map());
+    let (mut abandoned_ids, mut lost_ids) = (scratch.create_map(), scratch.create_map());
     let mut backups = BTreeMap::<ShardId, BackupRecords>::new();
     while let Some((shard, page)) = reader.read_page()? {
         let records = backups.entry(shard).or_default();
         for (key, value) in page.pairs {
             if let Some((stripe, ids)) = records.add_record(&key, &value)? {
                 backup_stripes.insert(&stripe.id, &(stripe, ids))?;
+            }
+            if let Some(id) = BackupRecords::parse_abandonment(&key) {
+                abandoned_ids.insert(&id, &())?;
             }
             for stripe in list_referenced_stripes(shard, &key, &value)? {
                 stripes.insert(&stripe.id, &stripe)?;
@@ -56,14 +61,17 @@ pub async fn restore_backup(
     }
     stripes.flush()?;
     backup_stripes.flush()?;
+    abandoned_ids.flush()?;
     file.rewind()?;
     let (mut reader, _) = BackupFile::open(file, cluster_id)?;
 
     let unused_timeline = install_backup_map(cluster, &manifest.map).await?;
     check_retention(&manifest, &read_led_shards(cluster, &manifest).await)?;
     // Empty, rolled-back and restored shards do not know that a backup was released.
+    let rows = stripes.iterate_rows().map_ok(|(_, stripe)| stripe);
+    let counts = find_lost_stripes(cluster, rows, &abandoned_ids, &mut lost_ids).await;
     if !options.should_accept_data_loss {
-        verify_stripes(cluster, &stripes).await?;
+        check_stripe_counts(stripes.count_rows(), counts?)?;
     }
     recover_groups(cluster, RecoveryOptions { should_accept_data_loss: true, ..options }).await?;
     let shards = list_shards(cluster).await?;
@@ -77,7 +85,14 @@ pub async fn restore_backup(
         ))
     })?;
     check_retention(&manifest, states)?;
-    let mut released_ids = list_deleted_backups(cluster, &backup_stripes).await?;
+    let mut released_ids = BTreeSet::new();
+    // Once a storage node is lost, a stripe without fragments proves no release (I10).
+    if has_lost_storage_node(cluster) {
+        let rows = backup_stripes.iterate_rows().map_ok(|(_, (stripe, _))| stripe);
+        find_lost_stripes(cluster, rows, &abandoned_ids, &mut lost_ids).await?;
+    } else {
+        released_ids = list_deleted_backups(cluster, &backup_stripes).await?;
+    }
     let intact_backups =
         states.iter().filter(|state| !state.needs_repair).flat_map(|state| &state.backups);
     for (id, _) in intact_backups.filter(|(_, backup)| backup.status != BackupStatus::Releasing) {
@@ -109,6 +124,12 @@ pub async fn restore_backup(
         });
         run_for_shards(writes).await?;
     }
+    // Empty disks do not know of an accepted loss, so the slots would wait for its stripes again.
+    if has_lost_storage_node(cluster) && cluster.get_map().is_version_active(4) {
+        lost_ids.flush()?;
+        run_for_shards(rewriters.iter_mut().map(|rewriter| abandon_stripes(rewriter, &lost_ids)))
+            .await?;
+    }
     let timelines = manifest.indexes.iter().map(|index| get_timeline(*index) + 1);
     let min_timeline = timelines.fold(unused_timeline, u64::max);
     let finish = |sequence| RewriteChange::Finish { sequence };
@@ -132,21 +153,55 @@ async fn read_led_shards(cluster: &ClusterClient, manifest: &Manifest) -> Vec<Re
     join_all(reads).await.into_iter().flatten().flatten().collect()
 }
 
-/// Reads the first block of each fragment.
-async fn verify_stripes(
+fn has_lost_storage_node(cluster: &ClusterClient) -> bool {
+    cluster.get_map().nodes.values().any(|node| {
+        node.kind == NodeKind::Storage
+            && matches!(node.membership, Membership::Out | Membership::Removed)
+    })
+}
+
+/// Reads the first block of each fragment, except for `abandoned_ids`, whose loss was accepted before
+/// the backup. Returns the numbers of lost and of unavailable stripes.
+async fn find_lost_stripes(
     cluster: &ClusterClient,
-    stripes: &ScratchMap<StripeId, Stripe>,
-) -> Result<()> {
+    stripes: impl Iterator<Item = Result<Stripe>>,
+    abandoned_ids: &ScratchMap<StripeId>,
+    lost_ids: &mut ScratchMap<StripeId>,
+) -> Result<(u64, u64)> {
     let checker = StripeChecker::new(cluster, true);
-    let checks =
-        stream::iter(stripes.iterate_rows()).map(async |row| checker.check_stripe(&row?.1).await);
-    let mut reports = checks.buffer_unordered(MAX_CONCURRENT_CHECK_COUNT);
+    let checks = stream::iter(stripes).map(async |stripe| {
+        let stripe = stripe?;
+        if abandoned_ids.contains_key(&stripe.id)? {
+            return Ok::<_, Error>(None);
+        }
+        Ok(Some((stripe.id, checker.check_stripe(&stripe).await?.get_health())))
+    });
+    let mut checks = checks.buffer_unordered(MAX_CONCURRENT_CHECK_COUNT);
     let (mut lost_count, mut unavailable_count) = (0, 0);
-    while let Some(report) = reports.try_next().await? {
-        lost_count += u64::from(report.get_health() == StripeHealth::Lost);
-        unavailable_count += u64::from(report.get_health() == StripeHealth::Unavailable);
+    while let Some(check) = checks.try_next().await? {
+        match check {
+            Some((id, StripeHealth::Lost)) => {
+                lost_ids.insert(&id, &())?;
+                lost_count += 1;
+            }
+            Some((_, StripeHealth::Unavailable)) => unavailable_count += 1,
+            _ => {}
+        }
     }
-    let stripe_count = stripes.count_rows();
+    Ok((lost_count, unavailable_count))
+}
+
+async fn abandon_stripes(rewriter: &mut Rewriter<'_>, ids: &ScratchMap<StripeId>) -> Result<()> {
+    let shard = rewriter.shard;
+    let ids = ids.iterate_keys().filter_ok(|id| id.shard == shard);
+    let pairs = ids.map_ok(BackupRecords::build_abandonment);
+    rewriter.write_keys(pairs.map_ok(|(key, value)| (key.into(), Some(value.into())))).await
+}
+
+fn check_stripe_counts(
+    stripe_count: u64,
+    (lost_count, unavailable_count): (u64, u64),
+) -> Result<()> {
     match (lost_count, unavailable_count) {
         (0, 0) => Ok(()),
         (0, _) => Err(Error::Unavailable(format!(
@@ -178,18 +233,11 @@ fn check_retention(Manifest { id, .. }: &Manifest, states: &[RecoveryState]) -> 
 }
 
 /// Each of `stripes` has the backups that keep it. They were released if the storage nodes have
-/// deleted it. Once a storage node is lost, a stripe without fragments proves nothing (I10).
+/// deleted it.
 async fn list_deleted_backups(
     cluster: &ClusterClient,
     stripes: &ScratchMap<StripeId, (Stripe, Vec<u64>)>,
 ) -> Result<BTreeSet<u64>> {
-    let is_lost = |node: &Node| {
-        node.kind == NodeKind::Storage
-            && matches!(node.membership, Membership::Out | Membership::Removed)
-    };
-    if cluster.get_map().nodes.values().any(|node| is_lost(node)) {
-        return Ok(BTreeSet::new());
-    }
     let checker = StripeChecker::new(cluster, true);
     let checks = stream::iter(stripes.iterate_rows()).map(async |row| {
         let (_, (stripe, ids)) = row?;

@@ -83,6 +83,16 @@ fn build_shard_count_key(backup: u64) -> Vec<u8> {
 pub struct BackupRecords(pub BTreeMap<u64, Backup>);
 
 impl BackupRecords {
+    /// Returns the stripe if `key` marks one as abandoned.
+    pub fn parse_abandonment(key: &[u8]) -> Option<StripeId> {
+        StripeId::from_bytes(key.strip_prefix(&[Prefix::AbandonedStripes as u8])?)
+    }
+
+    /// The key and value that mark `stripe` as abandoned.
+    pub fn build_abandonment(stripe: StripeId) -> (Vec<u8>, Vec<u8>) {
+        (super::stripes::build_abandonment_key(stripe), encode(&true))
+    }
+
     /// Returns the stripe if the record is a backup's reference to one, with the backups that keep it.
     pub fn add_record(&mut self, key: &[u8], value: &[u8]) -> Result<Option<(Stripe, Vec<u64>)>> {
         if key.first() == Some(&(Prefix::Backups as u8)) {

@@ -162,7 +162,7 @@ impl Reader<'_> {
     }
 }
 
-fn build_abandonment_key(stripe: StripeId) -> Vec<u8> {
+pub(super) fn build_abandonment_key(stripe: StripeId) -> Vec<u8> {
     super::keys::build_key(super::keys::Prefix::AbandonedStripes, &[], &stripe.to_bytes())
 }
 

@@ -424,3 +424,39 @@ fn backup_is_restored_after_all_storage_nodes_have_changed_their_addresses() {
         });
     }
 }
+
+#[test]
+fn accepted_loss_outlasts_a_restore_onto_empty_disks() {
+    let mut options = ClusterOptions { storage_node_count: 9, ..Default::default() };
+    options.settings.node_out_timeout = 4 * SECOND;
+    for is_backup_older in [true, false] {
+        run_scenario_with_options(options.clone(), async |fixture| {
+            let Fixture { world, cluster, .. } = &fixture;
+            let (_, storage) = crate::stripe_checks::create_stripe(&fixture).await;
+            // Only stripes with a remaining fragment are recorded as abandoned.
+            fixture.delete_files(0..10).await;
+            world.sleep(3 * REFUSAL_DURATION).await;
+            let (_, mut file) = fixture.create_backup().await;
+            let ids =
+                Vec::from_iter(storage[..3].iter().flat_map(|node| cluster.find_node_id(node)));
+            kill_nodes(&storage[..3]);
+            world.sleep(REFUSAL_DURATION).await;
+            for id in ids {
+                let request = stripefold_protocol::controller::Administer::AbandonNode(id);
+                cluster.administer(request).await.unwrap();
+            }
+            cluster.wait_until_healthy(RECOVERY_TIMEOUT).await;
+            if !is_backup_older {
+                file = fixture.create_backup().await.1;
+            }
+            erase_metadata_disks(&fixture.metadata);
+            assert_eq!(fixture.restore_backup(&file).await.is_err(), is_backup_older);
+            let options = RecoveryOptions { should_accept_data_loss: true, ..Default::default() };
+            let (admin, scratch) = (cluster.get_admin(), Default::default());
+            restore_backup(admin, &scratch, Cursor::new(file), options).await.unwrap();
+            fixture.check_clean_repair().await;
+            world.sleep(REFUSAL_DURATION).await;
+            cluster.wait_until_healthy(RECOVERY_TIMEOUT).await;
+        });
+    }
+}

@@ -8,7 +8,7 @@ use stripefold_stripes::{StripeChecker, StripeHealth};
 use crate::*;
 
 /// Also returns the nodes that have its fragments.
-async fn create_stripe(fixture: &Fixture) -> (Stripe, Vec<SimulatedNode>) {
+pub async fn create_stripe(fixture: &Fixture) -> (Stripe, Vec<SimulatedNode>) {
     let (location, content) =
         (create_location(InodeId::ROOT, "large"), generate_content(0, 1 << 20));
     let inode = fixture.writer.write_file(&location, &content).await.unwrap();

@@ -9,17 +9,19 @@ use futures::future::{join_all, try_join_all};
 use itertools::Itertools;
 use stripefold_protocol::history::DescribeReplicas;
 use stripefold_protocol::image::ImageId;
-use stripefold_protocol::{Error, Extent, Result, ShardId};
+use stripefold_protocol::{Error, Extent, InodeId, Result, ShardId};
 use stripefold_rpc::ClusterClient;
 use stripefold_scratch::Scratch;
 use stripefold_stripes::{
     ImageReader, PackStore, StripeChecker, StripeHealth, visit_image_stripes,
 };
 
-use super::requests::{RecoveryChange, RecoveryState};
+use super::requests::{CountUnchargedSnapshots, RecoveryChange, RecoveryState};
 use super::rewriter::Rewriter;
 use super::staging::{commit_staged_changes, resolve_staged_changes, stage_change};
-use super::{LEADER_TIMEOUT, fetch_details, list_shards, run_for_shards, update_shards};
+use super::{
+    LEADER_TIMEOUT, call_leader, fetch_details, list_shards, run_for_shards, update_shards,
+};
 use crate::state::RewriteChange;
 use crate::state::repair::{KeyWrite, Repair, ShardCopy};
 
@@ -67,7 +69,34 @@ pub async fn repair_shards(
     wait_for_replicas_and_usage(cluster, &shards).await?;
     let resumptions = (rewriters.iter_mut())
         .map(|rewriter| rewriter.send_change(RewriteChange::Resume { index: rewriter.index }));
-    try_join_all(resumptions).await.map(drop)
+    try_join_all(resumptions).await?;
+    // The repair is complete, so a failure must not make the operator repeat it.
+    if let Err(error) = wait_for_snapshot_charges(cluster, &shards).await {
+        tracing::warn!(%error, "quotas do not include the data of all snapshots yet");
+    }
+    Ok(())
+}
+
+/// Charging a snapshot needs shards that serve. One whose image is lost is never charged.
+async fn wait_for_snapshot_charges(cluster: &ClusterClient, shards: &[ShardId]) -> Result<()> {
+    let runtime = cluster.get_runtime();
+    let (mut deadline, mut min_counts) = (runtime.now(), (u64::MAX, 0));
+    let request = CountUnchargedSnapshots { shard: InodeId::ROOT.get_shard() };
+    let mut was_ready = false;
+    loop {
+        let snapshot_count = call_leader(cluster, request.shard, &request).await?;
+        let details = fetch_details(cluster, shards).await?;
+        let counts = (snapshot_count, details.iter().filter(|row| !row.is_usage_counted).count());
+        let is_ready = counts == (0, 0);
+        if std::mem::replace(&mut was_ready, is_ready) && is_ready {
+            return Ok(());
+        } else if counts < min_counts {
+            (deadline, min_counts) = (runtime.now() + OPERATION_TIMEOUT, counts);
+        } else if runtime.now() >= deadline {
+            return Err(Error::Timeout);
+        }
+        runtime.sleep(POLL_INTERVAL).await;
+    }
 }
 
 async fn write_changes(

@@ -103,3 +103,10 @@ pub struct RecoveryDetails {
     /// The number of shards in each backup.
     pub backup_shard_counts: BTreeMap<u64, u16>,
 }
+
+/// Counts the snapshots whose data does not count towards the quotas yet. Needs protocol version 4.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct CountUnchargedSnapshots {
+    pub shard: ShardId,
+}
+define_request!(3710, CountUnchargedSnapshots => u64, Role::ADMIN);

@@ -58,6 +58,16 @@ pub fn add_recovery_routes(routes: &mut Routes<'_>) {
         |leader, _, _| async move { leader.get_recovery_details().await },
     );
     routes.add(
+        |request: &CountUnchargedSnapshots| request.shard,
+        |leader, _, _| async move {
+            leader.confirm_term().await?;
+            Ok(leader.read(|Reader { state, .. }| {
+                let unconfirmed_count = state.usage.list_unconfirmed_charges().count();
+                (state.list_uncharged_snapshots().len() + unconfirmed_count) as u64
+            }))
+        },
+    );
+    routes.add(
         |request: &FindAbandonedStripes| request.shard,
         |leader, _, request| find_abandoned_stripes(leader, request),
     );

@@ -1,7 +1,8 @@
 //! What a repair waits for, before its first change and before the shards resume.
 
 use stripefold_metadata::recovery::repair_shards;
-use stripefold_protocol::FileKind;
+use stripefold_protocol::metadata::SnapshotKey;
+use stripefold_protocol::{FileKind, UserCredentials};
 use stripefold_sim::checks::check_usage;
 
 use crate::backups::check_replicas;
@@ -79,5 +80,25 @@ fn tree_whose_removal_is_in_the_backup_stays_removed() {
         cluster.wait_until_healthy(RECOVERY_TIMEOUT).await;
         let mount = fixture.start_mount().await.unwrap();
         assert_eq!(mount.list_directory(InodeId::ROOT).await.unwrap().len(), 3);
+    });
+}
+
+#[test]
+fn quotas_include_the_data_of_snapshots_when_the_repair_ends() {
+    run_scenario(async |fixture| {
+        let (client, [source, name]) = (
+            &fixture.writer.client,
+            ["0", "kept"].map(|text| create_location(InodeId::ROOT, text).1),
+        );
+        let key = SnapshotKey { source: vec![source], name };
+        let prepared = client.prepare_snapshot(key, None, &UserCredentials::ROOT, &drop).await;
+        client.publish_snapshot(prepared.unwrap()).await.unwrap();
+        fixture.writer.unlink(&fixture.locate_file(0)).await.unwrap();
+        fixture.world.sleep(REFUSAL_DURATION).await;
+        fixture.restore_backup(&fixture.create_backup().await.1).await.unwrap();
+        fixture.check_clean_repair().await;
+        let mount = fixture.start_mount().await.unwrap();
+        let usage = mount.client.get_quota_usage(fixture.directories[0]).await.unwrap();
+        assert!(usage.retained_bytes >= FILE_LENGTH as u64, "{usage:?}");
     });
 }

@@ -288,3 +288,25 @@ fn known_issue_rollback_that_no_witness_has_seen_is_served() {
         assert_ne!(result, Ok(None), "the rollback was not detected");
     });
 }
+
+#[test]
+#[should_panic(expected = "the mount has not noticed the rollback")]
+fn known_issue_mount_that_returns_late_notices_an_unwitnessed_rollback() {
+    run_scenario(async |fixture| {
+        fixture.restore_cold_copy().await;
+        fixture.writer.machine.pause();
+        fixture.erase_witnesses();
+        start_nodes(&fixture.metadata);
+        fixture.world.sleep(3 * REFUSAL_DURATION).await;
+        // Each shard passes the index that the paused mount has seen.
+        let mount = fixture.start_mount().await.unwrap();
+        for index in 0..300 {
+            let directory = mount.make_directory(InodeId::ROOT, format!("new-{index}")).await;
+            mount.write_file(&create_location(directory.unwrap(), "file"), b"new").await.unwrap();
+        }
+        fixture.writer.machine.resume();
+        fixture.world.sleep(REFUSAL_DURATION).await;
+        let result = fixture.read_file(&fixture.writer, 10).await;
+        assert_ne!(result, Ok(false), "the mount has not noticed the rollback");
+    });
+}

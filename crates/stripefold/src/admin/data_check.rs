@@ -10,7 +10,7 @@ use futures::{StreamExt, TryStreamExt, stream};
 use indicatif::ProgressBar;
 use itertools::Itertools;
 use stripefold_protocol::image::{
-    FindLazyDirectory, ImageEntry, ImageId, ImageRecord, ImageTarget,
+    FindLazyDirectory, ImageEntry, ImageId, ImageRecord, ImageTarget, LazyDirectory,
 };
 use stripefold_protocol::{
     Errno, Error, Extent, Inode, InodeId, Membership, Node, NodeKind, Result, Stripe, StripeId,
@@ -38,6 +38,8 @@ pub struct DataCheck<'a> {
     /// Those that were still referenced after they had been read.
     degraded_stripes: RefCell<ScratchMap<StripeId>>,
     unreadable_images: RefCell<ScratchMap<ImageId>>,
+    /// Those whose records stay unreadable even if every node returns.
+    lost_images: RefCell<ScratchMap<ImageId>>,
     has_damaged_image: Cell<bool>,
     progress: &'a ProgressBar,
     pub unreadable_file_count: Cell<u64>,
@@ -58,6 +60,7 @@ impl<'a> DataCheck<'a> {
             healths: scratch.create_map().into(),
             degraded_stripes: scratch.create_map().into(),
             unreadable_images: scratch.create_map().into(),
+            lost_images: scratch.create_map().into(),
             has_damaged_image: Cell::new(false),
             progress,
             unreadable_file_count: Cell::new(0),
@@ -90,21 +93,31 @@ impl<'a> DataCheck<'a> {
         let images = ReferenceAudit::read_images(self.reader.cluster, self.scratch).await?.images;
         for image in audit.unreadable_images.iterate_keys() {
             let image = image?;
+            let Some(extents) = images.get(&image)? else { continue };
+            let stripes = extents.iter().filter_map(Extent::find_stripe);
+            let healths: Vec<_> =
+                stripes.map(|stripe| self.find_damage(stripe.id)).try_collect()?;
+            let mut is_lost = healths.contains(&Some(StripeHealth::Lost));
             if !self.unreadable_images.borrow().contains_key(&image)?
-                && let Some(extents) = images.get(&image)?
                 && let Err(error) =
                     visit_image_stripes(&self.image_reader, image, &extents, |_| Ok(())).await?
             {
-                self.report_damaged_image(image, &error.to_string())?;
+                is_lost |= matches!(error, Error::Corrupt(_) | Error::Invalid(_));
+                self.report_unreadable_image(image, is_lost, &error.to_string())?;
                 self.unreadable_images.borrow_mut().insert(&image, &())?;
             }
+            if is_lost {
+                self.lost_images.borrow_mut().insert(&image, &())?;
+            }
         }
+        self.lost_images.borrow_mut().flush()?;
         self.unreadable_images.borrow_mut().flush()
     }
 
-    fn report_damaged_image(&self, image: ImageId, cause: &str) -> Result<()> {
+    fn report_unreadable_image(&self, image: ImageId, is_lost: bool, cause: &str) -> Result<()> {
         self.has_damaged_image.set(true);
-        self.print_finding(format!("damaged: image {image} ({cause})"))
+        let label = if is_lost { "damaged" } else { "unavailable" };
+        self.print_finding(format!("{label}: image {image} ({cause})"))
     }
 
     /// An image keeps the stripes of deleted files too, so their loss with removed nodes is permanent.
@@ -143,9 +156,10 @@ impl<'a> DataCheck<'a> {
                 Some(StripeHealth::Degraded) => {
                     self.degraded_stripes.borrow_mut().insert(&id, &())?
                 }
-                Some(_) => {
+                Some(health) => {
                     if !self.can_read_lazy_trees() || !self.is_loss_accepted(&stripe).await? {
-                        self.report_damaged_image(image, &format!("stripe {id}"))?;
+                        let is_lost = health == StripeHealth::Lost;
+                        self.report_unreadable_image(image, is_lost, &format!("stripe {id}"))?;
                     }
                     self.unreadable_images.borrow_mut().insert(&image, &())?
                 }
@@ -156,11 +170,10 @@ impl<'a> DataCheck<'a> {
 
     /// Names the damaged files and directories below the lazy `directory`, and materializes nothing.
     pub async fn check_lazy_tree(&self, path: &str, directory: InodeId) -> Result<()> {
-        let (cluster, request) = (self.reader.cluster, FindLazyDirectory { directory });
         if self.unreadable_images.borrow().is_empty() || !self.can_read_lazy_trees() {
             return Ok(());
         }
-        let lazy = match super::call_leader(cluster, directory.get_shard(), &request).await?.value {
+        let lazy = match self.find_lazy_directory(directory).await? {
             Some(lazy) if self.unreadable_images.borrow().contains_key(&lazy.image)? => lazy,
             _ => return Ok(()),
         };
@@ -169,7 +182,7 @@ impl<'a> DataCheck<'a> {
         while let Some((path, start, range)) = pending.pop() {
             let Ok((entries, end)) = self.read_image_page(lazy.image, start..range.end).await
             else {
-                self.report_unreadable_directory(&path)?;
+                self.report_unreadable_directory(&path, Some(lazy.image))?;
                 continue;
             };
             pending.extend((end < range.end).then(|| (path.clone(), end, range.clone())));
@@ -319,9 +332,30 @@ impl<'a> DataCheck<'a> {
         Ok(self.healths.borrow().get(&stripe)?.filter(|health| *health != StripeHealth::Intact))
     }
 
-    pub fn report_unreadable_directory(&self, path: &str) -> Result<()> {
+    /// For a directory from an image that its shard cannot list.
+    pub async fn report_failed_listing(&self, path: &str, directory: InodeId) -> Result<()> {
+        let image = match self.can_read_lazy_trees() {
+            true => self.find_lazy_directory(directory).await?.map(|lazy| lazy.image),
+            false => None,
+        };
+        self.report_unreadable_directory(path, image)
+    }
+
+    async fn find_lazy_directory(&self, directory: InodeId) -> Result<Option<LazyDirectory>> {
+        let (cluster, request) = (self.reader.cluster, FindLazyDirectory { directory });
+        Ok(super::call_leader(cluster, directory.get_shard(), &request).await?.value)
+    }
+
+    /// Without `image`, any lost image counts as that of the directory.
+    fn report_unreadable_directory(&self, path: &str, image: Option<ImageId>) -> Result<()> {
         self.unreadable_file_count.update(|count| count + 1);
-        self.print_finding(format!("unreadable: directory \"{path}\", whose image is damaged"))
+        let lost_images = self.lost_images.borrow();
+        let is_lost =
+            image.map_or(Ok(!lost_images.is_empty()), |id| lost_images.contains_key(&id))?;
+        self.print_finding(match is_lost {
+            true => format!("unreadable: directory \"{path}\", whose image is damaged"),
+            false => format!("unavailable: directory \"{path}\", whose image cannot be read now"),
+        })
     }
 
     fn report_damage(&self, path: &str, size: u64, damage: &FileDamage) -> Result<()> {

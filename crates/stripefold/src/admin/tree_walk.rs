@@ -208,7 +208,9 @@ impl TreeWalk<'_> {
             }
             Err(Error::Posix(Errno::NotFound | Errno::Stale)) => listing.shards.clear(),
             Err(Error::Unavailable(_)) if inode.is_from_image => {
-                self.data.map(|data| data.report_unreadable_directory(path)).transpose()?;
+                if let Some(data) = self.data {
+                    data.report_failed_listing(path, inode.id).await?;
+                }
                 return Ok(None);
             }
             Err(error) => return Err(error).with_context(|| format!("cannot list \"{path}/\"")),

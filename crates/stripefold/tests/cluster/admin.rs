@@ -154,3 +154,27 @@ fn fsck_names_a_lost_file_that_moves_and_is_clean_once_the_clone_lacks_it() {
     fs::File::open(paths[0].parent().unwrap()).unwrap().sync_all().unwrap();
     assert!(run_admin(&cluster, &["fsck"]).contains("0 namespace errors, 0 unreadable files"));
 }
+
+#[test]
+fn fsck_calls_an_image_damaged_only_once_its_nodes_are_removed() {
+    let builder = TestCluster::configure().with_storage_nodes(6).with_mounts(1);
+    let cluster = builder.with_setting("request_timeout=5s").start();
+    let source = tempfile::tempdir().unwrap();
+    for index in 0..100 {
+        fs::write(source.path().join(index.to_string()), generate_bytes(index, 1000)).unwrap();
+    }
+    let script = format!("stripefold tree import {} imported", source.path().display());
+    crate::posix::support::run_cli_script(&cluster.get_mountpoint(0), &script);
+    let names = ["storage-0", "storage-1", "storage-2", "storage-3", "storage-4", "storage-5"];
+    cluster.local.kill_processes(&names).unwrap();
+    let run_fsck = || run_failing_command(&mut cluster.create_command(&["admin", "fsck"]));
+    let report = run_fsck();
+    assert!(report.contains("unavailable: directory \"/imported\""), "{report}");
+    assert!(!report.contains("unreadable: ") && !report.contains("damaged: "), "{report}");
+    for name in names {
+        let mut command = cluster.create_command(&["admin", "remove", name, "--accept-data-loss"]);
+        wait_until("the node is removed", || command.output().unwrap().status.success());
+    }
+    let report = run_fsck();
+    assert!(report.contains("unreadable: directory \"/imported\""), "{report}");
+}

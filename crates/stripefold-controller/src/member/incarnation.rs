@@ -416,7 +416,9 @@ impl<S: StateMachine> Incarnation<S> {
         }
     }
 
+    /// A listed shard would keep the disk open, and so keep the next incarnation from opening it.
     pub fn close(&self) {
+        self.member.shards.send_modify(|shards| shards.clear());
         self.replicas.lock().clear();
     }
 }

@@ -13,6 +13,7 @@ mod supervisor;
 mod witnesses;
 
 use std::collections::BTreeMap;
+use std::sync::atomic::AtomicBool;
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
@@ -49,6 +50,8 @@ struct MemberState<S> {
     incarnation: Mutex<Weak<Incarnation<S>>>,
     /// The outdated replicas. They take part in no group, but an operator can continue from them.
     passive_incarnation: Mutex<Weak<Incarnation<S>>>,
+    /// Outdated replicas were closed, and the disk has not been opened again yet.
+    has_closed_replicas: AtomicBool,
     resolutions: mpsc::Sender<DamageResolution>,
     /// Why the node has no incarnation.
     damage: Mutex<Option<Error>>,
@@ -91,6 +94,7 @@ impl<S: StateMachine> Member<S> {
             node_id: Mutex::new(node_id),
             incarnation: Mutex::default(),
             passive_incarnation: Mutex::default(),
+            has_closed_replicas: AtomicBool::new(false),
             resolutions,
             damage: Mutex::default(),
             shards: watch::Sender::default(),

@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 use std::future::ready;
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 
 use parking_lot::Mutex;
 use stripefold_protocol::history::{
@@ -24,7 +25,7 @@ pub(super) fn add_recovery_routes<S: StateMachine>(
     let state = member.clone();
     router.route(move |_, _: DescribeReplicas| ready(Ok(state.describe_replicas())));
     let state = member.clone();
-    router.route(move |_, _: DescribeDamage| ready(Ok(state.describe_damage())));
+    router.route(move |_, _: DescribeDamage| ready(state.describe_damage()));
     let state = member.clone();
     router.route(move |_, request| state.clone().resolve_damage(request));
     let state = member.clone();
@@ -53,20 +54,24 @@ pub(super) fn add_recovery_routes<S: StateMachine>(
 }
 
 impl<S: StateMachine> MemberState<S> {
-    fn describe_damage(&self) -> DamageReport {
+    fn describe_damage(&self) -> Result<DamageReport> {
+        // A report without those replicas would make an operator give them up (I10).
+        if self.has_closed_replicas.load(Ordering::Relaxed) {
+            return Err(Error::Busy);
+        }
         let active = self.incarnation.lock().upgrade();
         let passive = self.passive_incarnation.lock().upgrade();
         let reports = active.iter().flat_map(|active| active.build_reports());
         let outdated_replicas = passive.map(|passive| passive.host.summarize_replicas());
         let map = self.cluster.get_map();
-        DamageReport {
+        Ok(DamageReport {
             founding_id: map.replica_plan.founding_id,
             accepts_writes: !map.placement_groups.is_empty(),
             has_predecessor: map.policy.predecessor_witness.is_some(),
             is_disk_unusable: active.is_none(),
             outdated_replicas: outdated_replicas.unwrap_or_default(),
             disputed_groups: reports.filter(|row| row.is_disputed).map(|row| row.group).collect(),
-        }
+        })
     }
 
     async fn resolve_damage(

@@ -5,6 +5,7 @@
 //! Data that is only outdated stays open as a *passive* incarnation, because it can be the last copy.
 
 use std::convert::Infallible;
+use std::sync::atomic::Ordering;
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
@@ -68,12 +69,12 @@ impl<S: StateMachine> Supervisor<S> {
                     let Err(error) = incarnation.run().await;
                     incarnation.close();
                     is_outdated = incarnation.check_current().is_err();
+                    self.member.0.has_closed_replicas.store(is_outdated, Ordering::Relaxed);
                     Err(self.record_failure(error)?)
                 }
                 Err(_) => Ok(self.recover().await?),
             };
             drop(server);
-            // A report without the passive replicas would make an operator give them up.
             if is_outdated && self.close_data().await {
                 data = self.open_data().await?;
             }
@@ -83,6 +84,12 @@ impl<S: StateMachine> Supervisor<S> {
     }
 
     async fn open_data(&mut self) -> Result<OpenedData<S>> {
+        let data = self.open_incarnation().await;
+        self.member.0.has_closed_replicas.store(false, Ordering::Relaxed);
+        data
+    }
+
+    async fn open_incarnation(&mut self) -> Result<OpenedData<S>> {
         let state = &self.member.0;
         let disk = Arc::new(IdentityDisk::new(state.platform.disk.clone(), *state.node_id.lock()));
         self.open_disk = Arc::downgrade(&disk);
@@ -99,7 +106,10 @@ impl<S: StateMachine> Supervisor<S> {
                 self.resolutions.try_recv().ok();
                 Ok(Ok(incarnation))
             }
-            Err(error) => self.record_failure(error).map(Err),
+            Err(error) => {
+                state.shards.send_modify(|shards| shards.clear());
+                self.record_failure(error).map(Err)
+            }
         }
     }
 
@@ -116,13 +126,15 @@ impl<S: StateMachine> Supervisor<S> {
 
     fn close_passive_incarnation(&mut self) {
         *self.member.0.passive_incarnation.lock() = Weak::new();
-        self.passive_incarnation.take().inspect(|passive| passive.close());
+        if let Some(passive) = self.passive_incarnation.take() {
+            self.member.0.has_closed_replicas.store(true, Ordering::Relaxed);
+            passive.close();
+        }
     }
 
     /// Returns `Ok` for damage, and `Err` for an error that ends the process.
     fn record_failure(&self, error: Error) -> Result<Error> {
         let state = &self.member.0;
-        state.shards.send_modify(|shards| shards.clear());
         *state.incarnation.lock() = Weak::new();
         if !is_damage(&error) {
             return Err(error);

@@ -119,6 +119,39 @@ fn rolled_back_disk_is_preferred_to_an_intact_one_with_less_data() {
 }
 
 #[test]
+fn outdated_disk_keeps_its_shards_if_it_also_recreates_a_lost_one() {
+    let mut options = ClusterOptions { metadata_node_count: 6, ..Default::default() };
+    (options.settings.metadata_replica_count, options.settings.shard_count) = (Some(3), Some(4));
+    run_scenario_with_options(options, async |fixture| {
+        let Fixture { world, cluster, metadata, writer, .. } = &fixture;
+        // The replicas move to their final nodes.
+        world.sleep(RECOVERY_TIMEOUT).await;
+        let inode = writer.lookup(&fixture.locate_file(0)).await.unwrap().unwrap();
+        let map = cluster.get_admin().get_map();
+        let has_file_but_not_all_shards = |node: &SimulatedNode| {
+            let id = cluster.find_node_id(node).unwrap();
+            map.get_replicas(inode.get_shard().into()).contains(&id)
+                && map.raft_groups[1..].iter().any(|ids| !ids.contains(&id))
+        };
+        let index = metadata.iter().position(has_file_but_not_all_shards).unwrap();
+        let survivor = &metadata[index..=index];
+        let old_disk = copy_disks(survivor);
+        erase_metadata_disks(survivor);
+        world.sleep(RECOVERY_TIMEOUT).await;
+        writer.machine.kill();
+        kill_nodes(metadata);
+        metadata.iter().for_each(|node| node.machine.get_disk().corrupt_stores());
+        restore_disks(survivor, &old_disk);
+        start_nodes(metadata);
+        fixture.check_refusal("the store is corrupt").await;
+
+        Operator::new(cluster).follow_advice().await;
+        let content = fixture.start_mount().await.unwrap().read_file(inode).await;
+        assert_eq!(content.map(|content| content == generate_content(0, FILE_LENGTH)), Ok(true));
+    });
+}
+
+#[test]
 fn backup_is_restored_beside_damaged_disks() {
     for damaged_count in [2, 3] {
         run_scenario(async |fixture| {

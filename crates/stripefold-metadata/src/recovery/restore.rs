@@ -11,7 +11,7 @@ use stripefold_protocol::history::get_timeline;
 use stripefold_protocol::{Error, Membership, NodeKind, Result, ShardId, Stripe, StripeId};
 use stripefold_rpc::ClusterClient;
 use stripefold_scratch::{Scratch, ScratchMap};
-use stripefold_stripes::{FragmentState, StripeChecker, StripeHealth};
+use stripefold_stripes::{FragmentState, StripeChecker, StripeHealth, StripeReport};
 
 use super::backup_file::{BackupFile, Manifest};
 use super::requests::{RecoveryState, UpdateRecovery};
@@ -85,13 +85,18 @@ pub async fn restore_backup(
         ))
     })?;
     check_retention(&manifest, states)?;
+    // Once storage has been lost, a stripe without fragments proves no release (I10).
+    lost_ids.flush()?;
+    let has_lost_storage = has_lost_storage_node(cluster) || !lost_ids.is_empty();
+    let rows = backup_stripes.iterate_rows().map_ok(|(_, (stripe, _))| stripe);
+    find_lost_stripes(cluster, rows, &abandoned_ids, &mut lost_ids).await?;
+    lost_ids.flush()?;
     let mut released_ids = BTreeSet::new();
-    // Once a storage node is lost, a stripe without fragments proves no release (I10).
-    if has_lost_storage_node(cluster) {
-        let rows = backup_stripes.iterate_rows().map_ok(|(_, (stripe, _))| stripe);
-        find_lost_stripes(cluster, rows, &abandoned_ids, &mut lost_ids).await?;
-    } else {
-        released_ids = list_deleted_backups(cluster, &backup_stripes).await?;
+    for row in backup_stripes.iterate_rows().take_while(|_| !has_lost_storage) {
+        let (stripe_id, (_, backup_ids)) = row?;
+        if lost_ids.contains_key(&stripe_id)? {
+            released_ids.extend(backup_ids);
+        }
     }
     let intact_backups =
         states.iter().filter(|state| !state.needs_repair).flat_map(|state| &state.backups);
@@ -126,7 +131,6 @@ pub async fn restore_backup(
     }
     // Empty disks do not know of an accepted loss, so the slots would wait for its stripes again.
     if has_lost_storage_node(cluster) && cluster.get_map().is_version_active(4) {
-        lost_ids.flush()?;
         run_for_shards(rewriters.iter_mut().map(|rewriter| abandon_stripes(rewriter, &lost_ids)))
             .await?;
     }
@@ -161,7 +165,8 @@ fn has_lost_storage_node(cluster: &ClusterClient) -> bool {
 }
 
 /// Reads the first block of each fragment, except for `abandoned_ids`, whose loss was accepted before
-/// the backup. Returns the numbers of lost and of unavailable stripes.
+/// the backup. Returns the numbers of lost and of unavailable stripes. `lost_ids` gets only those that
+/// lack more fragments than they have parity, because a read error can be temporary.
 async fn find_lost_stripes(
     cluster: &ClusterClient,
     stripes: impl Iterator<Item = Result<Stripe>>,
@@ -174,19 +179,23 @@ async fn find_lost_stripes(
         if abandoned_ids.contains_key(&stripe.id)? {
             return Ok::<_, Error>(None);
         }
-        Ok(Some((stripe.id, checker.check_stripe(&stripe).await?.get_health())))
+        let lacks_fragments = |report: &StripeReport| {
+            report.count_fragments(FragmentState::Missing) > usize::from(stripe.parity_count)
+        };
+        let mut report = checker.check_stripe(&stripe).await?;
+        // Fragments can have moved between the reads from a slot's holder and from its previous one.
+        if lacks_fragments(&report) {
+            report = checker.check_stripe(&stripe).await?;
+        }
+        Ok(Some((report.get_health(), lacks_fragments(&report).then_some(stripe.id))))
     });
     let mut checks = checks.buffer_unordered(MAX_CONCURRENT_CHECK_COUNT);
     let (mut lost_count, mut unavailable_count) = (0, 0);
     while let Some(check) = checks.try_next().await? {
-        match check {
-            Some((id, StripeHealth::Lost)) => {
-                lost_ids.insert(&id, &())?;
-                lost_count += 1;
-            }
-            Some((_, StripeHealth::Unavailable)) => unavailable_count += 1,
-            _ => {}
-        }
+        let Some((health, lost_id)) = check else { continue };
+        lost_count += u64::from(health == StripeHealth::Lost);
+        unavailable_count += u64::from(health == StripeHealth::Unavailable);
+        lost_id.map(|id| lost_ids.insert(&id, &())).transpose()?;
     }
     Ok((lost_count, unavailable_count))
 }
@@ -230,22 +239,6 @@ fn check_retention(Manifest { id, .. }: &Manifest, states: &[RecoveryState]) -> 
         )));
     }
     Ok(())
-}
-
-/// Each of `stripes` has the backups that keep it. They were released if the storage nodes have
-/// deleted it.
-async fn list_deleted_backups(
-    cluster: &ClusterClient,
-    stripes: &ScratchMap<StripeId, (Stripe, Vec<u64>)>,
-) -> Result<BTreeSet<u64>> {
-    let checker = StripeChecker::new(cluster, true);
-    let checks = stream::iter(stripes.iterate_rows()).map(async |row| {
-        let (_, (stripe, ids)) = row?;
-        let report = checker.check_stripe(&stripe).await?;
-        let is_deleted = report.count_fragments(FragmentState::Missing) == report.fragments.len();
-        Ok::<_, Error>(BTreeSet::from_iter(ids.into_iter().filter(|_| is_deleted)))
-    });
-    checks.buffer_unordered(MAX_CONCURRENT_CHECK_COUNT).try_concat().await
 }
 
 async fn clear_shard(rewriter: &mut Rewriter<'_>) -> Result<()> {

@@ -1,6 +1,6 @@
 //! The verdicts on which `fsck`, a restore and a repair rely.
 
-use stripefold_metadata::recovery::{list_backups, restore_backup};
+use stripefold_metadata::recovery::{list_backups, release_backup, restore_backup};
 use stripefold_protocol::controller::Administer;
 use stripefold_protocol::{ErasureCode, Stripe};
 use stripefold_stripes::{StripeChecker, StripeHealth};
@@ -126,6 +126,38 @@ fn restore_keeps_an_older_backup_that_has_lost_a_whole_stripe() {
             let (admin, scratch) = (cluster.get_admin(), Default::default());
             restore_backup(admin, &scratch, std::io::Cursor::new(file), options).await.unwrap();
             assert!(list_backups(admin).await.unwrap().contains_key(&older_id));
+        });
+    }
+}
+
+#[test]
+fn restore_keeps_a_backup_released_although_a_node_has_missed_the_release() {
+    for does_node_return in [false, true] {
+        run_scenario(async |fixture| {
+            let Fixture { world, cluster, writer, .. } = &fixture;
+            let ((_, nodes), (older_id, _)) =
+                (create_stripe(&fixture).await, fixture.create_backup().await);
+            writer.unlink(&create_location(InodeId::ROOT, "large")).await.unwrap();
+            world.sleep(3 * REFUSAL_DURATION).await;
+            let (newer_id, file) = fixture.create_backup().await;
+            nodes[0].machine.kill();
+            release_backup(cluster.get_admin(), older_id).await.unwrap();
+            world.sleep(REFUSAL_DURATION).await;
+            stripefold_sim::erase_metadata_disks(&fixture.metadata);
+            if does_node_return {
+                nodes[0].start();
+            }
+            fixture.restore_backup(&file).await.unwrap();
+            let backups = list_backups(cluster.get_admin()).await.unwrap();
+            assert_eq!(Vec::from_iter(backups.into_keys()), [newer_id]);
+            fixture.check_clean_repair().await;
+            // The rebuild must not wait for the stripe of which `nodes[0]` has the only fragment.
+            nodes[0].start();
+            nodes[1].machine.kill();
+            nodes[1].machine.get_disk().wipe();
+            nodes[1].start();
+            world.sleep(REFUSAL_DURATION).await;
+            fixture.check_recovery(0..10).await;
         });
     }
 }

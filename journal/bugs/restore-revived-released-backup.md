@@ -1,0 +1,16 @@
+# A restore revived a released backup
+
+**Found by** an independent test of the operator's tools, run by a model.
+
+**Symptom.** A restore onto empty metadata disks listed a released backup as retained if a storage node was down or had missed the release. A rebuild
+could then wait for a stripe of which only that node had a fragment.
+
+**Cause.** A stripe counted as deleted only if all its fragments were missing.
+
+**Fix.** It counts as deleted if more fragments are missing than it has parity, in two consecutive checks. As
+[before](restore-took-lost-stripe-for-release.md), that proves a release only if no storage node was ever lost. It now also proves none if the restored
+backup lacks a stripe itself. After the loss of a node the stripe is [abandoned](restore-forgot-accepted-loss.md) instead, so no rebuild waits for it.
+
+**Cost.** Each such stripe is checked twice.
+
+**Test.** `restore_keeps_a_backup_released_although_a_node_has_missed_the_release` in the simulator.

@@ -83,6 +83,15 @@ pub async fn check_namespace(
     Ok(())
 }
 
+/// Checks that the shards have purged all unlinked inodes.
+pub async fn check_purge(cluster: &SimulatedCluster) -> anyhow::Result<()> {
+    let inodes = scan_inodes(cluster).await?;
+    let unlinked_count = inodes.iter().filter(|inode| inode.link_count == 0).count();
+    tracing::debug!(unlinked_count, "checking the purge");
+    ensure!(unlinked_count == 0, "{unlinked_count} unlinked inodes remain");
+    Ok(())
+}
+
 /// Checks that nothing but the root directory is left.
 pub async fn check_reclamation(cluster: &SimulatedCluster) -> anyhow::Result<()> {
     for shard in list_shards(cluster) {

@@ -36,6 +36,29 @@ async fn list_stripes(cluster: &SimulatedCluster) -> Result<BTreeMap<StripeId, S
     Ok(stripes)
 }
 
+/// The files with a stripe that has more fragments on `lost_nodes` than it has parity.
+pub async fn list_lost_files(
+    cluster: &SimulatedCluster,
+    lost_nodes: &BTreeSet<NodeId>,
+) -> Result<BTreeSet<InodeId>> {
+    let mut stripes = Vec::new();
+    for inode in scan_inodes(cluster).await? {
+        let extents = list_extents(cluster, &inode).await?;
+        stripes.extend(extents.iter().filter_map(|extent| Some((inode.id, extent.find_stripe()?))));
+    }
+    let map = cluster.get_admin().get_map();
+    stripes.retain(|(_, stripe)| {
+        let slots = &map.get_placement_group(stripe.group).expect("a placement group").slots;
+        let is_lost = |index: &usize| {
+            let mut holders =
+                [&slots[*index].holder].into_iter().chain(&slots[*index].previous_holders);
+            holders.any(|id| lost_nodes.contains(id))
+        };
+        stripe.iterate_slots().filter(is_lost).count() > usize::from(stripe.parity_count)
+    });
+    Ok(stripes.into_iter().map(|(inode, _)| inode).collect())
+}
+
 /// The check of `fsck`, for a cluster without load.
 pub async fn check_references(cluster: &SimulatedCluster) -> anyhow::Result<()> {
     let audit = audit_references(cluster.get_admin(), &Default::default()).await?;

@@ -8,7 +8,7 @@ use stripefold_protocol::{InodeId, NodeKind, ShardId};
 use stripefold_sim_platform::DiskSnapshot;
 
 use super::{Operator, SECOND};
-use crate::checks::list_tree;
+use crate::checks::{check_purge, list_tree};
 use crate::faults::REPAIR_TIMEOUT;
 use crate::{SimulatedCluster, SimulatedMount, SimulatedNode, create_location, generate_content};
 
@@ -30,7 +30,7 @@ pub struct History {
     files: Vec<(usize, InodeId)>,
     filled_directories: BTreeSet<InodeId>,
     /// The files whose stripes are lost.
-    lost_inodes: BTreeSet<InodeId>,
+    pub lost_inodes: BTreeSet<InodeId>,
 }
 
 impl History {
@@ -62,6 +62,7 @@ impl History {
                 // A backup also retains the unlinked files that are not purged yet.
                 if !released_ids.is_empty() {
                     world.sleep(8 * SECOND).await;
+                    wait_for_purge(cluster).await;
                 }
                 let mut file = Vec::new();
                 let id = create_backup(cluster.get_admin(), &mut file).await.expect("backup").id;
@@ -81,6 +82,7 @@ impl History {
             history.disks.push(nodes.iter().map(|node| copy_disk(cluster, node)).collect());
         }
         for id in released_ids {
+            wait_for_purge(cluster).await;
             release_backup(cluster.get_admin(), id).await.expect("release");
         }
         if !operator.released_backups.is_empty() {
@@ -100,16 +102,6 @@ impl History {
         mount.write_file(&replaced_location, &content).await.expect("write");
         let location = create_location(directory, epoch.to_string());
         self.files.push((epoch, mount.write_file(&location, &content).await.expect("write")));
-    }
-
-    pub async fn forget_lost_files(&mut self, cluster: &SimulatedCluster) {
-        let mount = cluster.add_mount("loss-reader").await;
-        let reads = self
-            .files
-            .iter()
-            .map(async |(_, inode)| mount.read_file(*inode).await.is_err().then_some(*inode));
-        self.lost_inodes = futures::future::join_all(reads).await.into_iter().flatten().collect();
-        mount.machine.kill();
     }
 
     /// Each shard must have the files up to its expected epoch, under any name.
@@ -135,6 +127,11 @@ impl History {
             }
         }
     }
+}
+
+/// A released backup is refused only once its files are deleted.
+async fn wait_for_purge(cluster: &SimulatedCluster) {
+    cluster.wait_until_ok("purge", REPAIR_TIMEOUT, || check_purge(cluster)).await
 }
 
 async fn add_shard(cluster: &SimulatedCluster) {

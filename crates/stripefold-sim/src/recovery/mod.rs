@@ -4,7 +4,7 @@
 mod history;
 mod operator;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use stripefold_protocol::{ErasureCode, InodeId, NodeKind, ShardId};
@@ -12,11 +12,13 @@ use stripefold_sim_platform::World;
 
 use self::history::{EPOCH_COUNT, History};
 pub use self::operator::Operator;
-use crate::checks::{check_namespace, check_references};
+use crate::checks::{check_namespace, check_references, list_lost_files};
 use crate::faults::REPAIR_TIMEOUT;
 use crate::{ClusterOptions, FIRST_RECOVERY_FAULT_SEED, Report, SimulatedCluster, create_location};
 
 const SECOND: Duration = Duration::from_secs(1);
+/// The health can be `ok` for this long after a fault: a node is down after 3 s without a heartbeat.
+const DETECTION_DELAY: Duration = Duration::from_secs(4);
 /// From this seed on, the history also has added shards and accepted losses of stripes.
 const FIRST_RECOVERY_LOSS_SEED: u64 = 2 * FIRST_RECOVERY_FAULT_SEED;
 
@@ -55,15 +57,19 @@ pub(crate) async fn check_random_state(world: &World, has_faults: bool) -> Repor
         move_storage_nodes(&cluster, &mut operator).await;
     }
     if has_losses && world.generate_bool(0.4) {
-        accept_storage_loss(&cluster, &mut operator).await;
-        history.forget_lost_files(&cluster).await;
+        history.lost_inodes = accept_storage_loss(&cluster, &mut operator).await;
     }
     let disk_epochs = damage_metadata_nodes(&cluster, &history, &mut operator);
     damage_storage_nodes(&cluster, &mut operator);
+    let detection_time = world.now() + DETECTION_DELAY;
     world.sleep(world.generate_duration(Duration::ZERO..=10 * SECOND)).await;
 
     operator.mistake_probability = *world.choose_item(&[0.0, 0.3, 0.6]);
-    let steps = operator.follow_advice().await;
+    let mut steps = operator.follow_advice().await;
+    if world.now() < detection_time {
+        world.sleep(detection_time - world.now()).await;
+        steps.extend(operator.follow_advice().await);
+    }
     // A stripe that the recovery has missed is deleted within this time.
     let settings = cluster.get_settings();
     world.sleep(settings.scrub_interval + settings.garbage_retention).await;
@@ -159,11 +165,17 @@ async fn move_storage_nodes(cluster: &SimulatedCluster, operator: &mut Operator)
     cluster.wait_until_healthy(REPAIR_TIMEOUT).await;
 }
 
-/// Replaces one storage node more than the code tolerates, and follows the advice.
-async fn accept_storage_loss(cluster: &SimulatedCluster, operator: &mut Operator) {
+/// Replaces one storage node more than the code tolerates, and follows the advice. Returns the lost files.
+async fn accept_storage_loss(
+    cluster: &SimulatedCluster,
+    operator: &mut Operator,
+) -> BTreeSet<InodeId> {
     let mut nodes = cluster.get_nodes(NodeKind::Storage);
     nodes.retain(|node| !operator.lost_machines.contains(node.machine.get_name()));
-    for node in &nodes[..3] {
+    nodes.truncate(3);
+    let ids = nodes.iter().map(|node| cluster.find_node_id(node).expect("a node id")).collect();
+    let lost_inodes = list_lost_files(cluster, &ids).await.expect("[recovery] stripes");
+    for node in &nodes {
         node.machine.kill();
         operator.lost_machines.insert(node.machine.get_name().to_owned());
         cluster.add_node(NodeKind::Storage);
@@ -171,6 +183,7 @@ async fn accept_storage_loss(cluster: &SimulatedCluster, operator: &mut Operator
     cluster.get_world().sleep(cluster.get_settings().node_out_timeout + 5 * SECOND).await;
     operator.may_lose_stripes = true;
     operator.follow_advice().await;
+    lost_inodes
 }
 
 /// Loses at most one node, and so no stripe.

@@ -2,6 +2,7 @@
 
 use std::cell::RefCell;
 use std::collections::BTreeMap;
+use std::ops::Range;
 
 use futures::future::join_all;
 use serde::{Deserialize, Serialize};
@@ -9,7 +10,7 @@ use stripefold_erasure::{Decoder, FragmentBlocks};
 use stripefold_platform::Instant;
 use stripefold_protocol::storage::{ProbeStorage, ReadFragment};
 use stripefold_protocol::timing::Tunable;
-use stripefold_protocol::{Error, Membership, Node, NodeId, Result, Stripe};
+use stripefold_protocol::{BLOCK_SIZE, Error, Membership, Node, NodeId, Result, Stripe};
 use stripefold_rpc::ClusterClient;
 use tokio::sync::Semaphore;
 
@@ -96,16 +97,52 @@ impl<'a> StripeChecker<'a> {
 
     pub async fn check_stripe(&self, stripe: &Stripe) -> Result<StripeReport> {
         stripe.validate()?;
+        let block_count = if self.is_quick { 1 } else { stripe.get_block_count() };
+        Ok(self.check_blocks(stripe, 0..block_count).await?.0)
+    }
+
+    /// The health of `range` of the user data. It is readable without k fragments if its own are intact.
+    pub async fn check_range(
+        &self,
+        stripe: &Stripe,
+        mut range: Range<u32>,
+    ) -> Result<StripeHealth> {
+        stripe.validate()?;
+        let (fragment_length, mut worst) = (stripe.get_fragment_length(), StripeHealth::Intact);
+        while !range.is_empty() && worst < StripeHealth::Lost {
+            let length =
+                (range.end - range.start).min(fragment_length - range.start % fragment_length);
+            let (index, offset) = stripe.locate_range(&(range.start..range.start + length))?;
+            let blocks = offset / BLOCK_SIZE..(offset + length).div_ceil(BLOCK_SIZE);
+            let (report, decoder) = self.check_blocks(stripe, blocks).await?;
+            worst = worst.max(
+                match (report.get_health(), report.fragments[usize::from(index)].state) {
+                    (health, _) if decoder.decode_data(index).is_ok() => {
+                        health.min(StripeHealth::Degraded)
+                    }
+                    (_, FragmentState::Unreachable) => StripeHealth::Unavailable,
+                    (health, _) => health,
+                },
+            );
+            range.start += length;
+        }
+        Ok(worst)
+    }
+
+    async fn check_blocks(
+        &self,
+        stripe: &Stripe,
+        blocks: Range<u32>,
+    ) -> Result<(StripeReport, Decoder)> {
         let _permit = self.stripe_permits.acquire().await;
         let map = self.cluster.get_map();
         let slots = map.get_placement_group(stripe.group).map_or(&[][..], |group| &group.slots);
-        let block_count = if self.is_quick { 1 } else { stripe.get_block_count() };
-        let decoder = RefCell::new(Decoder::new(stripe, 0..block_count));
+        let decoder = RefCell::new(Decoder::new(stripe, blocks.clone()));
         let reads = stripe.iterate_slots().zip(0..).map(async |(slot, fragment_index)| {
             let holders = slots.get(slot).ok_or_else(|| {
                 Error::Corrupt(format!("placement group {} has no slot {slot}", stripe.group))
             })?;
-            let request = ReadFragment::new(*stripe, fragment_index, 0..block_count);
+            let request = ReadFragment::new(*stripe, fragment_index, blocks.clone());
             let mut best =
                 FragmentReport { slot, node: holders.holder, state: FragmentState::Missing };
             for &node in [&holders.holder].into_iter().chain(&holders.previous_holders) {
@@ -120,8 +157,9 @@ impl<'a> StripeChecker<'a> {
             Ok(best)
         });
         let fragments = join_all(reads).await.into_iter().collect::<Result<_>>()?;
-        let missing_source_count = decoder.into_inner().count_missing_sources();
-        Ok(StripeReport { fragments, missing_source_count })
+        let decoder = decoder.into_inner();
+        let missing_source_count = decoder.count_missing_sources();
+        Ok((StripeReport { fragments, missing_source_count }, decoder))
     }
 
     /// Adds the fragment to `decoder`, which can use the intact blocks of a corrupt one.
@@ -178,7 +216,7 @@ impl<'a> StripeChecker<'a> {
         {
             return Err(Error::WrongNode);
         }
-        let (stripe, blocks) = (&request.stripe, 0..request.block_count);
-        FragmentBlocks::parse(stripe, request.fragment_index, blocks, result?.1)
+        let blocks = request.first_block..request.first_block + request.block_count;
+        FragmentBlocks::parse(&request.stripe, request.fragment_index, blocks, result?.1)
     }
 }

@@ -9,6 +9,7 @@ use std::sync::Arc;
 use futures::{StreamExt, TryStreamExt, stream};
 use indicatif::ProgressBar;
 use itertools::Itertools;
+use serde::{Deserialize, Serialize};
 use stripefold_protocol::image::{
     FindLazyDirectory, ImageEntry, ImageId, ImageRecord, ImageTarget, LazyDirectory,
 };
@@ -24,8 +25,19 @@ use super::link_check::{LinkChecker, join_path};
 use super::reader::{CONCURRENT_REQUEST_COUNT, ClusterReader};
 use super::restart_progress_bar;
 
-/// The bytes of a file by the health of their stripes.
-type FileDamage = BTreeMap<StripeHealth, u64>;
+/// Ordered from best to worst.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+enum ExtentDamage {
+    /// Readable, and its stripe is decodable once all nodes return.
+    Degraded,
+    /// Readable from its own fragments, which nothing can rebuild.
+    Unprotected,
+    Unavailable,
+    Lost,
+}
+
+/// The bytes of a file by the damage of their extents.
+type FileDamage = BTreeMap<ExtentDamage, u64>;
 /// By stripe, inode and offset. Each extent is followed by the size of its file.
 type Extents = ScratchMap<(StripeId, InodeId, u64), (Extent, u64)>;
 
@@ -40,7 +52,7 @@ pub struct DataCheck<'a> {
     unreadable_images: RefCell<ScratchMap<ImageId>>,
     /// Those whose records stay unreadable even if every node returns.
     lost_images: RefCell<ScratchMap<ImageId>>,
-    has_damaged_image: Cell<bool>,
+    pub has_finding: Cell<bool>,
     progress: &'a ProgressBar,
     pub unreadable_file_count: Cell<u64>,
 }
@@ -61,7 +73,7 @@ impl<'a> DataCheck<'a> {
             degraded_stripes: scratch.create_map().into(),
             unreadable_images: scratch.create_map().into(),
             lost_images: scratch.create_map().into(),
-            has_damaged_image: Cell::new(false),
+            has_finding: Cell::new(false),
             progress,
             unreadable_file_count: Cell::new(0),
         }
@@ -72,10 +84,6 @@ impl<'a> DataCheck<'a> {
         let mut degraded_stripes = self.degraded_stripes.borrow_mut();
         degraded_stripes.flush()?;
         Ok((self.healths.borrow().count_rows(), degraded_stripes.count_rows()))
-    }
-
-    pub fn is_readable(&self) -> bool {
-        self.unreadable_file_count.get() == 0 && !self.has_damaged_image.get()
     }
 
     fn can_read_lazy_trees(&self) -> bool {
@@ -115,7 +123,6 @@ impl<'a> DataCheck<'a> {
     }
 
     fn report_unreadable_image(&self, image: ImageId, is_lost: bool, cause: &str) -> Result<()> {
-        self.has_damaged_image.set(true);
         let label = if is_lost { "damaged" } else { "unavailable" };
         self.print_finding(format!("{label}: image {image} ({cause})"))
     }
@@ -189,10 +196,8 @@ impl<'a> DataCheck<'a> {
             for entry in entries {
                 let (path, mut damage) = (join_path(&path, &entry.name), FileDamage::new());
                 for extent in &entry.inode.extents {
-                    if let Some(stripe) = extent.find_stripe()
-                        && let Some(health) = self.find_damage(stripe.id)?
-                    {
-                        *damage.entry(health).or_default() += extent.data.get_length();
+                    if let Some(kind) = self.check_extent(extent).await? {
+                        *damage.entry(kind).or_default() += extent.data.get_length();
                     }
                 }
                 self.report_damage(&path, entry.inode.size, &damage)?;
@@ -257,13 +262,13 @@ impl<'a> DataCheck<'a> {
     async fn report_damaged_files(&self, extents: &Extents, links: &LinkChecker) -> Result<()> {
         let checks = stream::iter(extents.iterate_rows()).map(async |row| {
             let ((stripe, inode, _), (extent, size)) = row?;
-            let Some(health) = self.find_damage(stripe)? else { return Ok(None) };
+            let Some(kind) = self.check_extent(&extent).await? else { return Ok(None) };
             // The stripe can have become garbage since the extent map was read.
             let is_referenced = match self.reader.is_stripe_referenced(inode, &extent).await {
                 Err(Error::Posix(Errno::Stale)) => false,
                 result => result?,
             };
-            let part = (health, extent.data.get_length(), size);
+            let part = (kind, extent.data.get_length(), size);
             Ok::<_, Error>(is_referenced.then_some((stripe, inode, part)))
         });
         let mut checks = checks.buffer_unordered(CONCURRENT_REQUEST_COUNT);
@@ -271,7 +276,7 @@ impl<'a> DataCheck<'a> {
         while let Some(finding) = checks.try_next().await? {
             match finding {
                 None => {}
-                Some((stripe, _, (StripeHealth::Degraded, ..))) => {
+                Some((stripe, _, (ExtentDamage::Degraded, ..))) => {
                     self.degraded_stripes.borrow_mut().insert(&stripe, &())?
                 }
                 Some((_, inode, part)) => unreadable_parts.append(inode, &part)?,
@@ -280,8 +285,8 @@ impl<'a> DataCheck<'a> {
         unreadable_parts.flush()?;
         unreadable_parts.visit_groups(|inode, parts| {
             let (mut damage, mut file_size) = (FileDamage::new(), 0);
-            for (health, length, size) in parts {
-                *damage.entry(health).or_default() += length;
+            for (kind, length, size) in parts {
+                *damage.entry(kind).or_default() += length;
                 file_size = size;
             }
             let path = links.find_path(inode)?.unwrap_or_else(|| format!("<moved file {inode}>"));
@@ -332,6 +337,21 @@ impl<'a> DataCheck<'a> {
         Ok(self.healths.borrow().get(&stripe)?.filter(|health| *health != StripeHealth::Intact))
     }
 
+    /// An extent can use only a part of its stripe, such as one file of a pack.
+    async fn check_extent(&self, extent: &Extent) -> Result<Option<ExtentDamage>> {
+        let Some(stripe) = extent.find_stripe() else { return Ok(None) };
+        let Some(stripe_health) = self.find_damage(stripe.id)? else { return Ok(None) };
+        if stripe_health == StripeHealth::Degraded {
+            return Ok(Some(ExtentDamage::Degraded));
+        }
+        Ok(Some(match (self.reader.check_extent(extent).await?, stripe_health) {
+            (StripeHealth::Lost, _) => ExtentDamage::Lost,
+            (StripeHealth::Unavailable, _) => ExtentDamage::Unavailable,
+            (_, StripeHealth::Lost) => ExtentDamage::Unprotected,
+            _ => ExtentDamage::Degraded,
+        }))
+    }
+
     /// For a directory from an image that its shard cannot list.
     pub async fn report_failed_listing(&self, path: &str, directory: InodeId) -> Result<()> {
         let image = match self.can_read_lazy_trees() {
@@ -359,16 +379,22 @@ impl<'a> DataCheck<'a> {
     }
 
     fn report_damage(&self, path: &str, size: u64, damage: &FileDamage) -> Result<()> {
-        let unreadable_parts = damage.range(StripeHealth::Unavailable..);
-        let is_unreadable = unreadable_parts.clone().next().is_some();
+        let is_unreadable = damage.range(ExtentDamage::Unavailable..).next().is_some();
         self.unreadable_file_count.update(|count| count + u64::from(is_unreadable));
-        unreadable_parts.rev().try_for_each(|(health, length)| {
-            let label = if *health == StripeHealth::Lost { "lost" } else { "unavailable" };
-            self.print_finding(format!("{label}: {length} of {size} bytes of \"{path}\""))
-        })
+        for (kind, length) in damage.iter().rev() {
+            let label = match kind {
+                ExtentDamage::Degraded => continue,
+                ExtentDamage::Unprotected => "unprotected",
+                ExtentDamage::Unavailable => "unavailable",
+                ExtentDamage::Lost => "lost",
+            };
+            self.print_finding(format!("{label}: {length} of {size} bytes of \"{path}\""))?;
+        }
+        Ok(())
     }
 
     fn print_finding(&self, finding: String) -> Result<()> {
+        self.has_finding.set(true);
         Ok(self.progress.suspend(|| writeln!(std::io::stdout(), "{finding}"))?)
     }
 }

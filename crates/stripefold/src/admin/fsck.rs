@@ -63,7 +63,7 @@ pub async fn check_cluster(reader: &ClusterReader<'_>, scratch: &Scratch) -> Res
         errors.count_rows(),
         data.unreadable_file_count.get()
     );
-    ensure!(errors.is_empty() && data.is_readable(), "the file system is damaged");
+    ensure!(errors.is_empty() && !data.has_finding.get(), "the file system is damaged");
     Ok(())
 }
 

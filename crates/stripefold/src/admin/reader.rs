@@ -4,7 +4,7 @@ use stripefold_protocol::controller::GetClusterStatus;
 use stripefold_protocol::metadata::{GetExtents, GetInodes};
 use stripefold_protocol::{Error, Extent, ExtentData, Inode, InodeId, RaftGroupId, Result, Stripe};
 use stripefold_rpc::ClusterClient;
-use stripefold_stripes::{StripeChecker, StripeReport};
+use stripefold_stripes::{StripeChecker, StripeHealth, StripeReport};
 
 use super::call_leader;
 
@@ -68,5 +68,12 @@ impl<'a> ClusterReader<'a> {
 
     pub async fn check_stripe(&self, stripe: &Stripe) -> Result<StripeReport> {
         self.checker.check_stripe(stripe).await
+    }
+
+    pub async fn check_extent(&self, extent: &Extent) -> Result<StripeHealth> {
+        let ExtentData::Stripe { stripe, offset, length } = &extent.data else {
+            return Ok(StripeHealth::Intact);
+        };
+        self.checker.check_range(stripe, *offset..offset.saturating_add(*length)).await
     }
 }

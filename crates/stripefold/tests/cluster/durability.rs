@@ -152,6 +152,28 @@ fn read_fails_with_two_corrupt_fragments_until_a_third_holder_returns() {
 }
 
 #[test]
+fn fsck_calls_no_readable_part_of_a_lost_stripe_lost() {
+    let (cluster, contents, holders) = start_with_one_stripe();
+    // Like a file in a pack, the rest uses a part of the stripe: the end of fragment 2, and fragment 3.
+    crate::posix::support::run_cli_script(
+        &cluster.get_mountpoint(0),
+        "mkdir source; mv file source; fallocate --punch-hole --length 600000 source/file
+        stripefold tree clone source clone",
+    );
+    (0..3).for_each(|index| corrupt_fragment(&cluster, &holders[index], &contents, index));
+    let report = run_failing_command(&mut cluster.create_command(&["admin", "fsck"]));
+    assert!(!report.contains("lost: ") && report.contains(" 0 unreadable files"), "{report}");
+    for path in ["source/file", "clone/file"] {
+        let finding = format!("unprotected: 448576 of 1048576 bytes of \"/{path}\"");
+        assert!(report.contains(&finding), "{report}");
+        assert!(
+            fs::read(cluster.get_mountpoint(1).join(path)).unwrap()[600_000..]
+                == contents[600_000..]
+        );
+    }
+}
+
+#[test]
 fn read_fails_with_three_corrupt_fragments_and_fsck_names_the_file() {
     let (cluster, contents, holders) = start_with_one_stripe();
     save_file(cluster.get_mountpoint(0).join("intact"), generate_bytes(2, FILE_LENGTH)).unwrap();

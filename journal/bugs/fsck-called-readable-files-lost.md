@@ -1,0 +1,15 @@
+# `fsck` called readable small files lost
+
+**Found by** an independent test of the operator's tools, run by a model.
+
+**Symptom.** After three storage nodes were removed with `--accept-data-loss`, `fsck` named every file of an undecodable pack as `lost`, and the manual
+says to delete those. A mount read many of them completely.
+
+**Cause.** Each extent got the health of its whole stripe. A mount reads an intact data fragment without decoding.
+
+**Fix.** `fsck` reads the blocks of each extent of an unreadable stripe. A readable file in a lost stripe is named as `unprotected`, because no rebuild
+restores its redundancy.
+
+**Cost.** One more read from each holder per such extent. An extent with some unreadable bytes still counts in full.
+
+**Test.** `fsck_calls_no_readable_part_of_a_lost_stripe_lost` with real processes.

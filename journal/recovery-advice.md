@@ -42,5 +42,14 @@ Then 2,000 states passed. But an interruption after a random number of polls cam
 2 of 21 cases. After a random number of syncs it does in 11 of 41. 1,500 states passed with that rule, and with a power
 loss of one node after 30% of the interruptions. 6 of their 4,297 steps were advised commands that returned an error.
 
+Three of 1,002 later states failed. One was a [loss](bugs/accept-rollback-gave-up-an-outdated-disk.md), and two were wrong assumptions of the test:
+
+- At seed 1000281 the operator read the health `ok` 15 ms after a shard had lost its majority, and stopped. It now asks again once the fault can be detected.
+- At seed 1000057 a released backup was restored, but none of its stripes had been deleted. The history took the next backup 8 s after its unlinks, and
+  with that seed's constants the purge takes longer. It now waits for the purge.
+
+The check once exempted every file that was unreadable after an accepted loss. It now exempts only those with more than m fragments on the lost nodes,
+which exposed a [bug of the simulated disk](bugs/simulated-disk-reused-file-ids.md).
+
 A mutant that prefers a lagging intact replica to a newer rolled-back one survived 600 states, so a scenario test covers
 that choice. The states lose at most one storage node, and have no partition and no disputed replica.

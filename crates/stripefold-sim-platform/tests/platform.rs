@@ -190,6 +190,24 @@ fn disk_fills_up_flips_bits_and_rolls_back() {
 }
 
 #[test]
+fn new_file_on_a_copied_disk_replaces_no_other_file() {
+    Simulation::new(1).run(|world| async move {
+        let [source, target] = ["source", "target"].map(|name| world.add_machine(name));
+        source
+            .start(Role::Node)
+            .disk
+            .open_file("old")
+            .unwrap()
+            .write_at(0, &["kept".into()])
+            .unwrap();
+        target.get_disk().restore_snapshot(&source.get_disk().create_snapshot());
+        let disk = target.start(Role::Node).disk;
+        disk.open_file("new").unwrap();
+        assert_eq!(disk.open_file("old").unwrap().read_at(0, 4).unwrap(), b"kept"[..]);
+    });
+}
+
+#[test]
 fn worker_backs_off_after_each_failure_and_starts_over_after_a_success() {
     Simulation::new(1).run(|world| async move {
         let runtime = world.get_runtime();

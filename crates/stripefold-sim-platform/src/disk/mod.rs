@@ -32,6 +32,8 @@ pub struct DiskSnapshot {
     /// For each unsynced directory operation, its number and the directory before it.
     earlier_directories: VecDeque<(u64, Directory)>,
     stores: BTreeMap<String, Store>,
+    /// At least each file id and operation number in the other fields, once a snapshot is created.
+    operation_count: u64,
 }
 
 /// Controls the disk of one machine.
@@ -276,12 +278,16 @@ impl SimulatedDisk {
     }
 
     pub fn create_snapshot(&self) -> DiskSnapshot {
-        self.state.lock().image.clone()
+        let state = self.state.lock();
+        DiskSnapshot { operation_count: state.operation_count, ..state.image.clone() }
     }
 
     /// Rolls the disk back. Call it while no process runs.
     pub fn restore_snapshot(&self, snapshot: &DiskSnapshot) {
-        self.state.lock().image = snapshot.clone();
+        let mut state = self.state.lock();
+        // The snapshot can be that of another disk, whose file ids must not be used again.
+        state.operation_count = state.operation_count.max(snapshot.operation_count);
+        state.image = snapshot.clone();
     }
 
     /// Empties the disk. Call it while no process runs.

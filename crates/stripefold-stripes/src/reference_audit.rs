@@ -30,7 +30,9 @@ pub struct ReferenceAudit {
     pub pending_link_counts: ScratchMap<InodeId, u32>,
     pub holds: ScratchMap<(ImageId, StripeId), Stripe>,
     pub images: ScratchMap<ImageId, Vec<Extent>>,
-    attachments: ScratchMap<PinId, ImageId>,
+    pub attachments: ScratchMap<PinId, ImageId>,
+    /// The attachment of each materialized inode. Only [`audit_references`] fills it.
+    pub materialized_inodes: ScratchMap<InodeId, PinId>,
     attached_images: ScratchMap<ImageId>,
     pins: ScratchMap<(ImageId, PinId)>,
     copies: ScratchMap<ImageId, InodeId>,
@@ -68,6 +70,7 @@ pub async fn audit_references(
     let mut files = scan_shards(cluster, true, files, FileReferences::add_row).await?;
     audit.check_files(&mut files, scratch)?;
     audit.check_pins(&files.batches)?;
+    audit.materialized_inodes = files.attachments;
     let reader = ImageReader::new(cluster.clone(), Arc::new(PackStore::new(cluster.clone())));
     for image in audit.attached_images.iterate_keys() {
         let image = image?;
@@ -136,6 +139,7 @@ impl ReferenceAudit {
             holds: scratch.create_map(),
             images: scratch.create_map(),
             attachments: scratch.create_map(),
+            materialized_inodes: scratch.create_map(),
             attached_images: scratch.create_map(),
             pins: scratch.create_map(),
             copies: scratch.create_map(),

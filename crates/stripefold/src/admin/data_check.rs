@@ -11,7 +11,7 @@ use indicatif::ProgressBar;
 use itertools::Itertools;
 use serde::{Deserialize, Serialize};
 use stripefold_protocol::image::{
-    FindLazyDirectory, ImageEntry, ImageId, ImageRecord, ImageTarget, LazyDirectory,
+    FindLazyDirectory, ImageEntry, ImageId, ImageRecord, ImageTarget, LazyDirectory, PinId,
 };
 use stripefold_protocol::{
     Errno, Error, Extent, Inode, InodeId, Membership, Node, NodeKind, Result, Stripe, StripeId,
@@ -52,6 +52,8 @@ pub struct DataCheck<'a> {
     unreadable_images: RefCell<ScratchMap<ImageId>>,
     /// Those whose records stay unreadable even if every node returns.
     lost_images: RefCell<ScratchMap<ImageId>>,
+    /// Those that were reported as damaged.
+    damaged_images: RefCell<ScratchMap<ImageId>>,
     pub has_finding: Cell<bool>,
     progress: &'a ProgressBar,
     pub unreadable_file_count: Cell<u64>,
@@ -73,6 +75,7 @@ impl<'a> DataCheck<'a> {
             degraded_stripes: scratch.create_map().into(),
             unreadable_images: scratch.create_map().into(),
             lost_images: scratch.create_map().into(),
+            damaged_images: scratch.create_map().into(),
             has_finding: Cell::new(false),
             progress,
             unreadable_file_count: Cell::new(0),
@@ -123,8 +126,34 @@ impl<'a> DataCheck<'a> {
     }
 
     fn report_unreadable_image(&self, image: ImageId, is_lost: bool, cause: &str) -> Result<()> {
+        if is_lost {
+            self.damaged_images.borrow_mut().insert(&image, &())?;
+        }
         let label = if is_lost { "damaged" } else { "unavailable" };
         self.print_finding(format!("{label}: image {image} ({cause})"))
+    }
+
+    /// Names what keeps each damaged image: the roots of its trees, and the inodes that have left them.
+    pub fn report_damaged_trees(
+        &self,
+        attachments: &ScratchMap<PinId, ImageId>,
+        materialized_inodes: &ScratchMap<InodeId, PinId>,
+        links: &LinkChecker,
+    ) -> Result<()> {
+        let mut damaged_images = self.damaged_images.borrow_mut();
+        damaged_images.flush()?;
+        for row in materialized_inodes.iterate_rows().take_while(|_| !damaged_images.is_empty()) {
+            let (inode, attachment) = row?;
+            if let Some(image) = attachments.get(&attachment)?
+                && damaged_images.contains_key(&image)?
+                && let Some(parent) = links.find_parent(inode)?
+                && materialized_inodes.get(&parent)? != Some(attachment)
+                && let Some(path) = links.find_path(inode)?
+            {
+                self.print_finding(format!("damaged: image {image} is behind \"{path}\""))?;
+            }
+        }
+        Ok(())
     }
 
     /// An image keeps the stripes of deleted files too, so their loss with removed nodes is permanent.

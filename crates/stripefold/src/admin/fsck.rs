@@ -92,7 +92,14 @@ async fn run_pass(
     if let Some(data) = data {
         data.check_images(&audit).await?;
     }
-    let ReferenceAudit { mut errors, lazy_directories, pending_link_counts, .. } = audit;
+    let ReferenceAudit {
+        mut errors,
+        lazy_directories,
+        pending_link_counts,
+        attachments,
+        materialized_inodes,
+        ..
+    } = audit;
     shard_errors.iter().try_for_each(|error| errors.insert(error, &()))?;
     let links = RefCell::new(LinkChecker::new(scratch, pending_link_counts, errors));
     let walk = TreeWalk {
@@ -115,6 +122,7 @@ async fn run_pass(
     let (directory_count, file_count) = links.finish_entries()?;
     links.check_suspects(&suspects)?;
     if let Some(data) = data {
+        data.report_damaged_trees(&attachments, &materialized_inodes, &links)?;
         data.check_files(&links).await?;
     }
     progress.finish_and_clear();

@@ -130,6 +130,12 @@ impl LinkChecker {
         Ok(self.directory_paths.get(&directory)?.map(|path| join_path(&path, &name)))
     }
 
+    /// The directory of the path that [`Self::find_path`] returns.
+    pub fn find_parent(&self, inode: InodeId) -> Result<Option<InodeId>> {
+        let row = self.names.iterate_prefix(&inode).next().transpose()?;
+        Ok(row.map(|((_, (directory, _)), _)| directory))
+    }
+
     fn report_error(&mut self, inode: &Inode, problem: String) -> Result<()> {
         let error = format!("inode {} (version {}) {problem}", inode.id, inode.version);
         self.errors.insert(&error, &())

@@ -198,5 +198,6 @@ fn fsck_fails_for_a_damaged_image_that_makes_no_path_unreadable() {
     (0..3).for_each(|index| corrupt_fragment(&cluster, &holders[index], &contents, index));
     let report = run_failing_command(&mut cluster.create_command(&["admin", "fsck"]));
     assert!(report.contains("damaged: image "), "{report}");
+    assert!(report.contains("is behind \"/clone\"") && !report.contains("/clone/"), "{report}");
     assert!(report.contains("0 namespace errors, 0 unreadable files"), "{report}");
 }

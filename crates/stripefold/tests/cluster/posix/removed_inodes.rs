@@ -4,11 +4,12 @@ use std::fs::{self, File};
 use std::os::fd::AsRawFd;
 use std::os::unix::fs::{MetadataExt, OpenOptionsExt};
 use std::path::Path;
+use std::process::Command;
 
 use stripefold_protocol::InodeId;
 
 use super::support::*;
-use crate::harness::{TestCluster, wait_until};
+use crate::harness::{EXECUTABLE, TestCluster, create_directory, run_command, wait_until};
 
 fn open_with_flags(path: &Path, flags: i32) -> File {
     File::options().read(true).custom_flags(flags).open(path).unwrap()
@@ -87,4 +88,32 @@ fn known_issue_path_descriptor_outlasts_a_removal_by_another_mount() {
     let result = file.metadata().map_err(|error| error.raw_os_error());
     assert!(!matches!(result, Err(Some(libc::ESTALE))), "the descriptor is stale");
     assert_eq!(result.unwrap().nlink(), 0);
+}
+
+#[test]
+fn cached_former_name_keeps_no_space_of_a_removed_file() {
+    let cluster = TestCluster::configure()
+        .with_setting("garbage_retention=2s")
+        .with_setting("directory_split_entries=4")
+        .start();
+    let [a, b] = cluster.get_mounts();
+    let wait_for_space =
+        || wait_until("the space returns", || cluster.get_status().stored_bytes == 0);
+    run_script(
+        &a,
+        "mkdir split; cd split; for i in {1..16}; do head -c 1M /dev/urandom > $i; done",
+    );
+    run_script(&b, "cd split; for i in {1..16}; do mv $i new-$i; done");
+    run_script(&a, "cd split; rm new-{1..16}");
+    wait_for_space();
+
+    let local = create_directory();
+    run_script(local.path(), "head -c 4M /dev/urandom > first; ln first second");
+    run_command(
+        Command::new(EXECUTABLE).args(["tree", "import"]).arg(local.path()).arg(a.join("tree")),
+    );
+    a.join("tree/first").metadata().unwrap();
+    fs::remove_file(b.join("tree/first")).unwrap();
+    fs::remove_file(a.join("tree/second")).unwrap();
+    wait_for_space();
 }

@@ -97,3 +97,10 @@ The checker takes one operation to precede another only in these cases:
 
 A change that failed or has no recorded result may or may not have taken effect. A record is synced before each change is issued,
 so a power loss of the recorder's machine loses at most its latest reads and each worker's last result.
+
+## The takeover mutant
+
+The workload `owned-trees` no longer catches `unfenced-takeover`: over 900 seeds with client faults passed with it. Since a former owner replays
+its log, the workload excuses each missed claim that is not yet published once a takeover has started. The mutant hides only such claims.
+`takeover_ends_the_write_leases_of_the_former_owner` catches it instead. Telling the two apart would need to know at the end whether that owner
+has replayed, was fenced or has died; that was not built.

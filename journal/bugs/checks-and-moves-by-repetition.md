@@ -12,3 +12,5 @@ mount used `ESTALE` to make the kernel repeat a call, which it does only once, a
 | A hidden caller's racing rename got `ESTALE` | `rename_has_one_winner_and_no_exchange_is_lost` |
 | A change waited for `lease_term` with the directory lock | `changed_names_are_invalidated_while_the_directory_stays_locked` |
 | A hidden caller's `stat` missed mapped stores after a `chmod` | `permissions_and_blocks_of_a_mapped_file_follow_the_other_mount_needs_root`, in the isolation profiles |
+
+With the processes of release 0.3.0, the test of the copy-up fails with `ESTALE`.

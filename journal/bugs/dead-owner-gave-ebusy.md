@@ -10,7 +10,8 @@ that refusal on.
 still fail at once, since a capture would keep its other directories frozen.
 
 **Cost.** Such a call holds its directory's kernel lock meanwhile, so other changes of that directory on that mount wait too. That
-blocked `tree take-over` in the first version, which now sends its command through the parent directory.
+blocked `tree take-over` in the first version, because a mutating command takes that lock. Sending it through the parent directory failed
+for the same reason, as an independent test showed. It now first ends a silent owner's ownership with a command that takes no lock.
 
 **Tests.** `calls_in_the_tree_of_a_dead_owner_succeed` is the former expected failure. Three tests that expected `EBUSY` now expect a call
 that stays pending. The workload `owned-trees` takes a tree over after a wait instead of a refusal, and accepts no refusal at its end.

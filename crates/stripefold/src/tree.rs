@@ -9,8 +9,8 @@ use anyhow::{Context, Result};
 use indicatif::{ProgressBar, ProgressFinish, ProgressStyle};
 use nix::unistd::{Group, User};
 use stripefold_fuse::commands::{
-    ChangeOwnership, CloneTree, CloneTreeWithOptions, CommandChannel, Progress, RemoveTree,
-    TakeOverSubdirectory,
+    ChangeOwnership, CloneTree, CloneTreeWithOptions, CommandChannel, EndSilentOwnership, Progress,
+    RemoveTree,
 };
 use stripefold_protocol::Name;
 use stripefold_protocol::metadata::OwnershipChange;
@@ -57,9 +57,11 @@ impl TreeCommand {
                 .with_context(|| format!("cannot clone {source:?} to {target:?}")),
             Self::Own { path } => change_ownership(&path, OwnershipChange::Own),
             Self::Release { path } => change_ownership(&path, OwnershipChange::Release),
-            // The second way also works for a mount's root and an earlier release, and names the error.
-            Self::TakeOver { path } => take_over_through_parent(&path)
-                .or_else(|_| change_ownership(&path, OwnershipChange::TakeOver)),
+            Self::TakeOver { path } => {
+                // The next command names the error, and also works with a mount of an earlier release.
+                drop(end_silent_ownership(&path));
+                change_ownership(&path, OwnershipChange::TakeOver)
+            }
             Self::Import { source, target } => {
                 crate::import::import_tree(&resolve_snapshot_path(&source)?, &target)
             }
@@ -125,11 +127,9 @@ fn send_clone_command(
     result.map_err(|error| add_refused_path(error, &reference.path))
 }
 
-fn take_over_through_parent(path: &Path) -> Result<()> {
+fn end_silent_ownership(path: &Path) -> Result<()> {
     rustix::fs::access(path, rustix::fs::Access::WRITE_OK)?;
-    let tree = CommandChannel::open_directory(path)?;
-    let parent = CommandChannel::open_directory(&path.join(".."))?;
-    parent.run_command(&TakeOverSubdirectory(tree.get_token()), drop)
+    CommandChannel::open_directory(path)?.run_command(&EndSilentOwnership, drop)
 }
 
 pub(crate) fn change_ownership(path: &Path, change: OwnershipChange) -> Result<()> {

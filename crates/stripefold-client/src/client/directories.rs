@@ -204,6 +204,11 @@ impl Client {
         self.0.metadata.change_ownership(directory, change).await
     }
 
+    /// True if the calls in `directory` wait for an owner whose term has ended.
+    pub async fn has_silent_owner(&self, directory: InodeId) -> bool {
+        self.0.metadata.has_silent_owner(directory).await
+    }
+
     pub fn release_directory(&self, handle: DirectoryHandle) {
         self.0.metadata.kernel_pins.remove_directory(handle.0);
         drop(self.0.directory_handles.remove(handle.0));

@@ -3,8 +3,8 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use stripefold_protocol::metadata::{LeaseKey, Operation, OwnershipChange};
-use stripefold_protocol::{Errno, Error, InodeId, Result, ShardId};
+use stripefold_protocol::metadata::{LeaseKey, Lookup, Operation, OwnershipChange};
+use stripefold_protocol::{Errno, Error, InodeId, Name, Result, ShardId};
 
 use super::Metadata;
 use crate::abandonment::is_call_abandoned;
@@ -39,6 +39,13 @@ impl Metadata {
             _ => {}
         }
         result.map(drop)
+    }
+
+    pub async fn has_silent_owner(self: &Arc<Self>, directory: InodeId) -> bool {
+        let (shard, cache) = (directory.get_shard(), self.get_cache_id());
+        let name = Name::new(b"any").expect("the name is valid");
+        let request = Lookup { shard, directory, name, cache, is_prefetch: false };
+        matches!(self.query_shard(shard, &request).await, Err(Error::Posix(Errno::Busy)))
     }
 
     /// Repeats `attempt` while a silent owner makes it fail with `Busy`. That ends when the owner returns,

@@ -31,7 +31,7 @@ pub use self::import::{ImportTree, RecordDecoder};
 pub use self::inspection::{InspectLayer, ReleaseLayer};
 pub use self::job_guards::{EndJobGuard, StartJobGuard};
 pub use self::messages::{DirectoryToken, Progress};
-pub use self::ownership::{ChangeOwnership, TakeOverSubdirectory};
+pub use self::ownership::{ChangeOwnership, EndSilentOwnership};
 pub use self::publication::RenameOwnDirectory;
 pub use self::refusal::Refusal;
 pub use self::removal::RemoveTree;
@@ -70,7 +70,7 @@ fn register_commands(server: &mut CommandServer) {
     server.register_command::<ListScheduleFailures>();
     server.register_command::<SetSnapshotSchedule>();
     server.register_command::<ChangeOwnership>();
-    server.register_command::<TakeOverSubdirectory>();
+    server.register_command::<EndSilentOwnership>();
     server.register_command::<RemoveTree>();
     server.register_command::<RestartMount>();
     server.register_command::<ListArguments>();

@@ -3,9 +3,9 @@
 use anyhow::{Result, bail, ensure};
 use serde::{Deserialize, Serialize};
 use stripefold_protocol::metadata::OwnershipChange;
-use stripefold_protocol::{Errno, Error, InodeId, STICKY_BIT, WRITE_ACCESS};
+use stripefold_protocol::{Errno, Error, STICKY_BIT, WRITE_ACCESS};
 
-use super::{CommandContext, DirectoryToken, MountCommand};
+use super::{CommandContext, MountCommand};
 
 #[derive(Serialize, Deserialize)]
 pub struct ChangeOwnership(pub OwnershipChange);
@@ -16,42 +16,39 @@ impl MountCommand for ChangeOwnership {
     const IS_MUTATING: bool = true;
 
     async fn execute(self, context: &CommandContext) -> Result<()> {
-        change_ownership(context, context.directory, self.0).await
+        change_ownership(context, self.0).await
     }
 }
 
-/// Takes a subdirectory over. A mutating command needs the kernel's lock of its directory, and a call
-/// that waits for a silent owner can hold that of the tree.
+/// Precedes a takeover. A mutating command needs the kernel's lock of its directory, which a call that
+/// waits for a silent owner can hold. This one only does early what `session_timeout` would do.
 #[derive(Serialize, Deserialize)]
-pub struct TakeOverSubdirectory(pub DirectoryToken);
+pub struct EndSilentOwnership;
 
-impl MountCommand for TakeOverSubdirectory {
+impl MountCommand for EndSilentOwnership {
     type Reply = ();
-    const NAME: &'static str = "take-over-subdirectory";
-    const IS_MUTATING: bool = true;
+    const NAME: &'static str = "end-silent-ownership";
+    const IS_MUTATING: bool = false;
 
     async fn execute(self, context: &CommandContext) -> Result<()> {
-        let id = context.resolve_token(self.0).await?;
-        let parent = context.client.get_attributes(id).await?.inode.parent;
-        ensure!(parent == context.directory, "directory {id} is not in {}", context.directory);
-        change_ownership(context, id, OwnershipChange::TakeOver).await
+        if context.client.has_silent_owner(context.directory).await {
+            change_ownership(context, OwnershipChange::TakeOver).await?;
+            change_ownership(context, OwnershipChange::Release).await?;
+        }
+        Ok(())
     }
 }
 
-async fn change_ownership(
-    context: &CommandContext,
-    id: InodeId,
-    change: OwnershipChange,
-) -> Result<()> {
+async fn change_ownership(context: &CommandContext, change: OwnershipChange) -> Result<()> {
     ensure!(!matches!(change, OwnershipChange::Reclaim(_)), "only the mount reclaims a tree");
-    let directory = context.check_access(id, WRITE_ACCESS).await?;
+    let directory = context.check_access(context.directory, WRITE_ACCESS).await?;
     directory.check_writable()?;
     ensure!(
         directory.mode & STICKY_BIT == 0 || context.credentials.is_owner(directory.uid),
         "the directory is sticky and belongs to uid {}",
         directory.uid
     );
-    match context.client.change_ownership(id, change).await {
+    match context.client.change_ownership(context.directory, change).await {
         Err(Error::Posix(Errno::Busy)) => bail!(
             "another mount owns it or a directory above it; run `stripefold tree take-over` on that directory"
         ),

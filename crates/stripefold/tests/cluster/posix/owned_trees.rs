@@ -57,13 +57,19 @@ fn calls_in_the_tree_of_a_silent_owner_wait_until_a_takeover() {
     fs::create_dir(&a).unwrap();
     run_command(&mut build_tree_command("own", &a));
     save_file(a.join("saved"), "saved").unwrap();
+    save_file(a.join("output"), "output").unwrap();
+    fs::rename(a.join("output"), a.with_file_name("published")).unwrap();
     cluster.pause_process("mount-0");
-    let lock = b.join("lock");
+    // These calls hold the kernel's locks of the tree and of its parent.
+    let (lock, published) = (b.join("lock"), b.with_file_name("published"));
+    b.metadata().unwrap();
+    let reader = std::thread::spawn(|| fs::read_to_string(published));
     let creator = std::thread::spawn(|| File::create_new(lock));
     std::thread::sleep(std::time::Duration::from_secs(4));
     assert!(!creator.is_finished(), "{:?}", creator.join());
     run_command(&mut build_tree_command("take-over", &b));
     creator.join().unwrap().unwrap();
+    assert_eq!(reader.join().unwrap().unwrap(), "output");
     assert_eq!(fs::read_to_string(b.join("saved")).unwrap(), "saved");
     save_file(b.join("new"), "new").unwrap();
     cluster.resume_process("mount-0");

@@ -114,15 +114,11 @@ impl MountFiles {
 }
 
 impl KernelFiles for MountFiles {
-    fn write_back_pages(&self) -> BoxFuture<'static, ()> {
+    fn write_back_pages(&self) -> BoxFuture<'static, Result<()>> {
         let adapter = self.0.upgrade();
         Box::pin(async move {
-            let Some(adapter) = adapter else { return };
-            for inode in adapter.client.list_mapped_files() {
-                if let Err(error) = adapter.write_back_mappings(inode).await {
-                    tracing::debug!(%inode, %error, "cannot write back mapped pages");
-                }
-            }
+            let Some(adapter) = adapter else { return Ok(()) };
+            adapter.client.write_back_files(|inode| adapter.write_back_mappings(inode)).await
         })
     }
 
@@ -131,10 +127,6 @@ impl KernelFiles for MountFiles {
             let id = adapter.coherence.get_kernel_id(inode);
             adapter.kernel_permissions.0.lock().contains_key(&id)
         })
-    }
-
-    fn can_have_dirty_pages(&self) -> bool {
-        self.0.upgrade().is_some_and(|adapter| !adapter.client.list_mapped_files().is_empty())
     }
 
     fn wait_for_releases(&self, inode: InodeId) -> BoxFuture<'static, ()> {

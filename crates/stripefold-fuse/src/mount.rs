@@ -119,10 +119,7 @@ impl Mount {
     /// Passes the stores to all mappings to the client.
     pub async fn write_back_mappings(&self) -> stripefold_protocol::Result<()> {
         let adapter = &self.handover.adapter;
-        for inode in adapter.client.list_mappable_files() {
-            adapter.write_back_mappings(inode).await?;
-        }
-        Ok(())
+        adapter.client.write_back_files(|inode| adapter.write_back_mappings(inode)).await
     }
 
     pub fn get_handover(&self) -> Handover {

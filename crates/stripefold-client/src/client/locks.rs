@@ -86,6 +86,7 @@ impl Client {
     /// Call before the write-back of `length` bytes of a shared mapping. Fails if another client
     /// has modified them through its own mapping, under a lock that did not exclude this one.
     pub async fn check_mapped_write(&self, inode: InodeId, offset: u64, length: u64) -> Result<()> {
+        self.0.locks.write_back_count.fetch_add(1, SeqCst);
         let Some(locks) = self.0.locks.find_inode(inode) else { return Ok(()) };
         let result = locks.claim_mapped_range(offset, offset + length.saturating_sub(1)).await;
         result.inspect_err(|_| self.0.metadata.page_cache.discard_version(inode))

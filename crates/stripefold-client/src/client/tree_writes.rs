@@ -3,12 +3,27 @@
 use std::sync::Arc;
 
 use futures::future::join_all;
+use futures::{StreamExt, stream};
 use stripefold_protocol::{Error, InodeId, Result};
+use tokio::sync::Semaphore;
 
 use super::Client;
 use crate::WriteWatch;
 
+/// Each write-back of a file needs a thread.
+const MAX_CONCURRENT_WRITE_BACKS: usize = 32;
+
 impl Client {
+    /// Runs `write_back_mappings` for each file that can have dirty pages, also after a failure.
+    pub async fn write_back_files<F: Future<Output = Result<()>>>(
+        &self,
+        write_back_mappings: impl Fn(InodeId) -> F,
+    ) -> Result<()> {
+        let write_backs = stream::iter(self.list_mapped_files()).map(write_back_mappings);
+        let results = write_backs.buffer_unordered(MAX_CONCURRENT_WRITE_BACKS);
+        results.fold(Ok(()), |first, next| async { first.and(next) }).await
+    }
+
     /// `first_loss` continues the watch of a previous process.
     pub fn watch_writes(&self, root: InodeId, first_loss: Option<Error>) -> Arc<WriteWatch> {
         self.0.files.watch_writes(root, first_loss)
@@ -21,16 +36,18 @@ impl Client {
         watch: &WriteWatch,
         write_back_mappings: impl Fn(InodeId) -> F,
     ) -> Result<()> {
-        let open_inodes = self.0.open_inodes.list_all().into_iter().map(|inode| inode.id);
         let mut inodes = self.0.files.list_dirty_inodes();
-        inodes.extend(open_inodes.filter(|inode| self.find_mapped_size(*inode).is_some()));
+        inodes.extend(self.list_mapped_files());
         inodes.sort_unstable();
         inodes.dedup();
         let write_back_mappings = &write_back_mappings;
+        let permits = &Semaphore::new(MAX_CONCURRENT_WRITE_BACKS);
         let commit_file = |inode| async move {
             let ancestors = self.0.metadata.list_file_ancestors(inode).await;
             if ancestors.map_or(true, |ids| ids.contains(&watch.root)) {
+                let permit = permits.acquire().await;
                 write_back_mappings(inode).await?;
+                drop(permit);
                 // The watch reports a failure unless the change's caller still waits for it.
                 drop(self.0.files.commit(inode).await);
             }

@@ -1,5 +1,6 @@
 //! Takes and tests locks.
 
+use std::pin::pin;
 use std::sync::Arc;
 
 use stripefold_platform::Instant;
@@ -17,6 +18,9 @@ use crate::FileHandle;
 use crate::continuation::Continuation;
 use crate::data::OpenFile;
 use crate::metadata::Session;
+
+/// Bounds the wait of a non-blocking request for a full write buffer on a slow link.
+const MAX_TIMEOUT_COUNT: u32 = 8;
 
 /// A position in the inode's queue. Dropping it withdraws the request, which then had no effect.
 struct QueuedRequest<'a> {
@@ -157,20 +161,30 @@ impl InodeLocks {
                 }
             }
         };
-        match kind {
-            LockRequestKind::Wait => attempts.await,
-            _ => {
-                metadata
-                    .get_runtime()
-                    .run_until(metadata.create_mutation_deadline(), attempts)
-                    .await?
+        if kind == LockRequestKind::Wait {
+            return attempts.await;
+        }
+        let (runtime, mut attempts) = (metadata.get_runtime(), pin!(attempts));
+        let (start, mut deadline) = (runtime.now(), metadata.create_mutation_deadline());
+        let max_deadline = start + (deadline - start) * MAX_TIMEOUT_COUNT;
+        loop {
+            if let Ok(result) = runtime.run_until(deadline, &mut attempts).await {
+                return result;
+            }
+            // While the shard answers, the request waits for the last holder to save its changes.
+            deadline = self.find_term_end().ok_or(Error::Timeout)?.min(max_deadline);
+            if deadline <= runtime.now() {
+                return Err(Error::Timeout);
             }
         }
     }
 
+    fn find_term_end(&self) -> Option<Instant> {
+        self.state.lock().session.as_ref().map(|session| session.get_term_end())
+    }
+
     fn has_term(&self) -> bool {
-        let now = self.locks.metadata.get_runtime().now();
-        self.state.lock().session.as_ref().is_some_and(|session| now < session.get_term_end())
+        self.find_term_end().is_some_and(|end| self.locks.metadata.get_runtime().now() < end)
     }
 
     async fn find_local_conflict(&self, lock: &FileLock) -> Option<FileLock> {

@@ -32,13 +32,10 @@ use crate::striped::Striped;
 /// What locks and pins need from the layer above the client, which is the kernel in a mount.
 pub trait KernelFiles: Send + Sync + 'static {
     /// Completes once the client has received the earlier stores to all shared mappings.
-    fn write_back_pages(&self) -> BoxFuture<'static, ()>;
+    fn write_back_pages(&self) -> BoxFuture<'static, Result<()>>;
 
     /// True until the kernel has forgotten `inode`.
     fn has_inode(&self, inode: InodeId) -> bool;
-
-    /// True if a shared mapping can have stores that the client has not received.
-    fn can_have_dirty_pages(&self) -> bool;
 
     /// Completes once the client has received the release of each handle of `inode` whose last
     /// descriptor is closed by now.
@@ -57,6 +54,8 @@ pub(crate) struct Locks {
     last_saves: tokio::sync::Mutex<[u64; 2]>,
     started_save_count: AtomicU64,
     pub grant_count: AtomicU64,
+    /// Counts the kernel's write-backs of dirty pages.
+    pub write_back_count: AtomicU64,
     /// No grant shrinks while this is held for writing.
     pub return_gate: Arc<tokio::sync::RwLock<()>>,
 }
@@ -72,7 +71,7 @@ pub(crate) struct InodeLocks {
 impl Locks {
     pub fn new(metadata: Arc<Metadata>, files: Files) -> Arc<Self> {
         let (kernel, inodes, polled_sessions, return_gate) = Default::default();
-        let (last_saves, started_save_count, grant_count) = Default::default();
+        let (last_saves, started_save_count, grant_count, write_back_count) = Default::default();
         let locks = Arc::new(Self {
             metadata,
             files,
@@ -82,6 +81,7 @@ impl Locks {
             last_saves,
             started_save_count,
             grant_count,
+            write_back_count,
             return_gate,
         });
         locks.metadata.spawn_background(locks.clone().reclaim_expired_locks());
@@ -145,7 +145,7 @@ impl InodeLocks {
             state.dependency = None;
         }
         if state.advance(now) {
-            metadata.spawn_background(self.clone().run_return());
+            metadata.spawn_background(self.clone().run_return(None));
         }
         result
     }

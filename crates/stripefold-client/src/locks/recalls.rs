@@ -57,7 +57,8 @@ impl Locks {
         }
         let number = self.started_save_count.fetch_add(1, SeqCst) + 1;
         if let Some(kernel) = self.kernel.get().filter(|_| includes_mappings) {
-            kernel.write_back_pages().await;
+            // It fails only after the unmount.
+            drop(kernel.write_back_pages().await);
         }
         // The handles of a file report its failure.
         drop(self.files.flush_all().await);
@@ -96,7 +97,7 @@ impl InodeLocks {
             state.join_session(session);
             state.return_count += 1;
         });
-        self.return_grant(recall.index).await;
+        self.return_grant(recall.index, None).await;
         self.update(|state| {
             recall.demand.into_iter().for_each(|lock| state.add_demand(lock, runtime.now()));
             state.return_count -= 1;
@@ -112,13 +113,14 @@ impl InodeLocks {
             let last_request_id = self.state.lock().last_request_id;
             self.locks.metadata.require_term(self.id.get_shard());
             self.locks.metadata.get_runtime().sleep(IDLE_INTERVAL.get_value()).await;
+            let saved_locks = self.save_before_return(last_request_id).await;
             let is_idle = self.update(|state| {
                 let is_idle = state.last_request_id == last_request_id;
                 state.return_count += usize::from(is_idle);
                 is_idle
             });
             if is_idle {
-                self.clone().run_return().await;
+                self.clone().run_return(saved_locks).await;
             }
             let mut inodes = self.locks.inodes.lock(self.id.0);
             if Arc::strong_count(&self) == 1 && self.state.lock().is_unused() {
@@ -128,17 +130,34 @@ impl InodeLocks {
         }
     }
 
+    /// A save can take long, and a counted return admits no request. So this saves ahead of an idle
+    /// return, and returns the locks that were in use at its start.
+    async fn save_before_return(&self, last_request_id: u64) -> Option<Vec<FileLock>> {
+        let (kept, has_exclusive_lock) = {
+            let state = self.state.lock();
+            let is_idle = state.last_request_id == last_request_id && state.requests.is_empty();
+            let kept = (is_idle && state.dependency.is_some()).then(|| state.list_kept_locks());
+            (kept.filter(|kept| *kept != state.grant.locks)?, state.has_exclusive_grant())
+        };
+        self.locks.save_changes(has_exclusive_lock).await.ok().map(|()| kept)
+    }
+
     /// Runs a return that is counted in the state.
-    pub(super) async fn run_return(self: Arc<Self>) {
-        self.return_grant(0).await;
+    pub(super) async fn run_return(self: Arc<Self>, saved_locks: Option<Vec<FileLock>>) {
+        self.return_grant(0, saved_locks).await;
         self.update(|state| state.return_count -= 1);
     }
 
     /// Reduces the grant, whose index is at least `min_index`, to the locks that are in use. Retries
-    /// as long as the session lives, because nothing else would free the rest.
-    async fn return_grant(self: &Arc<Self>, mut min_index: u64) {
+    /// as long as the session lives, because nothing else would free the rest. It needs no save
+    /// while exactly `saved_locks` are in use.
+    async fn return_grant(
+        self: &Arc<Self>,
+        mut min_index: u64,
+        mut saved_locks: Option<Vec<FileLock>>,
+    ) {
         let _returning = self.returning.lock().await;
-        let _permit = self.locks.return_gate.read().await;
+        let mut permit = None;
         let (metadata, mut backoff) = (&self.locks.metadata, Backoff::FOREGROUND);
         // The shard can have applied a failed attempt, so the known grant is no longer usable.
         let mut is_in_doubt = false;
@@ -153,22 +172,34 @@ impl InodeLocks {
                 if kept == *locks && *index >= min_index && !is_in_doubt {
                     return;
                 }
+                let needs_save = state.dependency.is_some() && saved_locks.as_ref() != Some(&kept);
                 let request = ReturnLocks {
                     session: session.get_handle(),
                     inode: self.id,
                     index: *index,
                     kept,
                 };
-                (session, request, state.dependency.is_some())
+                (session, request, needs_save)
             };
-            match self.send_return(&session, &request, needs_save).await {
+            let attempt = async {
+                if needs_save {
+                    let has_exclusive_lock = self.state.lock().has_exclusive_grant();
+                    self.locks.save_changes(has_exclusive_lock).await?;
+                }
+                // A restart does not wait for the save, which the next process repeats.
+                if permit.is_none() {
+                    permit = Some(self.locks.return_gate.read().await);
+                }
+                self.send_return(&session, &request).await
+            };
+            match attempt.await {
                 Ok(grant) => {
                     let is_applied = grant.locks == request.kept;
                     self.adopt_grant(&session, grant);
                     if is_applied {
                         return;
                     }
-                    (min_index, is_in_doubt) = (0, false);
+                    (min_index, is_in_doubt, saved_locks) = (0, false, None);
                 }
                 Err(Error::SessionExpired) => return,
                 Err(_) => {
@@ -179,26 +210,19 @@ impl InodeLocks {
         }
     }
 
-    /// With `needs_save`, the next holder sees this client's changes so far in all files.
+    /// The changes under the returned locks must be saved.
     async fn send_return(
         self: &Arc<Self>,
         session: &Arc<Session>,
         request: &ReturnLocks,
-        needs_save: bool,
     ) -> Result<LockGrant> {
-        let locks = &self.locks;
-        if needs_save {
-            let has_exclusive_lock =
-                self.state.lock().grant.locks.iter().any(FileLock::is_exclusive);
-            locks.save_changes(has_exclusive_lock).await?;
-            // A reclaim would fail if the shard applies this request and its reply is lost.
-            self.update(|state| {
-                let is_unchanged = state.has_session(session) && state.grant.index == request.index;
-                if is_unchanged && request.kept.is_empty() && state.is_unlocked_before_expiry() {
-                    state.dependency = None;
-                }
-            });
-        }
-        locks.call_shard(request.session, request, Duration::ZERO).await
+        // A reclaim would fail if the shard applies this request and its reply is lost.
+        self.update(|state| {
+            let is_unchanged = state.has_session(session) && state.grant.index == request.index;
+            if is_unchanged && request.kept.is_empty() && state.is_unlocked_before_expiry() {
+                state.dependency = None;
+            }
+        });
+        self.locks.call_shard(request.session, request, Duration::ZERO).await
     }
 }

@@ -87,6 +87,10 @@ impl LockState {
         lock.is_covered_by(&self.grant.locks) && !self.has_expired_session()
     }
 
+    pub fn has_exclusive_grant(&self) -> bool {
+        self.grant.locks.iter().any(FileLock::is_exclusive)
+    }
+
     pub fn is_unused(&self) -> bool {
         self.held.is_empty() && self.grant.locks.is_empty()
     }

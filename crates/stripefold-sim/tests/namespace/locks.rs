@@ -234,6 +234,65 @@ fn holder_keeps_a_lock_that_nobody_took_after_its_session() {
     });
 }
 
+/// Returns true if a paused holder of bytes 0 and 1 is fenced after another mount has locked `taken_byte`.
+fn is_holder_of_widened_grant_fenced(taken_byte: u64) -> bool {
+    let mut is_fenced = false;
+    run_default_scenario(async |scenario @ Scenario { a, b, .. }| {
+        let (holder, other) = open_on_both(scenario).await;
+        let create_lock = |byte| FileLock::for_range(LockMode::Exclusive, byte, byte);
+        for byte in [0, 1] {
+            a.client.set_lock(holder.handle, create_lock(byte)).await.unwrap();
+        }
+        a.client.write(holder.handle, 0, b"a").await.unwrap();
+        let unlock = create_lock(1).with_mode(LockMode::Unlocked);
+        a.client.set_lock(holder.handle, unlock).await.unwrap();
+        a.machine.pause();
+        b.client.wait_for_lock(other.handle, create_lock(taken_byte)).await.unwrap();
+        a.machine.resume();
+        is_fenced = a.client.fsync(holder.handle).await.is_err();
+        assert_eq!(b.read_file(holder.inode).await.unwrap() == "a", !is_fenced);
+        b.client.set_lock(other.handle, create_lock(2000)).await.unwrap();
+    });
+    is_fenced
+}
+
+#[test]
+fn lock_of_a_held_or_unsaved_range_fences_the_holder_of_a_widened_grant() {
+    assert_eq!([0, 1].map(is_holder_of_widened_grant_fenced), [true; 2]);
+}
+
+#[test]
+#[should_panic(expected = "a lock of an unused range has fenced the holder")]
+fn known_issue_lock_of_an_unused_range_fences_no_holder_of_a_widened_grant() {
+    assert!(
+        !is_holder_of_widened_grant_fenced(1000),
+        "a lock of an unused range has fenced the holder"
+    );
+}
+
+#[test]
+fn free_lock_is_granted_while_its_last_holder_saves_other_files() {
+    let configure = |settings: &mut Settings| settings.request_timeout = Duration::from_secs(5);
+    run_scenario(1, configure, async |scenario @ Scenario { cluster, a, b }| {
+        let (output, (holder, successor)) =
+            (open_journal(scenario).await, open_on_both(scenario).await);
+        let lock = create_lock(&holder, LockClass::Flock, LockMode::Exclusive);
+        cluster.get_world().get_network().set_link_rate(&a.machine, 2 << 20);
+        for index in 0..48 {
+            a.client.write(output.handle, index << 20, &[1; 1 << 20]).await.unwrap();
+        }
+        for _ in 0..2 {
+            let (result, duration) =
+                scenario.measure_duration(a.client.set_lock(holder.handle, lock)).await;
+            assert!(result.is_ok() && duration < LEASE_TERM, "{result:?} after {duration:?}");
+            a.client.set_lock(holder.handle, lock.with_mode(LockMode::Unlocked)).await.unwrap();
+            scenario.sleep(Duration::from_secs(2)).await;
+        }
+        b.client.set_lock(successor.handle, lock).await.unwrap();
+        assert_eq!(b.get_attributes(output.inode).await.unwrap().size, 48 << 20);
+    });
+}
+
 #[test]
 fn reply_that_arrives_during_a_pause_of_a_holder_is_used() {
     let mut applied_count = 0;

@@ -287,6 +287,59 @@ fn store_to_a_mapping_does_not_bypass_a_lost_lock() {
 }
 
 #[test]
+fn lock_that_passes_after_its_unlock_fences_only_a_mount_with_dirty_pages() {
+    for has_dirty_page in [false, true] {
+        let cluster = TestCluster::configure()
+            .with_setting("session_timeout=3s")
+            .with_setting("lease_term=1s")
+            .start();
+        let [a, b] = cluster.get_mounts();
+        run_script(&a, "touch lock; echo -n old > data");
+        let (lock, data) = (open_read_write(a.join("lock")), open_read_write(a.join("data")));
+        let mapping = SharedMapping::new(&data, 3, true).unwrap();
+        data.read_exact_at(&mut [0; 3], 0).unwrap();
+        lock.lock().unwrap();
+        if has_dirty_page {
+            mapping.store_bytes(0, b"new");
+        }
+        lock.unlock().unwrap();
+        cluster.pause_process("mount-0");
+        open_read_write(b.join("lock")).lock().unwrap();
+        // An idle return can have saved the store before the pause.
+        let contents = fs::read(b.join("data")).unwrap();
+        cluster.resume_process("mount-0");
+        let is_fenced = fs::create_dir(a.join("done")).is_err();
+        assert_eq!(is_fenced, has_dirty_page && contents == b"old");
+        assert_eq!(data.sync_all().is_err(), is_fenced);
+        assert_eq!(fs::read(b.join("data")).unwrap(), contents);
+    }
+}
+
+#[test]
+fn restart_during_a_lock_return_saves_all_mappings_needs_linux_6_9() {
+    let cluster = TestCluster::start();
+    let [a, b] = cluster.get_mounts();
+    run_script(&a, "touch lock; for i in {0..399}; do echo -n 0 > $i; done");
+    let files = Vec::from_iter((0..400).map(|index| open_read_write(a.join(index.to_string()))));
+    let mappings =
+        Vec::from_iter(files.iter().map(|file| SharedMapping::new(file, 1, true).unwrap()));
+    let [holder, successor] = [&a, &b].map(|mount| open_read_write(mount.join("lock")));
+    for contents in [b"1", b"2", b"3"] {
+        holder.lock().unwrap();
+        mappings.iter().for_each(|mapping| mapping.store_bytes(0, contents));
+        holder.unlock().unwrap();
+        thread::scope(|scope| {
+            scope.spawn(|| successor.lock().unwrap());
+            run_command(Command::new(EXECUTABLE).arg("restart-mount").arg(&a));
+        });
+        for index in 0..files.len() {
+            assert_eq!(fs::read(b.join(index.to_string())).unwrap(), contents, "file {index}");
+        }
+        successor.unlock().unwrap();
+    }
+}
+
+#[test]
 fn restart_ends_no_fence_under_a_running_job_needs_linux_6_9() {
     let cluster = TestCluster::configure()
         .with_setting("session_timeout=3s")

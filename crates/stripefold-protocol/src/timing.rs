@@ -82,15 +82,11 @@ pub const CREDIT_LIFETIME: Duration = Duration::from_secs(1);
 pub const CREDIT_RETENTION: Duration =
     CREDIT_LIFETIME.saturating_add(MAX_COMMIT_DELAY).saturating_add(MAX_USAGE_DELAY);
 
-/// The promised bound on the lag of a hot directory's link count.
-const MAX_LINK_COUNT_LAG: Duration = Duration::from_secs(1);
 /// A shard reports a directory as hot for this long after its last change.
 pub const SHARD_HOT_PERIOD: Duration = Duration::from_millis(200);
-/// A client caches that report for this long.
-pub const CLIENT_HOT_PERIOD: Duration = Duration::from_millis(400);
-/// The rest of the lag, within which a partition sends its summary to the directory's shard.
-pub const SUMMARY_INTERVAL: Duration =
-    MAX_LINK_COUNT_LAG.saturating_sub(SHARD_HOT_PERIOD).saturating_sub(CLIENT_HOT_PERIOD);
+/// A partition sends its summary to the directory's shard within this time. Mounts before 0.4.0 take a
+/// hot directory's link count from there.
+pub const SUMMARY_INTERVAL: Duration = Duration::from_millis(400);
 
 /// How long a node caches a directory's parent to check a certificate's scope. A move of that directory
 /// therefore waits for this long if the node does not confirm the invalidation.

@@ -4,13 +4,13 @@ use std::sync::Arc;
 
 use stripefold_platform::Instant;
 use stripefold_protocol::metadata::{EntryChange, LeaseKey, PartitionAttributes};
-use stripefold_protocol::timing::{CLIENT_HOT_PERIOD, Tunable};
+use stripefold_protocol::timing::Tunable;
 use stripefold_protocol::{Inode, InodeId, Timestamp};
 
 use super::{CacheRequest, ShardCache};
 use crate::{AttributeReply, Validity};
 
-/// From this age on, a use of the directory repeats that request in the background.
+/// From this age on, a path walk can repeat the request for times in the background.
 const HOT_REFRESH_AGE: Tunable = Tunable::from_millis(250);
 /// Path walks need no times, so they pay for each request for times in advance.
 const WALKS_PER_REPORT: usize = 4;
@@ -22,10 +22,7 @@ pub(super) struct DirectoryState {
     own_change_time: Timestamp,
     /// The index of the last own change of the subdirectory count.
     min_index: u64,
-    /// Under the `Attributes` key, when the request was sent that found the directory hot.
-    hot_time: Option<Instant>,
-    is_refreshing: bool,
-    /// The earliest time at which a call that needs no times causes that request.
+    /// Under the `Attributes` key, the earliest time at which a call that needs no times causes a request for them.
     next_refresh_time: Instant,
     /// Those calls since the last such request or own change.
     walk_count: usize,
@@ -109,22 +106,6 @@ impl ShardCache {
         }
     }
 
-    /// The valid mode and owner of a directory that many clients are changing.
-    pub fn find_hot_directory(&mut self, id: InodeId) -> Option<Arc<Inode>> {
-        let inode = self.find_inode(id)?;
-        // That lease is granted only after the changes have stopped.
-        if inode.partitions.is_empty() && self.has_lease(LeaseKey::Contents(id)) {
-            return None;
-        }
-        let state = &mut self.scopes.get_mut(&LeaseKey::Attributes(id))?.directory;
-        let age = Some(self.now - state.hot_time?).filter(|age| *age < CLIENT_HOT_PERIOD)?;
-        if age >= HOT_REFRESH_AGE.get_value() && !std::mem::replace(&mut state.is_refreshing, true)
-        {
-            self.requests.push(CacheRequest::RefreshDirectory(id));
-        }
-        Some(inode)
-    }
-
     /// Asks for the times and their leases in the background once enough path walks have missed them,
     /// so that the kernel can cache the directory again. That takes `report_count` requests.
     pub fn record_walk(&mut self, inode: &Inode, report_count: usize) {
@@ -149,12 +130,8 @@ impl ShardCache {
         }
     }
 
-    /// `hot_time` is that of the request which found the directory hot, if it did.
-    pub fn set_hot_time(&mut self, id: InodeId, hot_time: Option<Instant>) {
-        let state = &mut self.ensure_scope(LeaseKey::Attributes(id)).directory;
-        (state.hot_time, state.is_refreshing) = (hot_time, false);
-        if hot_time.is_some() {
-            self.context.refusals.record_refusal(LeaseKey::Contents(id), self.now);
-        }
+    /// Delays the next background request for the times of `id`, whose leases the shards would refuse.
+    pub fn record_hot_directory(&mut self, id: InodeId) {
+        self.context.refusals.record_refusal(LeaseKey::Contents(id), self.now);
     }
 }

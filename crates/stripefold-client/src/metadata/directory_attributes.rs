@@ -1,7 +1,6 @@
 //! Reads the times and link count of a directory from its partitions.
 //!
-//! A path walk needs only the mode and owner. For other calls, a directory that many clients are
-//! changing has a new time at each call, so that they stay local too.
+//! A path walk needs only the mode and owner, so it stays local while other clients change the entries.
 
 use std::sync::Arc;
 
@@ -58,8 +57,6 @@ impl Metadata {
         if let Some(reply) = self.find_directory(id) {
             return Ok(reply);
         }
-        let find_hot_inode =
-            || self.access_cache(id.get_shard(), |cache| cache.find_hot_directory(id));
         let inode = if !needs_times.await {
             let inode = Box::pin(self.get_parent_inode(id)).await?;
             let is_unknown = |shard: &&ShardId| {
@@ -68,23 +65,19 @@ impl Metadata {
             let report_count = inode.partitions.iter().filter(is_unknown).count();
             self.access_cache(id.get_shard(), |cache| cache.record_walk(&inode, report_count));
             inode
-        } else if let Some(inode) = find_hot_inode() {
-            self.advance_times(inode)
         } else {
-            Box::pin(self.fetch_directory(id)).await?
+            Box::pin(self.fetch_directory(id, true)).await?
         };
         Ok(AttributeReply { inode, validity: Validity::default() })
     }
 
-    fn advance_times(&self, mut inode: Arc<Inode>) -> Arc<Inode> {
-        let (changed, time) = (Arc::make_mut(&mut inode), self.clock.choose_time());
-        (changed.mtime, changed.ctime) = (time, time);
-        inode
-    }
-
-    /// Asks the partitions that are not cached, until all are known or the directory is found hot.
-    pub(super) async fn fetch_directory(self: &Arc<Self>, id: InodeId) -> Result<Arc<Inode>> {
-        let (home_shard, request_time) = (id.get_shard(), self.get_runtime().now());
+    /// Asks the partitions that are not cached. Without `needs_times` it stops once it finds the directory hot.
+    pub(super) async fn fetch_directory(
+        self: &Arc<Self>,
+        id: InodeId,
+        needs_times: bool,
+    ) -> Result<Arc<Inode>> {
+        let home_shard = id.get_shard();
         if let Some(inode) = self.read_unchanged_inode(id).await? {
             return Ok(self.access_cache(home_shard, |cache| cache.overlay_directory(inode)));
         }
@@ -108,11 +101,12 @@ impl Metadata {
                 None => shards.push(shard),
             }
         }
-        // The home shard has the link count of a hot directory. Other requests spread over all shards.
+        // The first batches of all clients spread over the shards.
         let cache_id = self.get_cache_id().0 as u16;
-        shards.sort_by_key(|shard| (*shard != home_shard, shard.0 ^ cache_id));
-        let (mut remaining_shards, mut batch_length) = (&shards[..], FIRST_BATCH_LENGTH);
-        while !remaining_shards.is_empty() && !is_hot(&inode, &reports) {
+        shards.sort_by_key(|shard| shard.0 ^ cache_id);
+        let mut remaining_shards = &shards[..];
+        let mut batch_length = if needs_times { shards.len() } else { FIRST_BATCH_LENGTH };
+        while !remaining_shards.is_empty() && (needs_times || !is_hot(&inode, &reports)) {
             let batch;
             (batch, remaining_shards) =
                 remaining_shards.split_at(batch_length.min(remaining_shards.len()));
@@ -122,18 +116,15 @@ impl Metadata {
             batch_length *= BATCH_GROWTH_FACTOR;
         }
 
-        let hot_time = is_hot(&inode, &reports).then_some(request_time);
-        self.access_cache(home_shard, |cache| {
-            cache.set_hot_time(id, hot_time);
-            cache.request_inode_leases(&inode);
-        });
-        if hot_time.is_some() {
-            return Ok(self.advance_times(inode));
-        }
-        if !inode.partitions.is_empty() {
+        if is_hot(&inode, &reports) {
+            self.access_cache(home_shard, |cache| cache.record_hot_directory(id));
+        } else {
             for &shard in &inode.partitions {
                 self.access_cache(shard, |cache| cache.request_lease(LeaseKey::Contents(id)));
             }
+        }
+        self.access_cache(home_shard, |cache| cache.request_inode_leases(&inode));
+        if !inode.partitions.is_empty() && remaining_shards.is_empty() {
             partitions.extend(reports.iter().map(|report| report.attributes));
             Arc::make_mut(&mut inode).merge_partitions(&partitions);
             self.clock.observe_time(inode.ctime);

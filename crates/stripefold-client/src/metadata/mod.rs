@@ -273,7 +273,9 @@ impl Metadata {
                     CacheRequest::FetchListing(partition) => {
                         metadata.fetch_listing(partition).await
                     }
-                    CacheRequest::RefreshDirectory(id) => drop(metadata.fetch_directory(id).await),
+                    CacheRequest::RefreshDirectory(id) => {
+                        drop(metadata.fetch_directory(id, false).await)
+                    }
                     CacheRequest::MaintainWriteLeases => {
                         metadata.maintain_write_leases(shard).await
                     }

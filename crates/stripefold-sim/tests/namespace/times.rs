@@ -133,13 +133,22 @@ fn hot_directory_keeps_path_walks_local_and_never_looks_unchanged() {
         });
         let walks = async {
             scenario.sleep(PROPAGATION_DELAY).await;
-            let mut mtime = read_times(&scenario.b, directory).await.0;
+            let (mut mtime, mut link_count) = (read_times(&scenario.b, directory).await.0, 2);
             while scenario.now() < end_time {
-                let reply = scenario.b.client.get_attributes(directory).now_or_never();
-                let reply = reply.expect("a path walk waited for a message").unwrap();
-                assert!(reply.inode.mtime > std::mem::replace(&mut mtime, reply.inode.mtime));
+                let walk =
+                    scenario.b.client.get_needed_attributes(directory, std::future::ready(false));
+                let reply = walk.now_or_never().expect("a path walk waited for a message").unwrap();
                 let now = scenario.b.client.get_runtime().now();
                 assert_eq!(reply.validity.get_timeout(now), Duration::ZERO);
+                scenario
+                    .a
+                    .make_directory(directory, &format!("directory-{link_count}"))
+                    .await
+                    .unwrap();
+                link_count += 1;
+                let inode = scenario.b.get_attributes(directory).await.unwrap();
+                assert!(inode.mtime > std::mem::replace(&mut mtime, inode.mtime));
+                assert_eq!(inode.link_count, link_count);
                 scenario.sleep(Duration::from_millis(5)).await;
             }
         };
@@ -267,8 +276,7 @@ fn wrong_clock_at_a_start_of_all_nodes_changes_no_time() {
 }
 
 #[test]
-#[should_panic(expected = "the times have changed without a change")]
-fn known_issue_hot_directory_keeps_its_times_after_its_last_change() {
+fn hot_directory_keeps_its_times_after_its_last_change() {
     run_default_scenario(async |scenario @ Scenario { cluster, a, b }| {
         let directory = create_directory(scenario, SPLIT_ENTRY_COUNTS[0]).await;
         let third = cluster.add_mount("third").await;

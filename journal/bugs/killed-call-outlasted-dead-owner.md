@@ -6,8 +6,14 @@ Another mount took the tree over and saved the file, which then became empty. [T
 **Cause.** A killed caller's operation runs to its end, and that included new attempts for up to two `session_timeout`s.
 
 **Fix.** The mount marks the rest of such an operation, and the wait then ends with the shard's last refusal. That alone did not
-fix the reported case, because an open file commits in a task of its own. So the wait is undone for commits that truncate or punch a hole.
+fix the reported case, because an open file commits in a task of its own. So that task does not wait with a commit that truncates or punches a hole.
+At first those failed with `EBUSY`, as in 0.3.0. Now the call itself repeats them.
 
-**Cost.** Those fail with `EBUSY` as in 0.3.0: `known_issue_truncation_in_the_tree_of_a_dead_owner_succeeds`.
+An independent test of the clients, run by a model, found that the refusal also discarded the buffered writes in the same commit.
+Those are now committed first.
 
-**Tests.** `killed_call_that_waits_for_a_dead_owner_changes_nothing`, `killed_truncation_in_the_tree_of_a_dead_owner_erases_nothing`.
+**Cost.** A truncation or hole after buffered writes takes two commits instead of one.
+
+**Tests.** `killed_call_that_waits_for_a_dead_owner_changes_nothing`, `killed_truncation_in_the_tree_of_a_dead_owner_erases_nothing`,
+`truncation_in_the_tree_of_a_dead_owner_succeeds`, `write_before_a_truncation_or_hole_in_the_tree_of_a_dead_owner_is_saved`,
+`killed_truncation_behind_a_write_in_the_tree_of_a_dead_owner_erases_nothing`.

@@ -7,6 +7,7 @@ use stripefold_protocol::metadata::{AttributeChanges, Effects, FileChange, Opera
 use stripefold_protocol::{Errno, Error, FileKind, Inode, InodeId, MAX_FILE_SIZE, Result};
 
 use super::Client;
+use crate::abandonment::is_call_abandoned;
 use crate::{AttributeReply, Permissions, Validity, get_permissions};
 
 impl Client {
@@ -68,6 +69,19 @@ impl Client {
         size: Option<u64>,
         changes: AttributeChanges,
     ) -> Result<AttributeReply> {
+        let attempt = || self.try_set_attributes(inode, size, changes);
+        match size {
+            Some(_) => Box::pin(self.0.metadata.wait_for_silent_owner(attempt)).await,
+            None => attempt().await,
+        }
+    }
+
+    async fn try_set_attributes(
+        &self,
+        inode: InodeId,
+        size: Option<u64>,
+        changes: AttributeChanges,
+    ) -> Result<AttributeReply> {
         if size > Some(MAX_FILE_SIZE) {
             return Err(Errno::FileTooLarge.into());
         }
@@ -83,7 +97,12 @@ impl Client {
         }
         if let Some(file) = self.0.files.reopen(inode) {
             file.get_overlaid_inode().0.check_writable()?;
-            let change = file.set_attributes(size, changes);
+            let change = async {
+                if size.is_some() {
+                    self.commit_before_erasure(inode).await?;
+                }
+                file.set_attributes(size, changes).await
+            };
             match size.zip(self.0.open_inodes.find(inode)) {
                 Some((size, open)) => {
                     open.padding.run_truncation(self.get_runtime(), size, change).await?
@@ -100,6 +119,17 @@ impl Client {
         let effects = self.0.metadata.mutate(inode.get_shard(), operation).await?;
         size.inspect(|size| self.0.metadata.page_cache.record_min_size(inode, *size));
         Ok(self.create_attribute_reply(take_changed_inode(effects, inode)?))
+    }
+
+    /// Call before a truncation or a hole. A silent owner makes the shard refuse that commit, and each
+    /// buffered write in it would be lost.
+    pub(super) async fn commit_before_erasure(&self, inode: InodeId) -> Result<()> {
+        if !self.0.files.is_dirty(inode) {
+            return Ok(());
+        }
+        self.0.files.commit(inode).await?;
+        // The commit can have waited for that owner, and the next one can have saved the file since.
+        if is_call_abandoned() { Err(Errno::Interrupted.into()) } else { Ok(()) }
     }
 
     pub async fn read_link(&self, inode: InodeId) -> Result<Bytes> {

@@ -123,9 +123,12 @@ impl Client {
         }
         let permission = if options.is_writable { Permission::Write } else { Permission::Read };
         self.get_scope().check_permission(&inode, permission)?;
+        let id = inode.id;
         let file = self.0.files.open(inode);
         if options.should_truncate {
-            file.set_attributes(Some(0), AttributeChanges::default()).await?;
+            Box::pin(self.commit_before_erasure(id)).await?;
+            let truncate = || file.set_attributes(Some(0), AttributeChanges::default());
+            self.0.metadata.wait_for_silent_owner(truncate).await?;
         }
         self.verify_open(self.add_handle(file, options), link_time).await
     }
@@ -288,7 +291,13 @@ impl Client {
         mode: AllocateMode,
     ) -> Result<()> {
         let handle = self.get_writable_handle(handle)?;
-        handle.file.allocate(offset, length, mode).await?;
+        if matches!(mode, AllocateMode::PunchHole | AllocateMode::ZeroRange) {
+            self.commit_before_erasure(handle.inode.id).await?;
+        }
+        self.0
+            .metadata
+            .wait_for_silent_owner(|| handle.file.allocate(offset, length, mode))
+            .await?;
         if matches!(mode, AllocateMode::Extend | AllocateMode::ZeroRange) {
             handle.inode.padding.record_min_size(offset + length);
         }

@@ -113,7 +113,7 @@ impl Metadata {
                 Operation::ChangeOwnership { .. } | Operation::ChangeImage { .. } => {
                     attempt().await
                 }
-                // A file's commits run in a task that cannot tell whether the caller was killed.
+                // The call repeats these, because a file's commit task cannot tell whether it was killed.
                 Operation::Commit { changes, .. } if changes.iter().any(can_erase_data) => {
                     attempt().await
                 }

@@ -50,7 +50,7 @@ impl Metadata {
 
     /// Repeats `attempt` while a silent owner makes it fail with `Busy`. That ends when the owner returns,
     /// with its session, or with a takeover.
-    pub(super) async fn wait_for_silent_owner<T, F: Future<Output = Result<T>>>(
+    pub async fn wait_for_silent_owner<T, F: Future<Output = Result<T>>>(
         &self,
         mut attempt: impl FnMut() -> F,
     ) -> Result<T> {

@@ -2,6 +2,7 @@
 
 use std::pin::pin;
 
+use stripefold_client::AllocateMode;
 use stripefold_protocol::Errno;
 use stripefold_protocol::metadata::{OwnershipChange, RenameMode};
 use stripefold_sim::OpenHandle;
@@ -155,6 +156,8 @@ async fn open_file_of_dead_owner(scenario: &Scenario) -> (InodeId, OpenHandle) {
     let (_, location) = own_tree(scenario).await;
     let inode = a.write_file(&location, b"saved").await.unwrap();
     let file = b.open_for_writing(inode).await.unwrap();
+    // The first write of a file waits for its list of quotas.
+    b.client.write(file.handle, 0, b"s").await.unwrap();
     scenario.sleep(2 * LEASE_TERM).await;
     for index in 0..100 {
         a.write_file(&create_location(location.0, format!("{index}")), b"").await.unwrap();
@@ -176,11 +179,44 @@ fn killed_truncation_in_the_tree_of_a_dead_owner_erases_nothing() {
 }
 
 #[test]
-#[should_panic(expected = "Busy")]
-fn known_issue_truncation_in_the_tree_of_a_dead_owner_succeeds() {
+fn truncation_in_the_tree_of_a_dead_owner_succeeds() {
     run_default_scenario(async |scenario @ Scenario { b, .. }| {
-        let (inode, _file) = open_file_of_dead_owner(scenario).await;
+        let (inode, file) = open_file_of_dead_owner(scenario).await;
         b.client.set_attributes(inode, Some(0), Default::default()).await.unwrap();
+        file.close().await.unwrap();
+        assert_eq!(b.read_file(inode).await.unwrap(), "");
+    });
+}
+
+#[test]
+fn write_before_a_truncation_or_hole_in_the_tree_of_a_dead_owner_is_saved() {
+    for (is_hole, expected) in [(false, "wa"), (true, "wa\0\0d")] {
+        run_default_scenario(async |scenario @ Scenario { b, .. }| {
+            let (inode, file) = open_file_of_dead_owner(scenario).await;
+            b.client.write(file.handle, 0, b"w").await.unwrap();
+            match is_hole {
+                true => {
+                    b.client.allocate(file.handle, 2, 2, AllocateMode::PunchHole).await.unwrap()
+                }
+                false => {
+                    _ = b.client.set_attributes(inode, Some(2), Default::default()).await.unwrap()
+                }
+            }
+            file.close().await.unwrap();
+            assert_eq!(b.read_file(inode).await.unwrap(), expected);
+        });
+    }
+}
+
+#[test]
+fn killed_truncation_behind_a_write_in_the_tree_of_a_dead_owner_erases_nothing() {
+    run_default_scenario(async |scenario @ Scenario { b, .. }| {
+        let (inode, file) = open_file_of_dead_owner(scenario).await;
+        b.client.write(file.handle, 0, b"w").await.unwrap();
+        let call = b.client.set_attributes(inode, Some(0), Default::default());
+        drop(stripefold_client::finish_abandoned_call(call).await);
+        file.close().await.unwrap();
+        assert_eq!(b.read_file(inode).await.unwrap(), "waved");
     });
 }
 
@@ -254,7 +290,8 @@ fn change_in_another_shard_waits_for_a_logged_claim() {
 
 #[test]
 fn loser_of_a_name_saves_no_removal_in_another_shard() {
-    run_default_scenario(async |scenario @ Scenario { a, b, .. }| {
+    let configure = |settings: &mut Settings| settings.unowned_write_back = true;
+    run_scenario(1, configure, async |scenario @ Scenario { a, b, .. }| {
         let (tree, location) = own_tree(scenario).await;
         let top = create_directory_outside_shard(a, tree.get_shard()).await;
         let files = create_files(a, a.make_directory(top, "cache").await.unwrap(), "file", 3).await;

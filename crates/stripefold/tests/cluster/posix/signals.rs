@@ -143,3 +143,21 @@ fn known_issue_fatal_signal_ends_a_call_from_another_pid_namespace_needs_root() 
         Command::new("mkdir").arg(cluster.get_mountpoint(0).join("new")).spawn().unwrap();
     assert!(exits_during_outage(&cluster, &mut child), "the killed process waits for the cluster");
 }
+
+#[test]
+#[should_panic(expected = "the lazy unmount waits for the paused mount")]
+fn known_issue_lazy_unmount_of_a_paused_mount_returns_needs_root_needs_host_needs_linux_6_18() {
+    require_root();
+    let cluster = TestCluster::start();
+    let mountpoint = cluster.get_mountpoint(0);
+    cluster.pause_process("mount-0");
+    let mut unmount =
+        Command::new("umount").args(["-l", "-c", "-i"]).arg(mountpoint).spawn().unwrap();
+    let has_returned = (0..100).any(|_| {
+        thread::sleep(Duration::from_millis(100));
+        unmount.try_wait().unwrap().is_some()
+    });
+    cluster.resume_process("mount-0");
+    assert!(unmount.wait().unwrap().success());
+    assert!(has_returned, "the lazy unmount waits for the paused mount");
+}

@@ -27,5 +27,6 @@ pub use data::{ImageFile, ImageWriter, MIN_SHARED_LENGTH, WriteWatch};
 pub use inspector::{Inspector, PartialResult, describe_blocker, escape_text};
 pub use kernel::{KernelCache, LeaseId, Validity};
 pub use locks::KernelFiles;
+pub use metadata::AbandonedChange;
 pub use quota::QuotaCharge;
 pub use types::*;

@@ -243,6 +243,8 @@ impl Call {
                     reply.send_error(Errno::Interrupted)
                 }
                 None => {
+                    let client = &self.adapter.client;
+                    let _change = self.opcode.can_change().then(|| client.begin_abandoned_change());
                     reply.send_error(Errno::Interrupted);
                     if let (Ok(response), _permit) =
                         stripefold_client::finish_abandoned_call(operation).await

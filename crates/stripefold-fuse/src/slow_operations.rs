@@ -36,6 +36,13 @@ define_operations! {
 }
 
 impl Opcode {
+    /// True if the operation can change a file or a name. Commands do not count.
+    pub fn can_change(self) -> bool {
+        use Opcode::*;
+        matches!(self, Mknod | Mkdir | Symlink | Link | Unlink | Rmdir | Rename | Create | Open)
+            || matches!(self, Setattr | Setxattr | Removexattr | Write | Fallocate | CopyFileRange)
+    }
+
     fn format_label(self) -> String {
         format!("{self:?}").to_lowercase()
     }

@@ -466,8 +466,8 @@ fn add_mutation_routes(routes: &mut Routes<'_>) {
     routes.add(
         |request: &Mutate| request.session.shard,
         |leader, peer, request| async move {
-            let is_disk_full = prepare_mutation(&leader, &request).await?;
-            leader.prefetch(|| Prefetch::list_for_operation(&request.operation)).await;
+            let list_items = || Prefetch::list_for_operation(&request.operation);
+            let is_disk_full = prepare_change(&leader, Some(&request), list_items).await?;
             leader.mutate(peer.certificate_id, is_disk_full, request).await
         },
     );
@@ -476,11 +476,9 @@ fn add_mutation_routes(routes: &mut Routes<'_>) {
         |leader, peer, request| async move {
             check_length("operations", request.operations.len(), MAX_LOG_LENGTH)?;
             leader.disks.record_logged_operations(&request);
-            let is_disk_full = match &request.mutation {
-                Some(mutation) => prepare_mutation(&leader, mutation).await?,
-                None => false,
-            };
-            leader.prefetch(|| Prefetch::list_for_log(&request)).await;
+            let list_items = || Prefetch::list_for_log(&request);
+            let is_disk_full =
+                prepare_change(&leader, request.mutation.as_ref(), list_items).await?;
             leader.apply_log(peer.certificate_id, is_disk_full, request).await
         },
     );
@@ -488,14 +486,15 @@ fn add_mutation_routes(routes: &mut Routes<'_>) {
         |request: &ReplayLog| request.log.session.shard,
         |leader, peer, request| async move {
             check_length("operations", request.log.operations.len(), MAX_LOG_LENGTH)?;
-            leader.prefetch(|| Prefetch::list_for_log(&request.log)).await;
+            prepare_change(&leader, None, || Prefetch::list_for_log(&request.log)).await?;
             leader.replay_log(peer.certificate_id, request).await
         },
     );
     routes.add(
         |request: &ExecuteStep| request.shard,
         |leader, _, request| async move {
-            leader.prefetch(|| Prefetch::list_for_step(&request.step)).await;
+            let list_items = || Prefetch::list_for_step(&request.step);
+            prepare_change(&leader, None, list_items).await?;
             leader.execute_step(request).await
         },
     );
@@ -503,6 +502,23 @@ fn add_mutation_routes(routes: &mut Routes<'_>) {
         |request: &PushSummaries| request.shard,
         |leader, _, request| async move { leader.merge_summaries(request).await },
     );
+}
+
+/// Runs all waits that precede the proposal of a change, and returns the result of [`prepare_mutation`].
+/// After a long wait the sender has to repeat the request, which it does only while it has its locks.
+async fn prepare_change(
+    leader: &Arc<Leader>,
+    mutation: Option<&Mutate>,
+    list_items: impl FnOnce() -> Vec<Prefetch>,
+) -> Result<bool> {
+    let deadline = leader.create_change_deadline();
+    let is_disk_full = match mutation {
+        Some(mutation) => prepare_mutation(leader, mutation).await?,
+        None => false,
+    };
+    leader.prefetch(list_items).await;
+    // A repetition would wait for space again.
+    if is_disk_full { Ok(true) } else { leader.check_change_deadline(deadline).map(|()| false) }
 }
 
 /// Returns true if the disks are too full for `request`. That refusal is logged, because an earlier

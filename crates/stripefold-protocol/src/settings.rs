@@ -227,6 +227,12 @@ impl Settings {
     pub fn get_mutation_timeout(&self) -> Duration {
         self.request_timeout.max(2 * self.get_effective_lease_term())
     }
+
+    /// How long a mutation may wait in its leader, and then again for another shard. Both waits must
+    /// end before a lock of its sender can pass on.
+    pub fn get_max_mutation_delay(&self) -> Duration {
+        (self.session_timeout / 4).max(Duration::from_secs(2))
+    }
 }
 
 fn check_range<T: PartialOrd + fmt::Debug>(

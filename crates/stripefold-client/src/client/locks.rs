@@ -7,7 +7,7 @@ use stripefold_protocol::metadata::{FileLock, LockClass, LockMode, LockRequestKi
 use stripefold_protocol::{Errno, Error, InodeId, Result};
 
 use super::Client;
-use crate::{FileHandle, KernelFiles};
+use crate::{AbandonedChange, FileHandle, KernelFiles};
 
 const WOULD_BLOCK: Result<()> = Err(Error::Posix(Errno::WouldBlock));
 
@@ -27,6 +27,11 @@ impl Client {
     /// Grows before a lock is taken that another client can have held since this one.
     pub fn get_lock_grant_count(&self) -> u64 {
         self.0.locks.grant_count.load(SeqCst)
+    }
+
+    /// Call before a killed caller is answered, because its exit releases its locks.
+    pub fn begin_abandoned_change(&self) -> AbandonedChange {
+        self.0.metadata.begin_abandoned_change()
     }
 
     /// Fails with `WouldBlock` on a conflict.

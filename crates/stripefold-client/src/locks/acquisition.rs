@@ -98,6 +98,10 @@ impl InodeLocks {
             });
             let request = QueuedRequest { inode: self, id, lock, kind, stage_changed };
             request.wait_for_reservation(arrival_time).await?;
+            // The previous owner is on this client, so no return has waited for its changes.
+            if self.state.lock().dependency.is_some() {
+                self.locks.metadata.wait_for_abandoned_changes().await;
+            }
             let session = self.revalidate_file(file).await?;
             self.update(|state| {
                 let is_reserved = state.requests[&id].stage == Stage::Reserved;

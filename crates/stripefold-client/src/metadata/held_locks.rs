@@ -7,7 +7,10 @@ use std::sync::Arc;
 use std::task::Poll;
 use std::time::Duration;
 
-use parking_lot::RwLock;
+use futures::FutureExt;
+use futures::channel::oneshot;
+use futures::future::{Shared, join_all};
+use parking_lot::{Mutex, MutexGuard, RwLock};
 use stripefold_platform::Instant;
 use stripefold_protocol::metadata::SessionHandle;
 use stripefold_protocol::{Error, Result};
@@ -24,6 +27,14 @@ pub(super) struct LockSessions {
     sessions: RwLock<BTreeMap<SessionHandle, (Arc<Session>, usize)>>,
     /// Signals that one of them has expired or was removed, and a fence.
     pub changed: Notify,
+    /// Each completes when its [`AbandonedChange`] is dropped.
+    abandoned_changes: Mutex<Vec<Shared<oneshot::Receiver<()>>>>,
+}
+
+/// A change that can still take effect although its call has ended. Until this is dropped, no lock
+/// that this client has used passes to another owner.
+pub struct AbandonedChange {
+    _sender: oneshot::Sender<()>,
 }
 
 /// Until this is dropped, changes are sent only during a term of `session`.
@@ -34,7 +45,7 @@ pub(crate) struct LockDependency {
 
 impl Drop for LockDependency {
     fn drop(&mut self) {
-        let LockSessions { sessions, changed } = &self.metadata.lock_sessions;
+        let LockSessions { sessions, changed, .. } = &self.metadata.lock_sessions;
         let (mut sessions, handle) = (sessions.write(), self.session.get_handle());
         let count = &mut sessions.get_mut(&handle).expect("a dependency is counted").1;
         *count -= 1;
@@ -47,12 +58,30 @@ impl Drop for LockDependency {
 
 impl Metadata {
     pub fn add_lock_dependency(self: &Arc<Self>, session: Arc<Session>) -> LockDependency {
-        let LockSessions { sessions, changed } = &self.lock_sessions;
+        let LockSessions { sessions, changed, .. } = &self.lock_sessions;
         sessions.write().entry(session.get_handle()).or_insert_with(|| (session.clone(), 0)).1 += 1;
         if session.is_expired() {
             changed.notify_waiters();
         }
         LockDependency { metadata: self.clone(), session }
+    }
+
+    pub fn begin_abandoned_change(&self) -> AbandonedChange {
+        let (sender, receiver) = oneshot::channel();
+        self.lock_abandoned_changes().push(receiver.shared());
+        AbandonedChange { _sender: sender }
+    }
+
+    /// Does not wait for the changes that are abandoned after its first poll.
+    pub async fn wait_for_abandoned_changes(&self) {
+        let changes = self.lock_abandoned_changes().clone();
+        join_all(changes).await;
+    }
+
+    fn lock_abandoned_changes(&self) -> MutexGuard<'_, Vec<Shared<oneshot::Receiver<()>>>> {
+        let mut changes = self.lock_sessions.abandoned_changes.lock();
+        changes.retain(|change| change.clone().now_or_never().is_none());
+        changes
     }
 
     pub(super) fn find_lock_session(

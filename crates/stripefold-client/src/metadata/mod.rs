@@ -37,6 +37,7 @@ use stripefold_protocol::{CacheId, ClientId, Request, ShardId};
 use stripefold_rpc::{ClusterClient, ClusterClock};
 use tokio::sync::Notify;
 
+pub use self::held_locks::AbandonedChange;
 pub(crate) use self::held_locks::LockDependency;
 pub(crate) use self::reads::PartitionPage;
 use self::renewal::Renewals;

@@ -18,6 +18,17 @@ fn can_erase_data(change: &FileChange) -> bool {
     matches!(change, FileChange::SetSize { .. } | FileChange::PunchHole { .. })
 }
 
+/// True if a logged `operation` can still wait for another shard before readers notice it.
+fn can_take_effect_late(shard: ShardId, operation: &Operation) -> bool {
+    match operation {
+        Operation::Rename(rename) | Operation::RenameExpected(rename, _) => {
+            rename.target_shard != shard
+        }
+        Operation::ShareExtents(_) => true,
+        _ => false,
+    }
+}
+
 impl Metadata {
     /// Runs `operation` exactly once, in a new session if the old one has expired, and updates the
     /// cache. After its first poll it continues even if the future is dropped.
@@ -256,6 +267,15 @@ impl Metadata {
             for shard in self.iterate_shards() {
                 self.access_cache(shard.id, |cache| cache.abandon_all_leases());
             }
+        }
+        if can_take_effect_late(shard, operation) {
+            // It can wait in its leader, for the other shard, and in that shard's leader.
+            let delay = 3 * self.cluster.get_settings().get_max_mutation_delay();
+            let (change, runtime) = (self.begin_abandoned_change(), self.get_runtime().clone());
+            self.spawn_background(async move {
+                runtime.sleep(delay).await;
+                drop(change);
+            });
         }
         Error::Unavailable(format!(
             "the outcome of a mutation in shard {shard} is unknown: {error}"

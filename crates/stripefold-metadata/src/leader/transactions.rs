@@ -2,13 +2,14 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::time::Duration;
 
 use futures::FutureExt;
 use futures::channel::oneshot;
 use futures::future::{OptionFuture, Shared, join, join_all};
-use stripefold_platform::Worker;
+use stripefold_platform::{Instant, Worker};
 use stripefold_protocol::metadata::{Effects, Mutate};
-use stripefold_protocol::{CacheId, Error, Result, SessionId, ShardId};
+use stripefold_protocol::{CacheId, Error, InodeId, Result, SessionId, ShardId};
 
 use super::scope_reads::list_moved_directories;
 use super::split_conflicts::find_routing_name;
@@ -21,6 +22,9 @@ use crate::state::{
 
 /// New mutations are refused with `Busy` while a shard coordinates this many transactions.
 const MAX_TRANSACTION_COUNT: usize = 16_384;
+
+/// Fails with `Conflict` in every release, because no inode has this id.
+const CANCELLATION_STEP: Step = Step::ReadParent(InodeId(0));
 
 /// Yields the effects if they are known before the last entry is logged. Otherwise it is cancelled
 /// when the transaction's driver ends.
@@ -48,6 +52,14 @@ impl Leader {
             }
             (result, _) => result,
         }
+    }
+
+    pub fn create_change_deadline(&self) -> Instant {
+        self.runtime.now() + self.cluster.get_settings().get_max_mutation_delay()
+    }
+
+    pub fn check_change_deadline(&self, deadline: Instant) -> Result<()> {
+        if self.runtime.now() < deadline { Ok(()) } else { Err(Error::Busy) }
     }
 
     pub(super) fn check_transaction_count(&self) -> Result<()> {
@@ -193,7 +205,9 @@ impl Leader {
         join(reply_early, proposal).await.1.map(drop)
     }
 
-    /// Retries indefinitely: only the step's shard can tell whether the step has taken effect.
+    /// Retries indefinitely: only the step's shard can tell whether the step has taken effect. From its
+    /// deadline on, a transaction that readers cannot notice yet fails with `Conflict`, because it could
+    /// overwrite the changes of a lock's next holder.
     async fn deliver_step(
         &self,
         shard: ShardId,
@@ -201,7 +215,8 @@ impl Leader {
         step: &Step,
         transaction: &Transaction,
     ) -> Result<StepOutput> {
-        let request = ExecuteStep {
+        let deadline = self.compute_transaction_deadline(transaction);
+        let mut request = ExecuteStep {
             shard,
             id,
             finished_below: self.read(|reader| reader.state.get_oldest_transaction_number()),
@@ -209,10 +224,27 @@ impl Leader {
             observed_time: transaction.time,
             step: step.clone(),
         };
+        if transaction.is_rename_target_step(step) {
+            match self.cluster.call_leader(shard, &request, deadline).await {
+                Ok(result) => return result,
+                // The shard answers a known `id` with its recorded result.
+                Err(_) => request.step = CANCELLATION_STEP,
+            }
+        }
         let deliver =
             || self.cluster.call_leader(shard, &request, self.runtime.now() + SHARD_CALL_TIMEOUT);
         let subject = std::fmt::from_fn(|text| write!(text, "{id:?} to shard {shard}"));
         let mut worker = Worker::new(&self.runtime, "deliver step").with_subject(subject);
-        worker.retry_until_success(deliver).await
+        let result = worker.retry_until_success(deliver).await;
+        let is_late = transaction.is_preparing_commit() && self.runtime.now() >= deadline;
+        if is_late { Err(Error::Conflict) } else { result }
+    }
+
+    /// Counts from the transaction's log entry, which an earlier leader can have written.
+    fn compute_transaction_deadline(&self, transaction: &Transaction) -> Instant {
+        let age = self.clock.choose_time_after(Default::default()).0 - transaction.time.0;
+        let age = Duration::from_nanos(age.clamp(0, u64::MAX.into()) as u64);
+        self.runtime.now()
+            + self.cluster.get_settings().get_max_mutation_delay().saturating_sub(age)
     }
 }

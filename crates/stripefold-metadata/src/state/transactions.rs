@@ -47,6 +47,24 @@ impl Transaction {
         matches!(self.workflow, Workflow::DropLinks(_))
     }
 
+    /// True if `step` is the first one of a rename that a reader of the target name can notice.
+    pub fn is_rename_target_step(&self, step: &Step) -> bool {
+        matches!(self.workflow, Workflow::Rename { .. } | Workflow::RenameOverInode { .. })
+            && matches!(
+                step,
+                Step::LockEntry { .. } | Step::ReplaceEntry { .. } | Step::ReceiveEntry { .. }
+            )
+    }
+
+    /// True if the outbox precedes the change of an inode that is not locked. Its steps may then count
+    /// as failed although they have succeeded.
+    pub fn is_preparing_commit(&self) -> bool {
+        matches!(
+            self.workflow,
+            Workflow::ShareExtents(_) | Workflow::SetSplitDirectoryAttributes { .. }
+        ) && self.get_round() == 1
+    }
+
     pub fn get_round(&self) -> usize {
         self.rounds.len()
     }

@@ -5,9 +5,9 @@ use std::time::Duration;
 
 use futures::channel::oneshot;
 use futures::poll;
-use stripefold_protocol::metadata::{FileLock, LockClass, LockMode};
-use stripefold_protocol::{Errno, Result};
-use stripefold_sim::OpenHandle;
+use stripefold_protocol::metadata::{FileLock, LockClass, LockMode, RenameMode};
+use stripefold_protocol::{Errno, NodeKind, Result};
+use stripefold_sim::{OpenHandle, SimulatedNode, generate_content};
 
 use crate::replays::{AFTER_SESSION_TIMEOUT, assert_fenced, create_directory_outside_shard};
 use crate::*;
@@ -385,5 +385,146 @@ fn known_issue_one_request_of_a_deadlock_fails() {
             result = b.client.wait_for_lock(second.handle, locks[0]) => assert!(result.is_err()),
             () = scenario.sleep(AFTER_SESSION_TIMEOUT) => panic!("the deadlock is not detected"),
         }
+    });
+}
+
+/// A directory, and the nodes whose loss stops its shard.
+struct FailureDomain {
+    directory: InodeId,
+    nodes: Vec<SimulatedNode>,
+}
+
+impl FailureDomain {
+    fn kill_nodes(&self) {
+        self.nodes.iter().for_each(|node| node.machine.kill());
+    }
+
+    fn start_nodes(&self) {
+        self.nodes.iter().for_each(SimulatedNode::start);
+    }
+}
+
+/// Runs `test` with two shards that can fail independently of each other and of the root's shard.
+fn run_with_failure_domains(
+    session_timeout: Duration,
+    test: impl AsyncFnOnce(&Scenario, [FailureDomain; 2]),
+) {
+    let mut options = ClusterOptions { metadata_node_count: 9, ..ClusterOptions::default() };
+    options.settings.metadata_replica_count = Some(3);
+    options.settings.session_timeout = session_timeout;
+    options.settings.node_out_timeout = Duration::from_secs(3600);
+    options.settings.unowned_write_back = false;
+    Simulation::new(1).run(|world| async move {
+        let cluster = SimulatedCluster::start(&world, options).await;
+        let (a, b) = (cluster.add_mount("a").await, cluster.add_mount("b").await);
+        let map = cluster.get_admin().get_map();
+        let mut used_ids = map.get_replicas(ROOT.get_shard().into()).to_vec();
+        let mut domains = Vec::new();
+        for index in 0..200 {
+            let directory = b.make_directory(ROOT, index.to_string()).await.unwrap();
+            let mut ids = map.get_replicas(directory.get_shard().into()).to_vec();
+            if domains.len() < 2 && ids.iter().filter(|id| !used_ids.contains(id)).count() >= 2 {
+                let replicas = ids.clone();
+                ids.retain(|id| !used_ids.contains(id));
+                let mut nodes = cluster.get_nodes(NodeKind::Metadata);
+                nodes.retain(|node| ids[..2].contains(&cluster.find_node_id(node).unwrap()));
+                used_ids.extend(replicas);
+                domains.push(FailureDomain { directory, nodes });
+            }
+        }
+        let domains = domains.try_into().ok().expect("two shards have nodes of their own");
+        test(&Scenario { cluster, a, b }, domains).await;
+    });
+}
+
+async fn start_blocked_call(mount: &SimulatedMount, call: impl Future) {
+    let result = mount.client.get_runtime().run_with_timeout(PROPAGATION_DELAY, call).await;
+    assert!(result.is_err(), "the call has not blocked");
+}
+
+#[test]
+fn rename_of_a_dead_holder_replaces_no_file_of_the_next_holder() {
+    for mode in [RenameMode::Replace, RenameMode::Exchange] {
+        run_with_failure_domains(Duration::from_secs(30), async |scenario, domains| {
+            let Scenario { a, b, .. } = scenario;
+            let [source, target] = domains.each_ref().map(|d| create_location(d.directory, "file"));
+            let (holder, successor) = open_on_both(scenario).await;
+            set_lock(a, &holder, LockClass::Flock, LockMode::Exclusive).await.unwrap();
+            a.write_file(&source, b"first holder").await.unwrap();
+            let target_inode = a.write_file(&target, b"initial").await.unwrap();
+            domains[1].kill_nodes();
+            start_blocked_call(a, a.rename(&source, &target, mode)).await;
+            a.machine.kill();
+            domains[0].kill_nodes();
+            domains[1].start_nodes();
+            set_lock(b, &successor, LockClass::Flock, LockMode::Exclusive).await.unwrap();
+            let file = b.open_for_writing(target_inode).await.unwrap();
+            b.client.write(file.handle, 0, b"second holder").await.unwrap();
+            file.close().await.unwrap();
+            domains[0].start_nodes();
+            scenario.sleep(AFTER_SESSION_TIMEOUT).await;
+            for (location, content) in [(&target, "second holder"), (&source, "first holder")] {
+                let inode = b.lookup(location).await.unwrap().expect("the name exists");
+                assert_eq!(b.read_file(inode).await.unwrap(), content, "{mode:?}");
+            }
+        });
+    }
+}
+
+#[test]
+fn failed_rename_or_copy_takes_no_effect_after_its_lock_has_passed() {
+    for is_copy in [false, true] {
+        run_with_failure_domains(Duration::from_secs(120), async |scenario, [live, failing]| {
+            let Scenario { a, b, .. } = scenario;
+            let [near, far] = [&live, &failing].map(|d| create_location(d.directory, "file"));
+            let (holder, successor) = open_on_both(scenario).await;
+            set_lock(a, &holder, LockClass::Flock, LockMode::Exclusive).await.unwrap();
+            let near_inode = a.write_file(&near, b"").await.unwrap();
+            let far_inode = a.write_file(&far, &generate_content(1, 4 << 20)).await.unwrap();
+            let near_file = a.open_for_writing(near_inode).await.unwrap();
+            let far_file = a.open_for_writing(far_inode).await.unwrap();
+            a.read_to_end(&far_file).await.unwrap();
+            failing.kill_nodes();
+            if is_copy {
+                let copy =
+                    a.client.copy_range((far_file.handle, 0), (near_file.handle, 0), 4 << 20);
+                copy.await.unwrap_err();
+            } else {
+                a.rename(&near, &far, RenameMode::Replace).await.unwrap_err();
+            }
+            set_lock(a, &holder, LockClass::Flock, LockMode::Unlocked).await.unwrap();
+            set_lock(b, &successor, LockClass::Flock, LockMode::Exclusive).await.unwrap();
+            failing.start_nodes();
+            scenario.sleep(AFTER_SESSION_TIMEOUT).await;
+            assert_eq!(b.lookup(&near).await, Ok(Some(near_inode)), "is_copy: {is_copy}");
+            assert_eq!(b.read_file(near_inode).await.unwrap().len(), 0, "is_copy: {is_copy}");
+        });
+    }
+}
+
+#[test]
+fn commit_that_waits_for_the_disk_of_its_leader_ends_before_its_lock() {
+    run_with_failure_domains(Duration::from_secs(30), async |scenario, [domain, _]| {
+        let Scenario { cluster, a, b } = scenario;
+        let inode = a.write_file(&create_location(domain.directory, "journal"), b"").await.unwrap();
+        // After a checkpoint the commit has to read the file's record from the disk.
+        scenario.sleep(Duration::from_secs(120)).await;
+        let journal = a.open_for_writing(inode).await.unwrap();
+        let (holder, successor) = open_on_both(scenario).await;
+        set_lock(a, &holder, LockClass::Flock, LockMode::Exclusive).await.unwrap();
+        let replica_ids =
+            cluster.get_admin().get_map().get_replicas(inode.get_shard().into()).to_vec();
+        let mut replicas = cluster.get_nodes(NodeKind::Metadata);
+        replicas.retain(|node| replica_ids.contains(&cluster.find_node_id(node).unwrap()));
+        let disks = replicas.iter().map(|node| node.machine.get_disk());
+        disks.clone().for_each(|disk| disk.set_cache_miss_probability(1.0));
+        create_files(a, domain.directory, "cold", 1).await;
+        disks.for_each(|disk| disk.stall_reads(Duration::from_secs(32)));
+        a.client.write(journal.handle, 0, b"stale").await.unwrap();
+        start_blocked_call(a, a.client.fsync(journal.handle)).await;
+        a.machine.pause();
+        set_lock(b, &successor, LockClass::Flock, LockMode::Exclusive).await.unwrap();
+        scenario.sleep(AFTER_SESSION_TIMEOUT).await;
+        assert_eq!(b.read_file(inode).await.unwrap(), "");
     });
 }

@@ -1,7 +1,7 @@
 //! flock, POSIX and open file description locks.
 
 use std::fs::{self, File};
-use std::io::{self, Read};
+use std::io::{self, Read, Write};
 use std::os::fd::AsRawFd;
 use std::os::unix::fs::FileExt;
 use std::path::Path;
@@ -379,4 +379,37 @@ fn restart_ends_no_fence_under_a_running_job_needs_linux_6_9() {
     assert!(!b.join("result").exists());
     run_command(&mut restart);
     save_file(a.join("done"), "").unwrap();
+}
+
+#[test]
+fn next_holder_sees_the_rename_of_a_killed_holder() {
+    for successor_index in [0, 1] {
+        let cluster = TestCluster::configure().with_setting("request_timeout=10min").start();
+        let mounts: [_; 2] = cluster.get_mounts();
+        run_script(&mounts[0], "touch lock; echo -n old > result");
+        let script = "exec 3< lock; flock 3; read || true; exec mv source result";
+        let mut holder =
+            build_shell_command(&mounts[0], script).stdin(Stdio::piped()).spawn().unwrap();
+        // A rename first commits its file, which has to wait for the storage nodes.
+        let mut source = File::create(mounts[0].join("source")).unwrap();
+        let storage_nodes = Vec::from_iter((0..8).map(|index| format!("storage-{index}")));
+        storage_nodes.iter().for_each(|name| cluster.pause_process(name));
+        source.write_all(&generate_content(0, 1 << 20)).unwrap();
+        drop(holder.stdin.take());
+        super::signals::kill_blocked_process(&mut holder);
+        let successor = &mounts[successor_index];
+        thread::scope(|scope| {
+            let length = scope.spawn(|| {
+                let lock = open_read_write(successor.join("lock"));
+                lock.lock().unwrap();
+                successor.join("result").metadata().unwrap().len()
+            });
+            thread::sleep(Duration::from_secs(1));
+            storage_nodes.iter().for_each(|name| cluster.resume_process(name));
+            let length = length.join().unwrap();
+            source.sync_all().unwrap();
+            thread::sleep(Duration::from_secs(1));
+            assert_eq!(successor.join("result").metadata().unwrap().len(), length);
+        });
+    }
 }

@@ -1,0 +1,23 @@
+# A change took effect after its lock had passed on
+
+**Found by** a model that read the code of [the fix for former holders](former-lock-holder-saved-changes.md), and then reproduced.
+
+**Cause.** That fix stops a mount from *sending* a change. One that was sent, or whose call had ended, could wait without a limit.
+
+| The change | Fix |
+|---|---|
+| waited in its leader for a disk read or for space | After a quarter of `session_timeout` the leader answers `Busy`. The mount repeats the request only under its locks |
+| was a rename whose target shard was down. It then replaced the next holder's file | After the same time the coordinator sends a step that always fails, under the same step id. The target's recorded result decides, so the rename is either visible already or undone |
+| was a `copy_file_range` or a `utimensat` of a split directory, and waited for another shard | After the same time the coordinator treats the steps as failed |
+| was a rename or copy that had failed with `EIO`, and its mount unlocked | The mount's locks pass on only after three such periods |
+| belonged to a killed caller, whose exit released the lock | The mount's locks pass on, also to its own processes, only after the call's end |
+
+The cancellation uses an existing step, so no format changes. Nodes of earlier releases execute it, but do not send it.
+
+**What remains.** A command that waits in the executor's queue has no deadline. It precedes the next holder's changes in that shard, but
+not its reads. The margin is `session_timeout` minus `lease_term`, so it is missing if those are close, and after an eviction.
+
+**Cost.** After a rename or copy with an unknown outcome, a mount's locks wait 22.5 s. A lock waits for the calls of all killed processes of its mount.
+
+**Tests.** `commit_that_waits_for_the_disk_of_its_leader_ends_before_its_lock`, `rename_of_a_dead_holder_replaces_no_file_of_the_next_holder`,
+`failed_rename_or_copy_takes_no_effect_after_its_lock_has_passed`, `next_holder_sees_the_rename_of_a_killed_holder`. The case of `utimensat` has none.

@@ -1,6 +1,6 @@
 # `umount -l` of a paused mount blocks
 
-Found by an independent test of the mount, run by a model. **It is open.** It affects mounts of the type `fuseblk`, which
+Found by an independent test, run by a model. **It is open.** It affects mounts of the type `fuseblk`, which
 [`syncfs` needs](../call-flags-and-syncfs.md#syncfs).
 
 The command detaches the mount at once. It then drops the last reference to the superblock, and for this type the kernel waits

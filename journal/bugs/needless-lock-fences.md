@@ -1,6 +1,6 @@
 # Locks caused needless fences, `EIO` and slow calls
 
-**Found by** independent tests of the mount, run by a model, after [the fix for former holders](former-lock-holder-saved-changes.md).
+**Found by** independent tests, run by a model, after [the fix for former holders](former-lock-holder-saved-changes.md).
 
 | Effect | Cause | Fix |
 |---|---|---|

@@ -14,6 +14,7 @@ use stripefold_metadata::recovery::{
 use stripefold_protocol::Timestamp;
 use stripefold_rpc::ClusterClient;
 
+use super::check_recovery_path;
 use crate::interrupt;
 
 #[derive(clap::Subcommand)]
@@ -89,8 +90,10 @@ impl BackupCommand {
             Self::Restore { file, losses, scratch, .. } => {
                 let describe_failure = || format!("cannot restore {}", file.display());
                 let input = File::open(&file).with_context(describe_failure)?;
+                check_recovery_path(&file).with_context(describe_failure)?;
+                let scratch = scratch.open_recovery_directory()?;
                 let RestoreResult { manifest, released_ids } =
-                    restore_backup(cluster, &scratch.open_directory()?, input, losses.into())
+                    restore_backup(cluster, &scratch, input, losses.into())
                         .await
                         .with_context(describe_failure)?;
                 print_line!(
@@ -128,6 +131,9 @@ async fn write_file(cluster: &ClusterClient, path: &Path) -> Result<()> {
     let directory = std::path::absolute(path)?.with_file_name("");
     interrupt::install_handler()?;
     let file = tempfile::NamedTempFile::with_prefix_in(".stripefold-backup-", &directory)?;
+    if let Err(error) = check_recovery_path(&directory) {
+        eprintln!("warning: {error:#}");
+    }
     let id = create_backup(cluster, BackupOutput(file.as_file())).await?.id;
     let persist_file = || {
         let length = file.persist_noclobber(path)?.metadata()?.len();

@@ -1,5 +1,6 @@
 //! `stripefold admin inspect`: a file's attributes, extents and fragments.
 
+use std::fs::Metadata;
 use std::os::unix::ffi::OsStrExt;
 use std::os::unix::fs::MetadataExt;
 use std::path::{Component, Path};
@@ -68,15 +69,22 @@ async fn describe_extent(reader: &ClusterReader<'_>, extent: &Extent) -> Result<
     Ok(text)
 }
 
-/// The inode of `path` if it is on a mount of this cluster.
-fn find_mounted_inode(path: &Path, cluster_id: ClusterId) -> Option<InodeId> {
-    let metadata = path.symlink_metadata().ok()?;
+/// The source of the Stripefold mount that has the file with `metadata`.
+pub fn find_mount_source(metadata: &Metadata) -> Option<String> {
     let device =
         format!("{}:{}", rustix::fs::major(metadata.dev()), rustix::fs::minor(metadata.dev()));
     let mounts = std::fs::read("/proc/self/mountinfo").ok()?;
     let mounts = String::from_utf8_lossy(&mounts);
     let mount = mounts.lines().find(|line| line.split(' ').nth(2) == Some(&device))?;
-    let source = mount.split_once(" - fuse")?.1.split(' ').nth(1)?;
+    let mut fields = mount.split_once(" - fuse")?.1.split(' ');
+    let (file_system_type, source) = (fields.next()?, fields.next()?);
+    file_system_type.contains(".stripefold").then(|| source.to_owned())
+}
+
+/// The inode of `path` if it is on a mount of this cluster.
+fn find_mounted_inode(path: &Path, cluster_id: ClusterId) -> Option<InodeId> {
+    let metadata = path.symlink_metadata().ok()?;
+    let source = &*find_mount_source(&metadata)?;
     // `mount -t stripefold` names the configuration directory instead of the cluster.
     let file = ClusterFile::read(&Path::new(source).join(CLUSTER_FILE_NAME));
     let source = file.as_ref().map_or(source, |file| file.cluster_id.trim());

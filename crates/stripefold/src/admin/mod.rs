@@ -15,7 +15,7 @@ mod usage_check;
 
 use std::collections::BTreeSet;
 use std::io::Write;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
@@ -56,6 +56,23 @@ impl ScratchArguments {
         crate::daemon::raise_open_file_limit()?;
         Scratch::open(&self.scratch_directory).context("cannot use --scratch-dir")
     }
+
+    fn open_recovery_directory(&self) -> Result<Scratch> {
+        check_recovery_path(&self.scratch_directory).context("cannot use --scratch-dir")?;
+        self.open_directory()
+    }
+}
+
+/// A restore or repair stops the shards, and with them its own access to a file on a mount. The
+/// source of a mount does not always name its cluster, so every Stripefold mount is refused.
+fn check_recovery_path(path: &Path) -> Result<()> {
+    let metadata = path.metadata().with_context(|| format!("cannot stat {}", path.display()))?;
+    ensure!(
+        inspect::find_mount_source(&metadata).is_none(),
+        "{} is on a Stripefold mount, which a restore or repair cannot use; use a local disk",
+        path.display()
+    );
+    Ok(())
 }
 
 #[derive(clap::Subcommand)]
@@ -196,7 +213,7 @@ impl AdminArguments {
                         finding_count += 1;
                         Ok(writeln!(std::io::stdout(), "{finding}")?)
                     };
-                    repair_shards(&cluster, &scratch.open_directory()?, print_finding)
+                    repair_shards(&cluster, &scratch.open_recovery_directory()?, print_finding)
                         .await
                         .context("cannot repair the shards")?;
                     print_line!("Repaired with {finding_count} findings");

@@ -76,6 +76,31 @@ fn backup_is_restored_into_the_running_cluster() {
 }
 
 #[test]
+fn restore_and_repair_refuse_paths_on_a_mount() {
+    let cluster = TestCluster::configure().with_storage_nodes(6).with_mounts(1).start();
+    let (mount, directory) = (cluster.get_mountpoint(0), cluster.get_state_directory());
+    let paths = [mount.join("backup"), directory.join("link"), directory.join("copy"), mount];
+    let [file, link, copy, mount] = paths.each_ref().map(|path| path.to_str().unwrap());
+    run_stripefold(&cluster, &["admin", "backup", "create", file]);
+    std::os::unix::fs::symlink(file, link).unwrap();
+    fs::copy(file, copy).unwrap();
+    fs::write(format!("{mount}/later"), "text").unwrap();
+
+    let restore = ["admin", "backup", "restore", "--discard-later-changes"];
+    for arguments in [
+        [&restore[..], &[file]].concat(),
+        [&restore[..], &[link]].concat(),
+        [&restore[..], &[copy, "--scratch-dir", mount]].concat(),
+        vec!["admin", "repair", "--scratch-dir", mount],
+    ] {
+        let output = run_failing_command(&mut cluster.create_command(&arguments));
+        assert!(output.contains("is on a Stripefold mount"), "{arguments:?}: {output}");
+    }
+    fs::rename(format!("{mount}/later"), format!("{mount}/renamed")).unwrap();
+    assert_eq!(fs::read_to_string(format!("{mount}/renamed")).unwrap(), "text");
+}
+
+#[test]
 fn backup_is_restored_onto_empty_disks_after_storage_nodes_were_replaced() {
     check_restore(|cluster| {
         for name in ["storage-0", "storage-1", "storage-2"] {

@@ -1,10 +1,12 @@
 //! Periodic work of a leader.
 
 use std::collections::BTreeMap;
+use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
 use futures::future::join_all;
+use stripefold_platform::Instant;
 use stripefold_protocol::metadata::MAX_BATCH_LENGTH;
 use stripefold_protocol::timing::{SUMMARY_INTERVAL, Tunable};
 use stripefold_protocol::{Result, ShardId};
@@ -15,7 +17,7 @@ use crate::requests::PushSummaries;
 use crate::state::{Command, Configuration};
 
 const MAINTENANCE_INTERVAL: Tunable = Tunable::from_millis(200);
-/// A round that starts this late means that the process was paused.
+/// A tick that is this late means that the process was paused.
 const MIN_STALL: Tunable = Tunable::from_secs(1);
 /// A volatile file returns to its directory's lease after this time without a commit.
 const VOLATILE_PERIOD: Tunable = Tunable::from_secs(2);
@@ -23,6 +25,29 @@ const VOLATILE_PERIOD: Tunable = Tunable::from_secs(2);
 const SUMMARY_TIMEOUT: Tunable = Tunable::from_secs(1);
 /// An inode with two ACLs and 256 partitions has about 20 KiB, and a log entry at most 12 MiB.
 const ENTRY_INODE_COUNT: usize = 512;
+
+/// Sums the times for which this process did not run, and in which clients could not renew.
+#[derive(Default)]
+pub(super) struct StallDetector {
+    last_tick: Option<Instant>,
+    stall: Duration,
+}
+
+impl StallDetector {
+    /// Call it at least every `MAINTENANCE_INTERVAL`.
+    fn record_tick(&mut self, now: Instant) {
+        let interval = now - self.last_tick.replace(now).unwrap_or(now);
+        let delay = interval.saturating_sub(MAINTENANCE_INTERVAL.get_value());
+        if delay >= MIN_STALL.get_value() {
+            self.stall += delay;
+        }
+    }
+
+    pub(super) fn take_stall(&mut self, now: Instant) -> Duration {
+        self.record_tick(now);
+        std::mem::take(&mut self.stall)
+    }
+}
 
 impl Leader {
     pub(super) async fn run_maintenance(self: Arc<Self>) {
@@ -33,14 +58,16 @@ impl Leader {
         }
         let mut volatile_clock = IndexClock::new(VOLATILE_PERIOD.get_value());
         let mut map = self.cluster.watch_map();
-        let mut stall = Duration::ZERO;
         loop {
             // A failed proposal is repeated in the next round.
             let shard_count = map.borrow_and_update().count_writable_shards();
-            drop(self.update_configuration(shard_count).await);
-            self.maintain_sessions(stall).await;
-            drop(self.clear_volatile_inodes(&mut volatile_clock).await);
-            self.end_abandoned_backups().await;
+            self.run_with_ticks(async {
+                drop(self.update_configuration(shard_count).await);
+                self.maintain_sessions().await;
+                drop(self.clear_volatile_inodes(&mut volatile_clock).await);
+                self.end_abandoned_backups().await;
+            })
+            .await;
             self.contention.lock().remove_idle_keys(self.runtime.now());
             self.file_leases.remove_expired(self.runtime.now());
             self.lock_queues.lock().recalls.remove_idle_polls();
@@ -53,10 +80,20 @@ impl Leader {
             if self.runtime.run_until(deadline, has_new_shards).await == Ok(false) {
                 return;
             }
-            stall = Some(self.runtime.now() - deadline)
-                .filter(|delay| *delay >= MIN_STALL.get_value())
-                .unwrap_or_default();
         }
+    }
+
+    /// The ticks tell a pause during `round` from a slow commit, in which clients can renew.
+    async fn run_with_ticks(&self, round: impl Future<Output = ()>) {
+        let record_tick = || {
+            let mut timers = self.timers.lock();
+            let now = self.runtime.now();
+            timers.stall_detector.record_tick(now);
+            now + MAINTENANCE_INTERVAL.get_value()
+        };
+        let mut round = pin!(round);
+        while self.runtime.run_until(record_tick(), round.as_mut()).await.is_err() {}
+        record_tick();
     }
 
     async fn update_configuration(self: &Arc<Self>, shard_count: u16) -> Result<()> {

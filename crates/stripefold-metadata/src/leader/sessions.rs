@@ -21,6 +21,7 @@ use tokio::sync::Notify;
 use tokio::sync::futures::OwnedNotified;
 
 use super::Leader;
+use super::maintenance::StallDetector;
 use crate::state::{Command, Exposure, Reply, ShardState};
 
 /// How long a read waits for revocations. The wait for a dead holder can exceed its deadline, so that
@@ -100,6 +101,7 @@ pub struct SessionTimers {
     /// request would examine every dead holder until that session expires (journal/scale.md).
     cursors: BTreeMap<LeaseKey, (u64, SessionId)>,
     idle_renewal_interval: Duration,
+    pub(super) stall_detector: StallDetector,
 }
 
 impl SessionTimers {
@@ -483,26 +485,20 @@ impl Leader {
         })
     }
 
-    /// Logs acknowledgements, lapsed terms and expired sessions. `stall` is the time for which this
-    /// process did not run, and in which clients could not renew.
-    pub(super) async fn maintain_sessions(self: &Arc<Self>, stall: Duration) {
+    /// Logs acknowledgements, lapsed terms and expired sessions.
+    pub(super) async fn maintain_sessions(self: &Arc<Self>) {
         let proposals: Vec<_> = {
             let mut timers = self.timers.lock();
-            let commands =
-                self.read(|reader| self.advance_timers(&mut timers, reader.state, stall));
+            let commands = self.read(|reader| self.advance_timers(&mut timers, reader.state));
             // Proposing under the lock puts a mark ahead of the renewal that reverses it.
             commands.into_iter().map(|command| self.propose(command)).collect()
         };
         join_all(proposals).await;
     }
 
-    fn advance_timers(
-        &self,
-        timers: &mut SessionTimers,
-        state: &ShardState,
-        stall: Duration,
-    ) -> Vec<Command> {
+    fn advance_timers(&self, timers: &mut SessionTimers, state: &ShardState) -> Vec<Command> {
         let now = self.runtime.now();
+        let stall = timers.stall_detector.take_stall(now);
         let (mut commands, mut acknowledged, mut silences) = (Vec::new(), Vec::new(), Vec::new());
         let is_version_4_active = self.cluster.get_map().is_version_active(4);
         timers.sessions.retain(|id, _| state.sessions.contains_key(id));

@@ -3,6 +3,7 @@
 use std::cell::Cell;
 use std::time::Duration;
 
+use futures::channel::oneshot;
 use stripefold_protocol::metadata::{LockClass, LockMode};
 use stripefold_protocol::{Name, NodeKind};
 use stripefold_sim_platform::Machine;
@@ -190,4 +191,43 @@ fn failovers_do_not_restart_the_session_timeout_of_a_dead_mount() {
         let timeout = cluster.get_settings().session_timeout;
         assert!(duration.abs_diff(timeout) < LEASE_TERM, "{duration:?}");
     });
+}
+
+#[test]
+fn pause_of_all_metadata_nodes_during_a_commit_expires_no_live_session() {
+    for delay in (0..8).map(|index| index * Duration::from_millis(50)) {
+        run_default_scenario(async |scenario @ Scenario { cluster, a, b }| {
+            let (holder, waiter) = open_on_both(scenario).await;
+            set_lock(a, &holder, LockClass::Flock, LockMode::Exclusive).await.unwrap();
+            let ((sender, mut grant), mount) = (oneshot::channel(), b.clone());
+            b.client.get_runtime().spawn(async move {
+                while set_lock(&mount, &waiter, LockClass::Flock, LockMode::Exclusive)
+                    .await
+                    .is_err()
+                {
+                    mount.client.get_runtime().sleep(Duration::from_millis(10)).await;
+                }
+                _ = sender.send(());
+            });
+            let location = create_location(ROOT, "new");
+            assert_eq!(scenario.warm_name(&a.client, &location).await, None);
+            // The next maintenance round logs the acknowledgement of this revocation.
+            b.write_file(&location, b"").await.unwrap();
+            let nodes = cluster.get_nodes(NodeKind::Metadata);
+            for node in &nodes {
+                node.machine.get_disk().stall_syncs(Duration::from_millis(400));
+            }
+            scenario.sleep(delay).await;
+            nodes.iter().for_each(|node| node.machine.pause());
+            a.machine.pause();
+            scenario.sleep(cluster.get_settings().session_timeout * 11 / 10).await;
+            nodes.iter().for_each(|node| node.machine.resume());
+            // After such an outage, a mount's backoff can delay its next renewal by as much.
+            scenario.sleep(Duration::from_secs(1)).await;
+            a.machine.resume();
+            scenario.sleep(2 * LEASE_TERM).await;
+            assert_eq!(grant.try_recv(), Ok(None), "the lock passed after a pause at {delay:?}");
+            a.make_directory(ROOT, "unfenced").await.unwrap();
+        });
+    }
 }

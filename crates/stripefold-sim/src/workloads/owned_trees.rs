@@ -2,7 +2,7 @@
 //! the tree over when they have to wait. While the ownership lasts a name never has two winners, and it
 //! never has two that go on to publish. No tree stays busy after its owner's session.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
@@ -32,8 +32,8 @@ struct Job {
     /// The directory in which winners publish.
     output_directory: InodeId,
     winners: BTreeMap<Location, BTreeMap<InodeId, Winner>>,
-    /// A takeover has started.
-    is_taken_over: bool,
+    /// The clients that have started a takeover.
+    successors: BTreeSet<ClientId>,
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -65,7 +65,7 @@ async fn check_winners(
         let (owner, job) = (find_owner(mount, tree).await?, job.lock());
         let is_former_owner = winner.client == job.first_owner && owner != Some(winner.client);
         assert!(
-            !winner.has_published && (is_former_owner || job.is_taken_over),
+            !winner.has_published && (is_former_owner || !job.successors.is_empty()),
             "[exactly once] {location:x?} was {inode:x?} after the claim of {denied_inode} had returned"
         );
     }
@@ -130,11 +130,33 @@ async fn claim_name(mount: &SimulatedMount, job: &Mutex<Job>, location: &Locatio
 async fn take_over(mount: &SimulatedMount, job: &Mutex<Job>) -> Result<()> {
     let tree = {
         let mut job = job.lock();
-        job.is_taken_over = true;
+        job.successors.insert(mount.client.get_id());
         job.tree
     };
     mount.client.change_ownership(tree, OwnershipChange::TakeOver).await?;
-    mount.client.change_ownership(tree, OwnershipChange::Release).await
+    release_tree(mount, job).await
+}
+
+/// Accepts `Busy` only if another mount can have taken the tree over.
+async fn release_tree(mount: &SimulatedMount, job: &Mutex<Job>) -> Result<()> {
+    let tree = job.lock().tree;
+    let result = mount.client.change_ownership(tree, OwnershipChange::Release).await;
+    let has_successor = job.lock().successors.iter().any(|id| *id != mount.client.get_id());
+    if has_successor && result == Err(Errno::Busy.into()) { Ok(()) } else { result }
+}
+
+/// # Panics
+/// If `call` is refused with `Busy`, or still waits at `deadline` and after `session_timeout`.
+async fn check_availability(
+    mount: &SimulatedMount,
+    deadline: Duration,
+    call: impl Future<Output = Result<()>>,
+) -> Result<()> {
+    let session_timeout = mount.client.get_cluster().get_settings().session_timeout;
+    let timeout = deadline.saturating_sub(mount.world.now()).max(session_timeout);
+    let result = mount.world.get_runtime().run_with_timeout(timeout, call).await.ok();
+    let result = result.filter(|result| *result != Err(Errno::Busy.into()));
+    result.expect("[availability] a tree stays busy after its owner's session")
 }
 
 impl OwnedTrees {
@@ -160,7 +182,7 @@ impl OwnedTrees {
             job.lock().latest = Some(location.clone());
             claim_name(mount, &job, &location).await?;
         }
-        mount.client.change_ownership(tree, OwnershipChange::Release).await
+        release_tree(mount, &job).await
     }
 
     async fn contend_for_name(&self, mount: &SimulatedMount) -> Result<()> {
@@ -206,24 +228,23 @@ impl Workload for OwnedTrees {
                 true => self.run_job(mount).await,
                 false => self.contend_for_name(mount).await,
             };
-            // Another mount has taken the tree over.
-            if result == Err(Errno::Busy.into()) { Ok(()) } else { result }
+            // The wait for a silent owner has timed out, which only an outage permits.
+            if result == Err(Errno::Busy.into()) { Err(Error::Timeout) } else { result }
         })
     }
 
     fn verify_state<'a>(&'a self, mount: &'a SimulatedMount) -> BoxFuture<'a, Result<()>> {
         Box::pin(async move {
             let jobs = self.jobs.lock().clone();
+            let session_timeout = mount.client.get_cluster().get_settings().session_timeout;
+            let deadline = mount.world.now() + 2 * session_timeout;
             for job in jobs {
                 let locations: Vec<_> = job.lock().winners.keys().cloned().collect();
                 for location in locations {
-                    verify_name(mount, &job, &location).await?;
+                    check_availability(mount, deadline, verify_name(mount, &job, &location))
+                        .await?;
                 }
-                // The session of an owner that has died before its first claim can still exist.
-                match take_over(mount, &job).await {
-                    Err(Error::Posix(Errno::Busy)) => {}
-                    result => result?,
-                }
+                check_availability(mount, deadline, take_over(mount, &job)).await?;
             }
             Ok(())
         })

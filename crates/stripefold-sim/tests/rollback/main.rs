@@ -4,6 +4,7 @@ mod advice;
 mod backups;
 mod damage;
 mod old_disks;
+mod refusals;
 mod repair;
 mod single_shards;
 mod stripe_checks;

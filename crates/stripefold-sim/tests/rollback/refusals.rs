@@ -1,0 +1,94 @@
+//! Combined faults that are beyond the promises, and that the seed search therefore leaves out. The cluster
+//! refuses to serve, names the operator's command, and has lost nothing after it.
+
+use stripefold_metadata::recovery::RecoveryStep;
+use stripefold_protocol::controller::TrustReplica;
+use stripefold_sim::Operator;
+
+use crate::*;
+
+const ENTRY_PREFIX: u8 = 4;
+
+#[test]
+fn damaged_replica_beside_one_that_needs_a_snapshot_waits_for_the_operator() {
+    let mut options = ClusterOptions::default();
+    options.settings.raft_log_retention = bytesize::ByteSize::kib(16);
+    run_scenario_with_options(options, async |fixture| {
+        let [intact, damaged, lagging] = [0, 1, 2].map(|index| &fixture.metadata[index]);
+        lagging.machine.kill();
+        fixture.write_files(&fixture.writer, 10..20).await;
+        // These entries push the files out of the log of one shard.
+        let directory = fixture.directories[0];
+        for index in 0..300 {
+            let location = create_location(directory, format!("{index:0200}"));
+            fixture.writer.write_file(&location, b"").await.unwrap();
+        }
+        fixture.writer.client.shut_down().await.unwrap();
+        fixture.world.sleep(5 * SECOND).await;
+        kill_nodes(&fixture.metadata);
+        damaged.drop_shard_keys(|prefix| prefix == ENTRY_PREFIX);
+        start_nodes(&fixture.metadata);
+        fixture.world.sleep(REFUSAL_DURATION).await;
+        let result = async { fixture.read_file(&fixture.start_mount().await?, 0).await }.await;
+        assert_eq!(result.map_err(|error| error.to_errno()), Err(Errno::Io));
+
+        let (operator, mut trusted_groups) = (Operator::new(&fixture.cluster), Vec::new());
+        let node = fixture.cluster.find_node_id(intact).unwrap();
+        while let [RecoveryStep::TrustReplica(group)] = operator.fetch_advice().await[..] {
+            assert!(!trusted_groups.contains(&group), "group {group} stays disputed");
+            fixture.cluster.call_leader(group, &TrustReplica { group, node }).await.unwrap();
+            trusted_groups.push(group);
+            fixture.world.sleep(REFUSAL_DURATION).await;
+        }
+        assert!(trusted_groups.contains(&directory.get_shard().into()), "{trusted_groups:?}");
+        fixture.check_recovery(0..20).await;
+    });
+}
+
+impl Fixture {
+    /// Writes file 10, runs all metadata nodes on disks without it, adds a node, and returns the right disks.
+    /// If `should_vote`, no node sees a majority at its start, so the groups without a lost commit serve.
+    async fn add_node_beside_old_disks(&self, should_vote: bool) {
+        self.world.sleep(REFUSAL_DURATION).await;
+        let old_disks = copy_disks(&self.metadata);
+        self.write_files(&self.writer, 10..11).await;
+        self.world.sleep(SECOND).await;
+        self.writer.machine.kill();
+        kill_nodes(&self.metadata);
+        let current_disks = copy_disks(&self.metadata);
+        restore_disks(&self.metadata, &old_disks);
+        let machines = Vec::from_iter(self.metadata.iter().map(|node| node.machine.clone()));
+        for index in (1..machines.len()).filter(|_| should_vote) {
+            self.world.get_network().partition_machines(&machines[..index], &machines[index..]);
+        }
+        start_nodes(&self.metadata);
+        self.world.sleep(REFUSAL_DURATION).await;
+        self.world.get_network().heal_partitions();
+        self.cluster.add_node(NodeKind::Metadata);
+        self.world.sleep(REFUSAL_DURATION).await;
+        let result = async { self.read_file(&self.start_mount().await?, 10).await }.await;
+        assert_eq!(result.map_err(|error| error.to_errno()), Err(Errno::Io));
+        restore_disks(&self.metadata, &current_disks);
+        start_nodes(&self.metadata);
+    }
+}
+
+#[test]
+fn node_that_is_added_beside_old_disks_that_never_vote_needs_no_operator() {
+    run_scenario(async |fixture| {
+        fixture.add_node_beside_old_disks(false).await;
+        fixture.check_recovery(0..11).await;
+    });
+}
+
+#[test]
+fn node_that_has_witnessed_old_disks_makes_the_return_of_the_right_ones_a_rollback() {
+    run_scenario(async |fixture| {
+        fixture.add_node_beside_old_disks(true).await;
+        fixture.check_refusal("rolled").await;
+        let steps = Operator::new(&fixture.cluster).follow_advice().await;
+        let is_rollback = |step| matches!(step, &RecoveryStep::AcceptRollback(_));
+        assert!(steps.iter().any(is_rollback), "{steps:?}");
+        fixture.check_recovery(0..11).await;
+    });
+}

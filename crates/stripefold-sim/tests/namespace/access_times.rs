@@ -9,9 +9,10 @@ use crate::*;
 
 const READER_COUNT: u64 = 40;
 
-/// Returns how much each of `counter_names` grows after the reads.
+/// Returns how much each of `counter_names` grows after the reads. If `is_idle`, all terms lapse then.
 fn check_access_times<const N: usize>(
     seed: u64,
+    is_idle: bool,
     counter_names: [&str; N],
     inject_fault: impl AsyncFnOnce(&Scenario),
 ) -> [u64; N] {
@@ -24,19 +25,23 @@ fn check_access_times<const N: usize>(
             let Scenario { cluster, a, b } = scenario;
             let directory = a.make_directory(ROOT, "headers").await.unwrap();
             let locations = create_files(a, directory, "header", 200).await;
-            let (mut inodes, mut readers) = (Vec::new(), Vec::new());
-            for location in &locations {
-                inodes.push(scenario.warm_name(&b.client, location).await.unwrap());
-            }
-            keep_term_in_use(b, inodes[0]);
+            let mut readers = Vec::new();
             for index in 0..READER_COUNT {
-                let reader = cluster.add_mount(&format!("reader-{index}")).await;
-                for location in &locations {
-                    scenario.warm_name(&reader.client, location).await;
-                }
-                keep_term_in_use(&reader, inodes[0]);
-                readers.push(reader);
+                readers.push(cluster.add_mount(&format!("reader-{index}")).await);
             }
+            let warm_names = async |mount: &SimulatedMount| {
+                let mut inodes = Vec::new();
+                for location in &locations {
+                    inodes.push(scenario.warm_name(&mount.client, location).await.unwrap());
+                }
+                if !is_idle {
+                    keep_term_in_use(mount, inodes[0]);
+                }
+                inodes
+            };
+            // The writer's terms lapse meanwhile.
+            scenario.sleep(3 * LEASE_TERM).await;
+            let inodes = join_all(readers.iter().chain([b]).map(warm_names)).await.remove(0);
             let totals = counter_names.map(|name| counters.get_total(name));
             for SimulatedMount { client, .. } in &readers {
                 for &inode in &inodes {
@@ -67,13 +72,16 @@ fn readers_send_one_request_each_and_revoke_no_lease() {
         "stripefold_raft_proposals_total",
         "stripefold_client_revoked_leases_total",
     ];
-    assert_eq!(check_access_times(1, counter_names, async |_| {}), [READER_COUNT, 1, 0]);
+    assert_eq!(check_access_times(1, false, counter_names, async |_| {}), [READER_COUNT, 1, 0]);
+    // The end of each mount's term is one more entry.
+    let expected = [READER_COUNT, 1 + READER_COUNT + 1, 0];
+    assert_eq!(check_access_times(1, true, counter_names, async |_| {}), expected);
 }
 
 #[test]
 fn access_times_reach_a_lease_holder_across_a_failover() {
-    for seed in 0..12 {
-        check_access_times(seed, [], async |scenario| {
+    for (seed, is_idle) in (0..12).flat_map(|seed| [(seed, false), (seed, true)]) {
+        check_access_times(seed, is_idle, [], async |scenario| {
             scenario.sleep(Duration::from_millis(seed * 250)).await;
             scenario.cluster.get_nodes(NodeKind::Metadata)[seed as usize % 3].machine.kill();
         });

@@ -164,11 +164,22 @@ fn removal_ends_the_implied_leases_and_keeps_open_files() {
 
 #[test]
 fn reading_a_clone_logs_only_its_tree_lease() {
+    check_log_entries_of_reads(false, 1);
+}
+
+#[test]
+fn idle_mount_that_reads_a_clone_also_logs_the_start_and_the_end_of_one_term() {
+    check_log_entries_of_reads(true, 3);
+}
+
+fn check_log_entries_of_reads(is_idle: bool, expected_count: u64) {
     run_default_scenario(async |scenario| {
         let (Scenario { b, cluster, .. }, root) = (scenario, attach_listed_clone(scenario).await);
         let shard = root.get_shard();
         b.get_attributes(root).await.unwrap();
-        keep_term_in_use(b, root);
+        if !is_idle {
+            keep_term_in_use(b, root);
+        }
         let request = GetInodes { shard, inodes: Vec::new(), cache: Default::default() };
         let read_index = async || {
             scenario.sleep(3 * LEASE_TERM).await;
@@ -179,7 +190,7 @@ fn reading_a_clone_logs_only_its_tree_lease() {
             let file = resolve_path(b, root, &format!("/{id}/x/y/f")).await.unwrap();
             assert_eq!(b.read_file(file).await.unwrap(), generate_content(id, FILE_LENGTH));
         }
-        assert_eq!(read_index().await - start_index, 1);
+        assert_eq!(read_index().await - start_index, expected_count);
     });
 }
 

@@ -82,7 +82,7 @@ impl Plan {
             is_direct_io_coherent: world.generate_bool(0.7),
             // A longer delay after a reply can outlast the lease of a mount that is paused.
             max_starvation: Duration::from_millis(*world.choose_item(&[1, 20])),
-            defect: None,
+            ..KernelOptions::HEALTHY
         })
     }
 

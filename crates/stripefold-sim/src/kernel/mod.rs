@@ -56,6 +56,9 @@ pub struct KernelOptions {
     pub is_direct_io_coherent: bool,
     /// The longest time for which a thread gets no CPU.
     pub max_starvation: Duration,
+    /// Harsher than Linux, where only an invalidation drops the dentry of a directory in use. Calls can
+    /// then stall, but must give no stale answer.
+    pub can_evict_used_directories: bool,
     pub defect: Option<Defect>,
 }
 
@@ -65,6 +68,7 @@ impl KernelOptions {
         can_expire: true,
         is_direct_io_coherent: true,
         max_starvation: Duration::from_millis(1),
+        can_evict_used_directories: false,
         defect: None,
     };
 }
@@ -159,7 +163,9 @@ impl Kernel {
         let is_selected = || self.world.generate_bool(probability);
         // An open directory and each dentry in it hold its inode here, and its dentry in Linux.
         let is_held = |inode: &Arc<KernelInode>| {
-            inode.kind == FileKind::Directory && Arc::strong_count(inode) > 2
+            !self.options.can_evict_used_directories
+                && inode.kind == FileKind::Directory
+                && Arc::strong_count(inode) > 2
         };
         caches.dentries.retain(|_, dentry| {
             Arc::strong_count(dentry) > 1 || dentry.inode.iter().any(is_held) || !is_selected()

@@ -25,7 +25,11 @@ const STARVED: KernelOptions =
     KernelOptions { max_starvation: Duration::from_secs(3), ..HEALTHY.kernel };
 
 fn vary_plan(seed: u64, plan: Plan) -> Plan {
-    Plan { is_split: seed % 3 == 2, ..plan }
+    // The tests without starvation or a fault limit the duration of calls.
+    let can_stall = plan.kernel.max_starvation == STARVED.max_starvation || plan.has_pauses;
+    let can_evict_used_directories = can_stall && seed % 2 == 1;
+    let kernel = KernelOptions { can_evict_used_directories, ..plan.kernel };
+    Plan { kernel, is_split: seed % 3 == 2, ..plan }
 }
 
 fn get_seed_count(default_count: u64) -> u64 {

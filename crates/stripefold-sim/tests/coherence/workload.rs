@@ -16,7 +16,7 @@ const RUN_DURATION: Duration = Duration::from_secs(40);
 const BURST_PERIOD: Duration = Duration::from_millis(2300);
 const BURST_DURATION: Duration = Duration::from_millis(40);
 const MOUNT_COUNT: usize = 3;
-const THREADS_PER_MOUNT: u32 = 4;
+const THREADS_PER_MOUNT: u32 = 6;
 
 #[derive(Clone, Copy, Debug)]
 pub struct Plan {

@@ -87,7 +87,10 @@ impl KernelNames {
             0 => thread.list_directory(directory).await.map(|_| None),
             1 => thread.stat_inode(directory).await.map(|_| None),
             2..6 if may_change => self.change_slot(thread, directories, slot).await.map(|()| None),
-            _ => self.read_slot(thread, directories, slot).await.map(Some),
+            _ => {
+                let is_access = self.world.generate_bool(1.0 / 3.0);
+                self.read_slot(thread, directories, slot, is_access).await.map(Some)
+            }
         }
     }
 
@@ -96,13 +99,14 @@ impl KernelNames {
         thread: &Thread,
         directories: &[Arc<KernelInode>],
         slot: &Slot,
+        is_access: bool,
     ) -> Result<bool> {
         let (start, request_count) = (self.world.now(), thread.get_request_count());
         let name = slot.name.load(Relaxed);
         let path = &create_path(directories, name);
-        let (dentry, found) = match self.world.generate_bool(0.5) {
-            true => thread.stat_path(path).await?,
-            false => thread.access_path(path).await?,
+        let (dentry, found) = match is_access {
+            true => thread.access_path(path).await?,
+            false => thread.stat_path(path).await?,
         };
         let (span, client) = (start..self.world.now(), thread.kernel.client.get_id());
         let target = found.map(|found| found.inode);
@@ -216,7 +220,7 @@ impl KernelWorkload for KernelNames {
         let directories = &Self::open_directories(thread).await?;
         let threads = (0..3).map(|_| async move {
             let thread = Thread::new(&thread.kernel);
-            for _ in 0..3 {
+            for _ in 0..5 {
                 // The leases return between the periods with changes.
                 let may_change = self.world.now().as_millis() % 2000 < 300;
                 self.run_operation(&thread, directories, may_change).await?;
@@ -229,7 +233,10 @@ impl KernelWorkload for KernelNames {
     async fn verify_state(&self, thread: &Thread) -> Result<()> {
         let directories = Self::open_directories(thread).await?;
         for slot in &self.slots {
-            self.read_slot(thread, &directories, slot).await?;
+            // The first call can refresh the caches for the second.
+            let is_access_first = self.world.generate_bool(1.0 / 3.0);
+            self.read_slot(thread, &directories, slot, is_access_first).await?;
+            self.read_slot(thread, &directories, slot, !is_access_first).await?;
         }
         self.check_reads();
         Ok(())

@@ -8,6 +8,11 @@ fn run_seeds(seeds: Range<u64>, procedure: Option<Procedure>) {
     run_seeds_with(seeds, &Overrides { procedure, ..Overrides::default() });
 }
 
+fn run_write_back_seeds(seeds: Range<u64>, procedure: Option<Procedure>) {
+    let overrides = Overrides { procedure, unowned_write_back: true, ..Overrides::default() };
+    run_seeds_with(seeds, &overrides);
+}
+
 fn run_seeds_with(seeds: Range<u64>, overrides: &Overrides) {
     for seed in seeds {
         let result = run_seed(seed, overrides);
@@ -28,12 +33,12 @@ fn seeds_15_to_29_keep_the_promises() {
 
 #[test]
 fn seeds_0_to_14_keep_the_promises_of_unowned_write_back() {
-    run_seeds_with(0..15, &Overrides { unowned_write_back: true, ..Overrides::default() });
+    run_write_back_seeds(0..15, None);
 }
 
 #[test]
 fn seeds_15_to_29_keep_the_promises_of_unowned_write_back() {
-    run_seeds_with(15..30, &Overrides { unowned_write_back: true, ..Overrides::default() });
+    run_write_back_seeds(15..30, None);
 }
 
 #[test]
@@ -57,6 +62,21 @@ fn shards_from_different_times_are_repaired() {
 #[test]
 fn rolling_upgrades_keep_the_promises() {
     run_seeds(0..2, Some(Procedure::Upgrade));
+}
+
+#[test]
+fn backups_are_restored_with_unowned_write_back() {
+    run_write_back_seeds(0..4, Some(Procedure::Restore));
+}
+
+#[test]
+fn shards_are_repaired_with_unowned_write_back() {
+    run_write_back_seeds(0..4, Some(Procedure::LostMajority));
+}
+
+#[test]
+fn rolling_upgrades_keep_the_promises_of_unowned_write_back() {
+    run_write_back_seeds(0..2, Some(Procedure::Upgrade));
 }
 
 /// `scripts/check-mutants` builds each mutant, which takes too long for every change.

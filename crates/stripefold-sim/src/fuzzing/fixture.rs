@@ -35,6 +35,8 @@ impl Fixture {
             inline_limit: bytesize::ByteSize::b(64),
             directory_split_entries: 4,
             garbage_retention: Duration::from_secs(1),
+            // The recorded requests then include those of the operation log.
+            unowned_write_back: true,
             ..ClusterOptions::default().settings
         };
         let options = ClusterOptions { metadata_node_count, storage_node_count: 3, settings };

@@ -20,7 +20,9 @@ async fn change_all_modes(thread: &Thread) -> Result<()> {
 /// Another mount lists the job's files during the pause, and changes them if `has_conflict`.
 fn run_paused_job(visibility: Visibility, has_conflict: bool) -> Result<()> {
     Simulation::new(1).run(|world| async move {
-        let cluster = SimulatedCluster::start(&world, ClusterOptions::default()).await;
+        let mut options = ClusterOptions::default();
+        options.settings.unowned_write_back = true;
+        let cluster = SimulatedCluster::start(&world, options).await;
         let cluster =
             cluster.with_kernel(Some(KernelOptions { visibility, ..KernelOptions::HEALTHY }));
         let (mount, other_mount) =

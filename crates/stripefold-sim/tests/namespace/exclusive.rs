@@ -7,7 +7,7 @@ use stripefold_sim::{OpenHandle, describe_new_inode};
 use crate::*;
 
 fn run_exclusive_scenario(test: impl AsyncFnOnce(&Scenario)) {
-    run_scenario(1, |settings| settings.exclusive_leases = true, test);
+    run_scenario(1, |settings| settings.unowned_write_back = true, test);
 }
 
 /// Returns the location of a new, empty directory and a file in it whose create is still deferred.
@@ -157,7 +157,9 @@ fn directory_times_follow_a_deferred_create() {
 fn measure_file_time(exclusive_leases: bool, length: usize) -> Duration {
     const FILE_COUNT: u32 = 200;
     let mut file_time = Duration::ZERO;
-    let configure = |settings: &mut Settings| settings.exclusive_leases = exclusive_leases;
+    let configure = |settings: &mut Settings| {
+        (settings.exclusive_leases, settings.unowned_write_back) = (exclusive_leases, true);
+    };
     run_scenario(1, configure, async |scenario| {
         let Scenario { cluster, a, .. } = scenario;
         let latency = Duration::from_micros(250);

@@ -113,7 +113,8 @@ fn capture_does_not_combine_the_pages_of_two_leaders() {
 
 #[test]
 fn snapshot_contains_the_unsent_operations_of_any_mount() {
-    run_default_scenario(async |Scenario { a, b, .. }| {
+    let configure = |settings: &mut Settings| settings.unowned_write_back = true;
+    run_scenario(1, configure, async |Scenario { a, b, .. }| {
         let source = a.make_directory(ROOT, "source").await.unwrap();
         for (mount, name) in [(a, "own"), (b, "other")] {
             let directory = a.make_directory(source, name).await.unwrap();

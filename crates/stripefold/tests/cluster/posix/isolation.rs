@@ -135,6 +135,36 @@ fn known_issue_sometimes_split_append_of_a_hidden_caller_is_atomic_needs_root() 
     run_known_issue("torn record", || drop(run_command(&mut command)));
 }
 
+#[test]
+#[should_panic(expected = "stat has opened the file")]
+fn known_issue_stat_of_a_mapped_file_by_a_hidden_caller_causes_no_inotify_event_needs_root() {
+    run_command(&mut build_isolated_command("no-ptrace", ":", &["::stat_of_a_mapped_file_causes"]));
+}
+
+#[test]
+#[should_panic(expected = "chown : open")]
+fn known_issue_chown_without_ids_by_a_hidden_caller_is_refused_needs_root() {
+    run_command(&mut build_isolated_command("no-ptrace", ":", &["setid_bits_follow"]));
+}
+
+#[test]
+#[should_panic(expected = "on an `Err` value: Os { code: 122")]
+fn known_issue_hidden_syncfs_reports_a_loss_once_needs_root_needs_host_needs_linux_6_18() {
+    run_command(&mut build_isolated_command("pid-namespace", ":", &["::syncfs_reports_a_loss"]));
+}
+
+#[test]
+#[should_panic(expected = "\"team/clone\": Permission denied")]
+fn known_issue_clone_from_another_pid_namespace_has_supplementary_groups_needs_root() {
+    run_command(&mut build_isolated_command("pid-namespace", ":", &["clone_in_a_setgid"]));
+}
+
+#[test]
+#[should_panic(expected = "chown 0:50 t/a/b; chmod 770 t/a/b")]
+fn known_issue_removal_from_another_pid_namespace_has_supplementary_groups_needs_root() {
+    run_command(&mut build_isolated_command("pid-namespace", ":", &["removal_succeeds_exactly"]));
+}
+
 /// Whether the kernel forwards it depends on its FUSE version.
 #[test]
 fn known_issue_sometimes_syncfs_saves_without_a_loop_device_needs_root_needs_host() {

@@ -77,10 +77,12 @@ fn view_equals_its_source_and_outlives_deletion_and_restart() {
     wait_until("all space returns", || cluster.get_status().stored_bytes == 0);
 
     let mountpoint = first.ancestors().nth(2).unwrap();
-    match get_mount_isolation().as_deref() {
-        // Killing the first process of a PID namespace also kills the cleaner.
-        Some("pid-namespace") => terminate_process(&cluster, "mount-0"),
-        _ => cluster.kill_process("mount-0"),
+    cluster.kill_process("mount-0");
+    // The cleaner dies with the first process of its PID namespace. The next connection replaces it.
+    if get_mount_isolation().as_deref() == Some("pid-namespace") {
+        wait_until("the cleaner is dead", || list_leftovers(mountpoint).len() <= 1);
+        run_script(&b, "mkdir next");
+        create_view(&b, "next snapshot");
     }
     wait_until("the mountpoint is removed", || list_leftovers(mountpoint).is_empty());
     assert_errno(fs::metadata(mountpoint), libc::ENOENT);

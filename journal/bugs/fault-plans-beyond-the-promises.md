@@ -9,3 +9,7 @@
 
 Both refusals are right. The lagging replica's old state cannot decide the first: it lacks a new key just as a replica that has lost it does.
 In the second, nodes on the old disks can have voted or acknowledged entries. The lag in the first was inferred from the log, not traced.
+
+**Tests.** `rollback::refusals` has a scenario for each plan. It checks the refusal, the advised command, and that no file is lost.
+The second needs old disks that vote, which they do if no node sees a majority at its start. Otherwise the added node stays out,
+and the right disks return without an operator.

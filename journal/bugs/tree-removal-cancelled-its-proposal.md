@@ -6,7 +6,8 @@
 **Cause.** The request's timeout cancelled a proposal. The entry was applied and started a transaction that drops links, but the proposer
 starts its driver. Each later removal with hard links in that shard waited for it, until the next leader.
 
-**Fix.** The deletion runs in its own task, and checks the deadline between its steps. It has no cost. `Leader::propose` still relies on each
-caller to await it; handling the events of a dropped proposal would end this kind of bug.
+**Fix.** A proposal that is dropped early continues in a task, so its events are handled whatever its caller does. That costs one
+allocation per proposal. It replaces the first fix, which moved only this caller into a task. Handling the events where the entry is applied
+was rejected: they take the lock of the session timers, whose holders read the shard's state.
 
-**Test.** `seeds_0_to_14_keep_the_promises` failed without the fix. There is no directed test, so a change of timing can hide a regression.
+**Test.** `cancelled_proposal_of_a_deletion_drops_its_links`.

@@ -18,7 +18,8 @@ const DELETION_POLL_INTERVAL: Tunable = Tunable::from_millis(100);
 impl Client {
     /// Removes `name` and all below it, or nothing if `rm -r` would refuse `user` any part. Durable
     /// on return. Fails with `Stale` if the name is replaced meanwhile. Waits for the deletion only
-    /// if that can change the link count of a file outside the tree.
+    /// if that can change the link count of a file outside the tree, and fails with `Unavailable`
+    /// if that wait does, although the name is gone.
     pub async fn remove_tree(
         &self,
         directory: InodeId,
@@ -49,7 +50,10 @@ impl Client {
         if effects.inodes.iter().any(|changed| changed.id == inode.id)
             && let Err(error) = wait_for_deletion(self.get_cluster(), Some(inode.id)).await
         {
-            tracing::warn!(?name, %error, "link counts can still include a removed tree");
+            return Err(Error::Unavailable(format!(
+                "its name is gone, but the link counts of other files can still include it, because \
+                 its deletion is delayed: {error}"
+            )));
         }
         Ok(())
     }

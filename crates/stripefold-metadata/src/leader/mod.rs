@@ -38,10 +38,13 @@ mod tree_reads;
 mod usage;
 
 use std::collections::BTreeSet;
+use std::pin::Pin;
 use std::sync::{Arc, Weak};
+use std::task::{Context, Poll, ready};
 use std::time::Duration;
 
 use futures::FutureExt;
+use futures::future::BoxFuture;
 use parking_lot::Mutex;
 use stripefold_platform::{Runtime, Worker};
 use stripefold_protocol::clients::DirectoryLoad;
@@ -126,6 +129,32 @@ pub struct Leader {
     fence_reports: Mutex<clients::FenceReports>,
     pub load_samples: clients::LoadSamples,
     name_search_lock: tokio::sync::Mutex<()>,
+}
+
+/// Continues in a task if it is dropped early. The entry is applied anyway, and without its events a
+/// transaction would get no driver and a session no notification.
+struct Proposal {
+    leader: Arc<Leader>,
+    completion: Option<BoxFuture<'static, Result<Output>>>,
+}
+
+impl Future for Proposal {
+    type Output = Result<Output>;
+
+    fn poll(mut self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<Self::Output> {
+        let completion = self.completion.as_mut().expect("the proposal has not completed");
+        let result = ready!(completion.poll_unpin(context));
+        self.completion = None;
+        Poll::Ready(result)
+    }
+}
+
+impl Drop for Proposal {
+    fn drop(&mut self) {
+        if let Some(completion) = self.completion.take() {
+            self.leader.spawn(completion.map(drop));
+        }
+    }
 }
 
 impl Leader {
@@ -323,8 +352,8 @@ impl Leader {
         confirm_stripe_states(&self.cluster, self.shard, &self.group, stripes, states).await
     }
 
-    /// Appends `command` to the log in call order. The caller has to await the result, because the
-    /// events of the entry are handled there.
+    /// Appends `command` to the log in call order. The events of the entry are handled even if the
+    /// future is dropped.
     pub fn propose(
         self: &Arc<Self>,
         command: Command,
@@ -353,7 +382,7 @@ impl Leader {
         let command = TimedCommand { time, command, is_version_3_active, is_version_4_active };
         let proposal = self.is_current().then(|| self.executor.execute(command, ticket));
         let leader = self.clone();
-        async move {
+        let completion = async move {
             let mut output = proposal.ok_or_else(|| leader.create_not_leader_error())?.await?;
             // The timers of this term say nothing about leases that another leader has renewed.
             if !leader.is_current() {
@@ -364,7 +393,8 @@ impl Leader {
                 Reply::Refused(error) => Err(error),
                 _ => Ok(output),
             }
-        }
+        };
+        Proposal { leader: self.clone(), completion: Some(completion.boxed()) }
     }
 
     fn handle_events(self: &Arc<Self>, output: &mut Output) {

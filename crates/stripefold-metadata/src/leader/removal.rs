@@ -112,13 +112,20 @@ impl Leader {
     }
 
     /// Deletes some names, from the detached directory before `end` on. Returns a directory whose image
-    /// is unreadable.
-    async fn delete_names(self: &Arc<Self>, end: Bound<InodeId>) -> Result<Option<InodeId>> {
+    /// is unreadable, with the cause.
+    async fn delete_names(
+        self: &Arc<Self>,
+        end: Bound<InodeId>,
+    ) -> Result<Option<(InodeId, Error)>> {
         match self.propose(Command::DeleteDetachedNames { end }).await {
             Err(Error::LazyDirectory(directory)) => {
-                let is_blocked = self.materialize_directory(directory).await.is_err()
-                    && self.drop_lazy_links(directory).await != Ok(true);
-                Ok(is_blocked.then_some(directory))
+                let Err(error) = self.materialize_directory(directory).await else {
+                    return Ok(None);
+                };
+                Ok(match self.drop_lazy_links(directory).await {
+                    Ok(true) => None,
+                    result => Some((directory, result.err().unwrap_or(error))),
+                })
             }
             result => result.map(|_| None),
         }
@@ -127,46 +134,30 @@ impl Leader {
     /// See [`stripefold_protocol::metadata::DeleteRemovedTree`].
     pub async fn delete_removed_tree(self: Arc<Self>, root: InodeId) -> Result<bool> {
         self.confirm_leadership().await?;
-        let deadline = self.runtime.now() + MAX_DELETION_CALL_DURATION.get_value();
-        // The deadline must not cancel a proposal, whose transactions would then get no driver.
-        let (sender, receiver) = futures::channel::oneshot::channel();
-        let leader = self.clone();
-        self.spawn(
-            async move { drop(sender.send(leader.delete_tree_until(root, deadline).await)) },
-        );
-        match self.runtime.run_until(deadline, receiver).await {
-            Ok(Ok(result)) => result,
-            _ => Ok(false),
-        }
-    }
-
-    /// Starts no step after `deadline`.
-    async fn delete_tree_until(
-        self: &Arc<Self>,
-        root: InodeId,
-        deadline: stripefold_platform::Instant,
-    ) -> Result<bool> {
-        while let Some(directory) = self.read(|reader| reader.state.find_detached_directory(root)) {
-            if self.runtime.now() >= deadline {
-                return Ok(false);
+        let deletion = async {
+            while let Some(directory) =
+                self.read(|reader| reader.state.find_detached_directory(root))
+            {
+                // Twice the limit, so that the background deletion of another tree leaves room.
+                if self.read(|reader| reader.state.count_link_drops()) >= 2 * MAX_LINK_DROP_COUNT {
+                    self.runtime.sleep(LINK_DROP_POLL_INTERVAL.get_value()).await;
+                } else if let Some((_, error)) =
+                    self.delete_names(Bound::Included(directory)).await?
+                {
+                    let can_retry = error.is_transient() || error == Error::Conflict;
+                    return if can_retry { Ok(false) } else { Err(error) };
+                }
             }
-            // Twice the limit, so that the background deletion of another tree leaves room.
-            if self.read(|reader| reader.state.count_link_drops()) >= 2 * MAX_LINK_DROP_COUNT {
+            let last_number = self.read(|reader| reader.state.list_link_drops().last());
+            let find_first_number = || self.read(|reader| reader.state.list_link_drops().next());
+            while find_first_number().is_some_and(|number| Some(number) <= last_number) {
                 self.runtime.sleep(LINK_DROP_POLL_INTERVAL.get_value()).await;
-            } else if self.delete_names(Bound::Included(directory)).await?.is_some() {
-                return Ok(false);
             }
-        }
-        let last_number = self.read(|reader| reader.state.list_link_drops().last());
-        let find_first_number = || self.read(|reader| reader.state.list_link_drops().next());
-        while find_first_number().is_some_and(|number| Some(number) <= last_number) {
-            if self.runtime.now() >= deadline {
-                return Ok(false);
-            }
-            self.runtime.sleep(LINK_DROP_POLL_INTERVAL.get_value()).await;
-        }
-        // The state that was read can include entries that are not committed yet.
-        self.query(|_| Ok(true)).await.map(|reply| reply.value)
+            // The state that was read can include entries that are not committed yet.
+            self.query(|_| Ok(true)).await.map(|reply| reply.value)
+        };
+        let timeout = MAX_DELETION_CALL_DURATION.get_value();
+        self.runtime.run_with_timeout(timeout, deletion).await.unwrap_or(Ok(false))
     }
 
     pub(super) async fn delete_detached_trees(self: Arc<Self>) {
@@ -182,7 +173,7 @@ impl Leader {
             while has_work(end) {
                 match worker.record_result(self.delete_names(end).await) {
                     // An unreadable image must not delay the other trees.
-                    Some(Some(directory)) => end = Bound::Excluded(directory),
+                    Some(Some((directory, _))) => end = Bound::Excluded(directory),
                     Some(None) => {}
                     None => break,
                 }

@@ -192,7 +192,7 @@ pub struct ListXattrNames {
 define_request!(3203, ListXattrNames => Versioned<Vec<Bytes>>, Role::ANY);
 
 /// Deletes names of the removed tree of `root` ahead of other trees. Returns true once `shard` has
-/// none left, and has dropped their links. Needs version 4.
+/// none left, and has dropped their links. Fails at an unreadable image. Needs version 4.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct DeleteRemovedTree {
     pub shard: ShardId,

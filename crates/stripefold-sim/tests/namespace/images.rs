@@ -247,30 +247,59 @@ fn long_record_after_a_directory_is_not_a_trailer() {
     });
 }
 
+/// One of three hard links in `/clone` moves to `/published`. With `should_move_directory`, the
+/// directory of another moves to `/part`.
+async fn create_clone_with_lost_image(
+    Scenario { cluster, a, .. }: &Scenario,
+    should_move_directory: bool,
+) {
+    // The long names put the image into a stripe.
+    let mut paths = Vec::from_iter((2..600).map(|id| (format!("/b/{id:0>200}"), id)));
+    paths.extend(["/a/f", "/b/f", "/c/f"].map(|path| (path.to_owned(), 1)));
+    let writer = a.client.begin_image(ShardId(0)).await.unwrap();
+    let tree = create_model(&paths, 0).write_image(&writer, 1 << 20).await.unwrap();
+    let root = attach_clone(a, "clone", &tree).await;
+    let source = locate_path(a, root, "/a/f").await.unwrap();
+    drop(writer);
+    let target = create_location(ROOT, "published");
+    a.rename(&source, &target, RenameMode::Replace).await.unwrap();
+    if should_move_directory {
+        a.rename(&create_location(root, "b"), &create_location(ROOT, "part"), RenameMode::Replace)
+            .await
+            .unwrap();
+    }
+    for node in cluster.get_nodes(NodeKind::Storage) {
+        node.machine.kill();
+        node.machine.get_disk().wipe();
+        node.start();
+    }
+    // The leaders have cached the image.
+    cluster.get_nodes(NodeKind::Metadata).iter().for_each(|node| node.start());
+}
+
+#[test]
+fn removal_of_a_part_of_a_clone_reports_its_lost_image() {
+    run_image_scenario(async |scenario @ Scenario { a, .. }| {
+        create_clone_with_lost_image(scenario, true).await;
+        let location = create_location(ROOT, "part");
+        let timeout = 3 * a.client.get_cluster().get_settings().request_timeout;
+        let user = UserCredentials::ROOT;
+        let removal = a.remove_tree(&location, &user);
+        let result = a.client.get_runtime().run_with_timeout(timeout, removal).await;
+        let error = result.expect("the removal still waits").unwrap_err();
+        assert!(error.to_string().contains("its name is gone"), "{error}");
+        assert_eq!(a.lookup(&location).await, Ok(None));
+    });
+}
+
 #[test]
 fn removed_clone_with_hard_links_is_deleted_although_its_image_is_lost() {
-    run_image_scenario(async |scenario| {
-        let Scenario { cluster, a, b } = scenario;
-        // The long names put the image into a stripe.
-        let mut paths = Vec::from_iter((2..600).map(|id| (format!("/b/{id:0>200}"), id)));
-        paths.extend(["/a/f", "/b/f", "/c/f"].map(|path| (path.to_owned(), 1)));
-        let writer = a.client.begin_image(ShardId(0)).await.unwrap();
-        let tree = create_model(&paths, 0).write_image(&writer, 1 << 20).await.unwrap();
-        let source = locate_path(a, attach_clone(a, "clone", &tree).await, "/a/f").await.unwrap();
-        drop(writer);
-        let target = create_location(ROOT, "published");
-        a.rename(&source, &target, RenameMode::Replace).await.unwrap();
-        for node in cluster.get_nodes(NodeKind::Storage) {
-            node.machine.kill();
-            node.machine.get_disk().wipe();
-            node.start();
-        }
-        // The leaders have cached the image.
-        cluster.get_nodes(NodeKind::Metadata).iter().for_each(|node| node.start());
+    run_image_scenario(async |scenario @ Scenario { a, b, .. }| {
+        create_clone_with_lost_image(scenario, false).await;
         a.remove_tree(&create_location(ROOT, "clone"), &UserCredentials::ROOT).await.unwrap();
         let statistics = scenario.get_shard_statistics().await;
         assert!(statistics.iter().all(|shard| shard.pending_removal_count == 0));
-        let file = b.lookup(&target).await.unwrap().unwrap();
+        let file = b.lookup(&create_location(ROOT, "published")).await.unwrap().unwrap();
         assert_eq!(b.get_attributes(file).await.unwrap().link_count, 1);
     });
 }

@@ -1,6 +1,6 @@
 //! `tree remove` returns once the link counts are exact, and waits for nothing else.
 
-use stripefold_protocol::metadata::RenameMode;
+use stripefold_protocol::metadata::{RenameMode, ShardStatistics};
 use stripefold_protocol::{NodeKind, ProtocolVersions, UserCredentials};
 
 use crate::*;
@@ -45,6 +45,50 @@ fn removal_with_a_hard_link_does_not_wait_for_a_newer_tree_of_its_shard() {
         let statistics = scenario.get_shard_statistics().await;
         assert!(statistics.iter().any(|shard| shard.pending_removal_count > 0), "it has waited");
         assert_eq!(b.get_attributes(file).await.unwrap().link_count, 1);
+    });
+}
+
+/// Each entry of the deletion starts a transaction, and the timeout of each `DeleteRemovedTree`
+/// cancels the proposal of one.
+#[test]
+fn cancelled_proposal_of_a_deletion_drops_its_links() {
+    run_default_scenario(async |scenario @ Scenario { a, b, .. }| {
+        let tree = a.make_directory(ROOT, "tree").await.unwrap();
+        let file = create_outer_link(a, tree).await;
+        for index in 0..3000 {
+            a.link(file, &create_location(tree, index.to_string())).await.unwrap();
+        }
+        for node in scenario.cluster.get_nodes(NodeKind::Metadata) {
+            let latency = Duration::from_millis(150);
+            node.machine.get_disk().set_sync_latency(latency..=latency);
+        }
+        a.remove_tree(&create_location(ROOT, "tree"), USER).await.unwrap();
+        assert_eq!(b.get_attributes(file).await.unwrap().link_count, 1);
+    });
+}
+
+#[test]
+fn removal_with_a_hard_link_reports_an_outage_during_its_deletion() {
+    run_default_scenario(async |scenario @ Scenario { a, b, .. }| {
+        let tree = a.make_directory(ROOT, "tree").await.unwrap();
+        create_outer_link(a, tree).await;
+        create_files(a, tree, "file", 4000).await;
+        let nodes = scenario.cluster.get_nodes(NodeKind::Metadata);
+        let latency = Duration::from_millis(100);
+        nodes.iter().for_each(|node| node.machine.get_disk().set_sync_latency(latency..=latency));
+        let location = create_location(ROOT, "tree");
+        let start_outage = async {
+            let is_deleting = |shard: &ShardStatistics| shard.pending_removal_count > 0;
+            while !scenario.get_shard_statistics().await.iter().any(is_deleting) {
+                scenario.sleep(latency).await;
+            }
+            scenario.sleep(8 * latency).await;
+            nodes.iter().for_each(|node| node.machine.kill());
+        };
+        let error = futures::join!(a.remove_tree(&location, USER), start_outage).0.unwrap_err();
+        assert!(error.to_string().contains("its name is gone"), "{error}");
+        nodes.iter().for_each(|node| node.start());
+        assert_eq!(b.lookup(&location).await, Ok(None));
     });
 }
 

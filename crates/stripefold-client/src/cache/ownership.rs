@@ -1,6 +1,6 @@
 //! The trees that this client owns in one shard.
 
-use stripefold_protocol::metadata::Grant;
+use stripefold_protocol::metadata::{Grant, LeaseKey};
 use stripefold_protocol::{InodeId, SessionId};
 
 use super::ShardCache;
@@ -35,6 +35,21 @@ impl ShardCache {
         });
         self.has_owned_trees()
             && ancestors.take(MAX_ANCESTOR_COUNT).any(|id| self.owned_trees.contains(&id))
+    }
+
+    /// Call it after an own move of a directory to `parent`. The shard recalls the write leases that have
+    /// left their tree, but its reply does not wait for the cache that has made the change.
+    pub fn abandon_moved_leases(&mut self, parent: InodeId) {
+        if !self.has_owned_trees() || self.seems_owned(parent) {
+            return;
+        }
+        for directory in self.write_leases.directories.clone() {
+            if !self.seems_owned(directory) {
+                // A grant from before the move can still be in flight.
+                self.generation += 1;
+                self.abandon_lease(LeaseKey::Exclusive(directory));
+            }
+        }
     }
 
     pub fn can_use_write_lease(&self, directory: InodeId) -> bool {

@@ -195,6 +195,11 @@ impl ShardCache {
             return None;
         }
         let (mut inode, covering_directory) = self.find_changeable_inode(id)?;
+        // A file stays under the lease of its first directory after its name has left the owned tree.
+        let is_moved_file = inode.is_relinked && inode.kind != FileKind::Directory;
+        if is_moved_file && !self.context.has_unowned_write_back {
+            return None;
+        }
         let (grant_index, end) = self.begin_operation(&[covering_directory], false)?;
         let preconditions = [Some((id, inode.ctime)), None];
         changes.with_time(time, false).apply_to(&mut inode);

@@ -71,6 +71,13 @@ impl Client {
         };
         let effects = self.mutate_name(source_directory, source_name, create_operation).await?;
         metadata.record_moved_names(moves);
+        for change in effects.entries.iter().filter(|_| source_directory != target_directory) {
+            if let Some(entry) = change.entry.filter(|entry| entry.kind == FileKind::Directory) {
+                metadata.access_cache(entry.inode.get_shard(), |cache| {
+                    cache.abandon_moved_leases(change.directory)
+                });
+            }
+        }
         let moved_ids = effects.entries.iter().filter_map(|change| Some(change.entry?.inode));
         let named_ids: Vec<_> = moved_ids.chain([source_directory, target_directory]).collect();
         Ok(effects.inodes.iter().map(|inode| inode.id).find(|id| !named_ids.contains(id)))

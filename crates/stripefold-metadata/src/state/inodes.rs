@@ -266,9 +266,13 @@ impl Applier<'_> {
             self.unlock_parent(id);
         }
         if let Some(mut record) = self.get_reader().find_materialized_inode(id)? {
-            record.inode.parent = new_parent.unwrap_or(record.inode.parent);
+            let previous_parent = record.inode.parent;
+            record.inode.parent = new_parent.unwrap_or(previous_parent);
             record.inode.is_relinked = !self.is_format_1;
             self.update_inode(record);
+            if new_parent.is_some() {
+                self.recall_moved_leases(id, previous_parent)?;
+            }
         }
         Ok(())
     }

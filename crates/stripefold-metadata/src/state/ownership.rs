@@ -2,7 +2,7 @@
 //! that exclude others: while it is silent, other clients are refused instead of served.
 
 use serde::{Deserialize, Serialize};
-use stripefold_protocol::metadata::OwnershipChange;
+use stripefold_protocol::metadata::{LeaseKey, OwnershipChange};
 use stripefold_protocol::{CacheId, Errno, FileKind, InodeId, Result, SessionId};
 
 use super::cycle_checks::MAX_DIRECTORY_DEPTH;
@@ -40,6 +40,10 @@ impl Reader<'_> {
             directory = record.inode.parent;
         }
         Ok(None)
+    }
+
+    fn find_tree_root(&self, directory: InodeId) -> Result<Option<InodeId>> {
+        Ok(self.find_tree(directory)?.map(|(root, _)| root))
     }
 
     /// The root of the tree that contains `directory`, if `session` owns it.
@@ -118,6 +122,26 @@ impl Applier<'_> {
                 self.recall_exclusive_lease(directory);
             }
         }
+    }
+
+    /// Call it after the move of `moved` from `previous_parent`. Recalls the write leases that have left
+    /// their tree. They do not time out, because the owner can have logged changes before the move.
+    pub(super) fn recall_moved_leases(
+        &mut self,
+        moved: InodeId,
+        previous_parent: InodeId,
+    ) -> Result<()> {
+        let Some(root) = self.get_reader().find_tree_root(previous_parent)? else { return Ok(()) };
+        if self.get_reader().find_tree_root(moved)? == Some(root) {
+            return Ok(());
+        }
+        for directory in self.state.owned_leases.find_keys(|_, tree| *tree == root) {
+            if self.get_reader().find_tree_root(directory)? != Some(root) {
+                self.recall_exclusive_lease(directory);
+                self.await_revocations(LeaseKey::Exclusive(directory));
+            }
+        }
+        Ok(())
     }
 
     /// Call it at the grant of a write lease. Returns the root of its tree if `session` owns that.

@@ -261,6 +261,66 @@ fn only_owned_trees_have_write_back_by_default() {
     });
 }
 
+/// Lets `mover` move a subtree out of a tree that `a` owns, and then kills `a`.
+async fn check_subtree_outside_its_tree(scenario: &Scenario, mover: &SimulatedMount) {
+    let Scenario { a, b, .. } = scenario;
+    let tree = a.make_directory(ROOT, "tree").await.unwrap();
+    a.client.change_ownership(tree, OwnershipChange::Own).await.unwrap();
+    let moved = a.make_directory(tree, "moved").await.unwrap();
+    let inner = a.make_directory(moved, "inner").await.unwrap();
+    let kept = a.make_directory(tree, "kept").await.unwrap();
+    for directory in [moved, inner, kept] {
+        unlink_locally(a, &create_files(a, directory, "file", 1).await[0]);
+        assert_eq!(a.lookup(&create_location(directory, "claim")).await, Ok(None));
+    }
+    let [source, target] = [tree, ROOT].map(|parent| create_location(parent, "moved"));
+    mover.rename(&source, &target, RenameMode::NoReplace).await.unwrap();
+    let is_written_back = |directory| {
+        a.create_exclusively(&create_location(directory, "claim")).now_or_never().is_some()
+    };
+    assert_eq!([moved, inner, kept].map(is_written_back), [false, false, true]);
+    scenario.sleep(LEASE_TERM / 10).await;
+    a.machine.kill();
+    for directory in [moved, inner] {
+        let (result, duration) = scenario.measure_duration(b.list_directory(directory)).await;
+        assert!(result.is_ok() && duration < 2 * LEASE_TERM, "the listing took {duration:?}");
+    }
+}
+
+#[test]
+fn subtree_that_its_owner_moves_out_of_the_tree_has_no_write_back() {
+    run_scenario(1, use_default_write_back, async |scenario| {
+        check_subtree_outside_its_tree(scenario, &scenario.a).await
+    });
+}
+
+#[test]
+fn subtree_that_another_mount_moves_out_of_the_tree_has_no_write_back() {
+    run_scenario(1, use_default_write_back, async |scenario| {
+        check_subtree_outside_its_tree(scenario, &scenario.b).await
+    });
+}
+
+#[test]
+fn file_that_is_moved_out_of_an_owned_tree_has_no_write_back() {
+    run_scenario(1, use_default_write_back, async |Scenario { cluster, a, .. }| {
+        let tree = a.make_directory(ROOT, "tree").await.unwrap();
+        a.client.change_ownership(tree, OwnershipChange::Own).await.unwrap();
+        let directory = a.make_directory(tree, "directory").await.unwrap();
+        let [source, target] = [directory, ROOT].map(|parent| create_location(parent, "moved"));
+        let moved = a.write_file(&source, b"").await.unwrap();
+        let kept = a.write_file(&create_location(directory, "kept"), b"").await.unwrap();
+        a.rename(&source, &target, RenameMode::NoReplace).await.unwrap();
+        for inode in [moved, kept] {
+            a.client.set_attributes(inode, None, create_mode_change(0o640)).await.unwrap();
+        }
+        cluster.get_world().get_network().isolate_machine(&a.machine);
+        restrict_mode_locally(a, kept);
+        let change = a.client.set_attributes(moved, None, create_mode_change(0o600));
+        assert!(change.now_or_never().is_none(), "a chmod outside the tree is written back");
+    });
+}
+
 #[test]
 #[should_panic(expected = "another mount misses an unlink")]
 fn known_issue_other_mounts_see_an_unlink_of_an_owner_whose_session_has_ended() {

@@ -6,7 +6,13 @@
 
 Usage is a sum over names. So a process that wrote to a deleted log file, or to an `O_TMPFILE`, could fill the cluster from below a quota.
 
-Such a file can no longer grow beyond the limit of a quota above its last name. **Open:** it leaves the room of other files unchanged.
+The first fix kept each such file below the limit. It missed writes into holes, as after `ftruncate`, and any number of such files could exist.
+
+A mount now sums the committed bytes of the open files that it has written without a name, and each of its writes must leave room for that
+sum. `df` there subtracts it. Links, renames and clones ignore it, since a link of such a file would count it twice. The cost is that
+a refusal waits 2 s while the sum is not zero, because the kernel reports a last `close` late.
+
+**Open:** other mounts do not see the sum, and a file that is not written after it has lost its name is not in it.
 
 | Option | Why it was not built |
 |---|---|
@@ -14,7 +20,9 @@ Such a file can no longer grow beyond the limit of a quota above its last name. 
 | Charge it while a session pins it | The same lost parent. Each ancestor would need its own record, as for snapshots, and no rename of an ancestor could move it |
 | Let the mount hold credit for it | Other mounts would get `EDQUOT` after `request_timeout`, while `df` and `quota show` report room |
 
-Tests: `open_file_without_a_name_stays_within_its_quota`, `known_issue_open_file_without_a_name_leaves_no_room_for_another_file`.
+Tests: `open_file_without_a_name_stays_within_its_quota`, `open_file_without_a_name_leaves_no_room_for_another_file_until_its_close`,
+`holes_of_an_open_file_without_a_name_are_filled_only_up_to_its_quota`, and for the open part
+`known_issue_open_file_without_a_name_leaves_no_room_for_another_mount`.
 
 ## The last file of a clone
 

@@ -8,7 +8,7 @@ use stripefold_protocol::{Errno, Error, FileKind, InodeId, Name, Result, ShardId
 use tokio::sync::MutexGuard;
 
 use super::Client;
-use crate::quota::{MovedName, QuotaList};
+use crate::quota::{MovedName, QuotaList, UnnamedData};
 use crate::{FileSystemStatistics, LookupReply, QuotaCharge};
 
 impl Client {
@@ -107,7 +107,8 @@ impl Client {
     }
 
     async fn charge_quotas(&self, quotas: &QuotaList, amount: Usage) -> Result<QuotaCharge> {
-        self.0.metadata.charge_quotas(quotas, amount, Some(&|| self.0.files.start_commits())).await
+        let start_commits = || self.0.files.start_commits();
+        self.0.metadata.charge_quotas(quotas, amount, UnnamedData::NONE, Some(&start_commits)).await
     }
 
     /// Charges what a rename moves into a quota, and its whiteout. `names` are the source and the target.
@@ -180,6 +181,8 @@ impl Client {
                 Err(error) if error.to_errno() == Errno::AccessDenied => continue,
                 usage => limit - usage?.total,
             };
+            let available =
+                available - Usage::from_bytes(self.0.files.sum_unnamed_bytes(directory));
             if limit.bytes != u64::MAX && available.bytes < min_available.bytes {
                 min_available.bytes = available.bytes;
                 (statistics.capacity_bytes, statistics.free_bytes) = (limit.bytes, available.bytes);

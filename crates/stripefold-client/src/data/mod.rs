@@ -79,6 +79,7 @@ struct Context {
     /// Why acknowledged changes of any file were last lost.
     last_failure: Mutex<Option<Error>>,
     write_watches: WriteWatches,
+    unnamed_files: quota::UnnamedFiles,
 }
 
 impl Files {
@@ -113,6 +114,7 @@ impl Files {
             image_memory: ImageMemory::default(),
             last_failure: Mutex::default(),
             write_watches: WriteWatches::default(),
+            unnamed_files: Default::default(),
         }))
     }
 

@@ -1,16 +1,19 @@
 //! Charges the growth of an open file to its quotas.
 
 use std::ops::Range;
-use std::sync::Arc;
+use std::sync::{Arc, Weak};
 
+use parking_lot::Mutex;
+use rustc_hash::FxHashMap;
 use stripefold_platform::Instant;
 use stripefold_protocol::timing::{MAX_USAGE_DELAY, Tunable};
 use stripefold_protocol::usage::Usage;
-use stripefold_protocol::{Errno, Error, Result};
+use stripefold_protocol::{Errno, Error, InodeId, Result};
 
+use super::Files;
 use super::batch::Change;
-use super::file::File;
-use crate::quota::{QuotaCharge, QuotaList};
+use super::file::{File, FileState};
+use crate::quota::{QuotaCharge, QuotaList, UnnamedData};
 
 /// An open file notices a new quota, or another client's move, after this time.
 const REFRESH_INTERVAL: Tunable = Tunable::from_secs(1);
@@ -21,6 +24,34 @@ pub(super) struct FileQuotas {
     list: QuotaList,
     refresh_time: Instant,
     move_count: u64,
+}
+
+/// The open files that this client has written below a quota while they had no name.
+#[derive(Default)]
+pub(super) struct UnnamedFiles(Mutex<FxHashMap<InodeId, Weak<File>>>);
+
+impl UnnamedFiles {
+    /// The committed bytes of those below the quota of `directory`. Forgets closed and linked files.
+    fn sum_bytes(&self, directory: InodeId) -> u64 {
+        let mut byte_count = 0;
+        self.0.lock().retain(|_, file| {
+            let Some(file) = file.upgrade() else { return false };
+            let FileState { inode, quotas, .. } = &*file.state.lock();
+            let is_below = quotas.as_ref().is_some_and(|own| own.list.contains_key(&directory));
+            if is_below && inode.link_count == 0 {
+                byte_count += inode.allocated_bytes;
+            }
+            inode.link_count == 0
+        });
+        byte_count
+    }
+}
+
+impl Files {
+    /// See [`UnnamedData::sum_bytes`].
+    pub fn sum_unnamed_bytes(&self, directory: InodeId) -> u64 {
+        self.0.unnamed_files.sum_bytes(directory)
+    }
 }
 
 impl File {
@@ -38,35 +69,29 @@ impl File {
         let start = offset.unwrap_or(inode.size);
         let overlap = inode.size.saturating_sub(start).min(length);
         let compute_growth = |hole_bytes| Usage::from_bytes(length - overlap + hole_bytes);
-        if inode.link_count == 0 && length > overlap {
-            self.check_unnamed_size(&quotas, length - overlap).await?;
+        let unnamed_files = &self.context.unnamed_files;
+        if inode.link_count == 0 {
+            unnamed_files.0.lock().insert(self.id, Arc::downgrade(self));
         }
+        let unnamed = UnnamedData {
+            is_charged: inode.link_count == 0,
+            sum_bytes: &|directory| unnamed_files.sum_bytes(directory),
+        };
         // The overlay counts each uncommitted overwrite as allocated again.
         let allocated_bytes = self.state.lock().inode.allocated_bytes;
         let mut hole_bytes = overlap.min(inode.size.saturating_sub(allocated_bytes));
         if hole_bytes > 0 {
             // The exact number can need a request, so this upper bound is charged while it fits.
-            match metadata.charge_quotas(&quotas, compute_growth(hole_bytes), None).await {
+            match metadata.charge_quotas(&quotas, compute_growth(hole_bytes), unnamed, None).await {
                 Err(Error::Posix(Errno::QuotaExceeded)) => {}
                 result => return result,
             }
             hole_bytes = Box::pin(self.count_hole_bytes(start..start + overlap)).await?;
         }
         let start_commits = || self.context.seal_open_batches();
-        metadata.charge_quotas(&quotas, compute_growth(hole_bytes), Some(&start_commits)).await
-    }
-
-    /// No usage includes a file without a name, so only this check bounds its size.
-    async fn check_unnamed_size(self: &Arc<Self>, quotas: &QuotaList, growth: u64) -> Result<()> {
-        let is_exceeded = || {
-            let byte_count = self.get_overlaid_inode().0.allocated_bytes + growth;
-            quotas.values().any(|(limit, _)| byte_count > limit.bytes)
-        };
-        if is_exceeded() {
-            // Only the committed count is exact.
-            Box::pin(self.commit()).await?;
-        }
-        if is_exceeded() { Err(Errno::QuotaExceeded.into()) } else { Ok(()) }
+        metadata
+            .charge_quotas(&quotas, compute_growth(hole_bytes), unnamed, Some(&start_commits))
+            .await
     }
 
     async fn count_hole_bytes(self: &Arc<Self>, range: Range<u64>) -> Result<u64> {

@@ -11,6 +11,7 @@ use stripefold_protocol::usage::{
 };
 use stripefold_protocol::{Errno, InodeId, Result};
 
+use super::{REMOVAL_DELAY, UnnamedData};
 use crate::metadata::Metadata;
 
 const MIN_CREDIT: Usage = Usage { bytes: 16 << 20, inode_count: 256 };
@@ -29,6 +30,8 @@ pub(super) struct Credit {
 struct State {
     limit: Usage,
     unspent: Usage,
+    /// The limit minus the usage at the last renewal, and minus the own amounts that it lacked.
+    free: Usage,
     total_spent: Usage,
     request_count: u64,
     expiry_time: Instant,
@@ -41,6 +44,8 @@ struct State {
 pub(super) struct CreditShare {
     credit: Arc<Credit>,
     amount: Usage,
+    /// See [`UnnamedData::is_charged`].
+    is_unnamed: bool,
 }
 
 impl State {
@@ -75,32 +80,47 @@ impl Credit {
         Arc::strong_count(self) == 1 && self.lock_state().sum_held_amounts() == Usage::ZERO
     }
 
-    fn try_take_share(self: &Arc<Self>, amount: Usage) -> Option<CreditShare> {
+    fn get_unnamed_usage(&self, unnamed: UnnamedData<'_>) -> Usage {
+        Usage::from_bytes((unnamed.sum_bytes)(self.directory))
+    }
+
+    fn try_take_share(
+        self: &Arc<Self>,
+        amount: Usage,
+        unnamed: UnnamedData<'_>,
+    ) -> Option<CreditShare> {
+        let unnamed_usage = self.get_unnamed_usage(unnamed);
         let mut state = self.lock_state();
-        amount.is_within(state.unspent).then(|| {
+        let has_room = unnamed_usage == Usage::ZERO || amount.is_within(state.free - unnamed_usage);
+        (has_room && amount.is_within(state.unspent)).then(|| {
             state.unspent -= amount;
+            state.free -= amount;
             state.uncommitted += amount;
             state.total_spent += amount;
-            CreditShare { credit: self.clone(), amount }
+            CreditShare { credit: self.clone(), amount, is_unnamed: unnamed.is_charged }
         })
     }
 
-    /// Renews the credit at most once. Without a share, returns the limit minus the usage.
+    /// Renews the credit at most once. Without a share, returns the limit minus the usage
+    /// and the unnamed data.
     pub async fn request_share(
         self: &Arc<Self>,
         metadata: &Arc<Metadata>,
         amount: Usage,
+        unnamed: UnnamedData<'_>,
     ) -> Result<Result<CreditShare, Usage>> {
-        if let Some(share) = self.try_take_share(amount) {
+        if let Some(share) = self.try_take_share(amount, unnamed) {
             return Ok(Ok(share));
         }
         let _guard =
             self.runtime.run_until(metadata.create_deadline(), self.renewal.lock()).await?;
-        if let Some(share) = self.try_take_share(amount) {
+        if let Some(share) = self.try_take_share(amount, unnamed) {
             return Ok(Ok(share));
         }
         let available = self.renew_credit(metadata, amount).await?;
-        Ok(self.try_take_share(amount).ok_or(available))
+        Ok(self
+            .try_take_share(amount, unnamed)
+            .ok_or_else(|| available - self.get_unnamed_usage(unnamed)))
     }
 
     /// Fails with `QuotaExceeded` if the usage leaves no room at `min_refusal_time` or later, although
@@ -109,14 +129,19 @@ impl Credit {
         self: &Arc<Self>,
         metadata: &Arc<Metadata>,
         amount: Usage,
-        min_refusal_time: Instant,
+        unnamed: UnnamedData<'_>,
+        mut min_refusal_time: Instant,
         start_commits: &(dyn Fn() + Sync),
     ) -> Result<CreditShare> {
         let (deadline, mut backoff) = (metadata.create_deadline(), Backoff::FOREGROUND);
         let mut propagation_time = self.runtime.now() + MAX_USAGE_DELAY;
+        if self.get_unnamed_usage(unnamed) != Usage::ZERO {
+            // The kernel reports the last `close` of a file after that call has returned.
+            min_refusal_time = self.runtime.now() + REMOVAL_DELAY.get_value();
+        }
         loop {
             let request_time = self.runtime.now();
-            let is_exceeded = match self.request_share(metadata, amount).await? {
+            let is_exceeded = match self.request_share(metadata, amount, unnamed).await? {
                 Ok(share) => return Ok(share),
                 Err(available) => !amount.is_within(available),
             };
@@ -177,6 +202,7 @@ impl Credit {
         };
         let credit = metadata.query_shard(self.directory.get_shard(), &request).await?.value;
         let mut state = self.lock_state();
+        state.free = credit.available - request.held;
         state.unspent += credit.granted;
         state.expiry_time = request_time + CREDIT_LIFETIME;
         Ok(credit.available)
@@ -197,15 +223,17 @@ impl CreditShare {
         state.uncommitted -= amount;
         state.total_spent -= amount;
         state.unspent += amount;
+        state.free += amount;
     }
 
-    /// Takes the amount of `other` and returns true if both belong to one quota.
+    /// Takes the amount of `other` and returns true if both belong to one quota and are of one kind.
     pub fn try_merge(&mut self, other: &mut Self) -> bool {
-        let is_same_quota = Arc::ptr_eq(&self.credit, &other.credit);
-        if is_same_quota {
+        let can_merge =
+            Arc::ptr_eq(&self.credit, &other.credit) && self.is_unnamed == other.is_unnamed;
+        if can_merge {
             self.amount += std::mem::take(&mut other.amount);
         }
-        is_same_quota
+        can_merge
     }
 }
 
@@ -217,6 +245,11 @@ impl Drop for CreditShare {
         let mut state = self.credit.lock_state();
         let time = self.credit.runtime.now() + MAX_USAGE_DELAY;
         state.uncommitted -= self.amount;
+        if self.is_unnamed {
+            // The file's size now includes the amount, and the usage never will.
+            state.free += self.amount;
+            return;
+        }
         match state.committed.back_mut() {
             Some((last_time, amount)) if time <= *last_time => *amount += self.amount,
             _ => state.committed.push_back((time + TIME_RESOLUTION.get_value(), self.amount)),

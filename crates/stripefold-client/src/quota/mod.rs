@@ -52,6 +52,20 @@ pub(crate) struct MovedName {
 /// For each directory with a quota, its limit and the number of names through which a change counts.
 pub(crate) type QuotaList = BTreeMap<InodeId, (Usage, u64)>;
 
+/// No usage includes an open file without a name, so a write leaves room for those of this client.
+#[derive(Clone, Copy)]
+pub(crate) struct UnnamedData<'a> {
+    /// True if the charge is for such a file.
+    pub is_charged: bool,
+    /// Returns their committed bytes below the quota of a directory.
+    pub sum_bytes: &'a (dyn Fn(InodeId) -> u64 + Sync),
+}
+
+impl UnnamedData<'_> {
+    /// For a new name, which can be that of such a file.
+    pub const NONE: Self = Self { is_charged: false, sum_bytes: &|_| 0 };
+}
+
 /// Quota for changes that are not committed yet. Drop it after their commit.
 #[derive(Default)]
 pub struct QuotaCharge(Vec<CreditShare>);
@@ -189,6 +203,7 @@ impl Metadata {
         self: &Arc<Self>,
         quotas: &QuotaList,
         amount: Usage,
+        unnamed: UnnamedData<'_>,
         start_commits: Option<&(dyn Fn() + Sync)>,
     ) -> Result<QuotaCharge> {
         let mut charge = QuotaCharge::default();
@@ -199,10 +214,12 @@ impl Metadata {
             let share = async {
                 match start_commits {
                     Some(start_commits) => {
-                        credit.take_share(self, amount, min_refusal_time, start_commits).await
+                        credit
+                            .take_share(self, amount, unnamed, min_refusal_time, start_commits)
+                            .await
                     }
                     None => credit
-                        .request_share(self, amount)
+                        .request_share(self, amount, unnamed)
                         .await?
                         .or(Err(Errno::QuotaExceeded.into())),
                 }

@@ -1,5 +1,6 @@
 //! Quotas under concurrent writers, write leases, renames and failovers.
 
+use stripefold_client::FileHandle;
 use stripefold_protocol::metadata::{AttributeChanges, NewInode, RenameMode};
 use stripefold_protocol::timing::MAX_USAGE_DELAY;
 use stripefold_protocol::usage::Usage;
@@ -390,18 +391,83 @@ fn open_file_gets_the_quota_of_its_own_new_name_at_once() {
     });
 }
 
+/// Returns a directory with room for one block, and an open file without a name that has filled it.
+async fn fill_quota_without_a_name(scenario: &Scenario) -> (InodeId, InodeId, FileHandle) {
+    let a = &scenario.a;
+    let directory = make_limited_directory(a, ROOT, build_block_limit(1)).await;
+    let inode = stripefold_sim::describe_new_inode(FileKind::Regular);
+    let (inode, file) = a.client.create_unlinked(directory, inode).await.unwrap();
+    a.client.append(file.handle, &BLOCK).await.unwrap();
+    a.client.fsync(file.handle).await.unwrap();
+    scenario.sleep(3 * MAX_USAGE_DELAY).await;
+    (directory, inode.id, file.handle)
+}
+
 #[test]
-#[should_panic(expected = "the files exceed the quota")]
-fn known_issue_open_file_without_a_name_leaves_no_room_for_another_file() {
+fn open_file_without_a_name_leaves_no_room_for_another_file_until_its_close() {
     run_default_scenario(async |scenario @ Scenario { a, .. }| {
-        let directory = make_limited_directory(a, ROOT, build_block_limit(1)).await;
-        let inode = stripefold_sim::describe_new_inode(FileKind::Regular);
-        let (_, file) = a.client.create_unlinked(directory, inode).await.unwrap();
-        a.client.append(file.handle, &BLOCK).await.unwrap();
-        a.client.fsync(file.handle).await.unwrap();
-        scenario.sleep(3 * MAX_USAGE_DELAY).await;
+        let (directory, _, handle) = fill_quota_without_a_name(scenario).await;
         let result = a.write_file(&create_location(directory, "named"), &BLOCK).await;
         assert_eq!(result, Err(EXCEEDED), "the files exceed the quota");
+        let inode = stripefold_sim::describe_new_inode(FileKind::Regular);
+        let (_, second) = a.client.create_unlinked(directory, inode).await.unwrap();
+        assert_eq!(a.client.append(second.handle, &BLOCK).await, Err(EXCEEDED));
+        assert_eq!(a.client.get_quota_statistics(directory).await.unwrap().available_bytes, 0);
+        // The kernel's RELEASE can follow the next `write`.
+        let release = async {
+            scenario.sleep(Duration::from_millis(200)).await;
+            a.client.release(handle).await
+        };
+        futures::join!(a.client.append(second.handle, &BLOCK), release).0.unwrap();
+    });
+}
+
+#[test]
+#[should_panic(expected = "the files exceed the quota")]
+fn known_issue_open_file_without_a_name_leaves_no_room_for_another_mount() {
+    run_default_scenario(async |scenario @ Scenario { b, .. }| {
+        let (directory, ..) = fill_quota_without_a_name(scenario).await;
+        let result = b.write_file(&create_location(directory, "named"), &BLOCK).await;
+        assert_eq!(result, Err(EXCEEDED), "the files exceed the quota");
+    });
+}
+
+#[test]
+fn open_file_counts_once_after_it_gets_a_name() {
+    run_default_scenario(async |scenario @ Scenario { a, .. }| {
+        let (directory, inode, handle) = fill_quota_without_a_name(scenario).await;
+        a.link(inode, &create_location(directory, "linked")).await.unwrap();
+        a.client.set_quota(directory, build_block_limit(2)).await.unwrap();
+        a.write_file(&create_location(directory, "named"), &BLOCK).await.unwrap();
+        assert_eq!(a.client.append(handle, &BLOCK).await, Err(EXCEEDED));
+    });
+}
+
+#[test]
+fn holes_of_an_open_file_without_a_name_are_filled_only_up_to_its_quota() {
+    run_default_scenario(async |scenario @ Scenario { a, .. }| {
+        let (_, inode, handle) = fill_quota_without_a_name(scenario).await;
+        a.client.set_attributes(inode, Some(1 << 20), Default::default()).await.unwrap();
+        let result = a.client.write(handle, BLOCK.len() as u64, &BLOCK).await;
+        assert_eq!(result, Err(EXCEEDED), "the file exceeds the quota");
+        a.client.write(handle, 0, &BLOCK).await.unwrap();
+    });
+}
+
+#[test]
+fn open_file_without_a_name_grows_exactly_to_its_quota() {
+    run_default_scenario(async |scenario @ Scenario { a, .. }| {
+        let directory = make_limited_directory(a, ROOT, build_block_limit(1000)).await;
+        a.write_file(&create_location(directory, "named"), &BLOCK).await.unwrap();
+        let inode = stripefold_sim::describe_new_inode(FileKind::Regular);
+        let (_, file) = a.client.create_unlinked(directory, inode).await.unwrap();
+        for index in 1..1000 {
+            a.client.append(file.handle, &BLOCK).await.unwrap();
+            if index % 100 == 0 {
+                scenario.sleep(MAX_USAGE_DELAY).await;
+            }
+        }
+        assert_eq!(a.client.append(file.handle, &BLOCK).await, Err(EXCEEDED));
     });
 }
 

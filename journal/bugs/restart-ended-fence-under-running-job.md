@@ -9,9 +9,13 @@
 open. The restart then reports that. Refusing it in the old process would miss a fence that begins during the restart. A flag for
 ending a fence would break the documented procedure.
 
-The mount cannot see other programs between their calls, so the operator still has to stop those. A process of 0.3.0 does not pass
-its fence on. Refusing the processes that predate the restart would refuse the operator's shell and each daemon, and still admit the
+A plain script holds nothing between its commands but its working directory. So the fence also stays while any process has that on the
+mount, which would make `umount` fail too. The message lists those processes. The cost is that the operator's own shell must leave the mount.
+
+**Open:** a script whose working directory is elsewhere, or that `/proc` hides from the mount. It would outlast a remount too, so the operator
+has to stop it. A process of 0.3.0 does not pass its fence on. Refusing the processes that predate the restart would refuse the operator's shell and each daemon, and still admit the
 script's next command, which is a new process.
 
 **Tests.** `restart_ends_no_fence_under_a_running_job_needs_linux_6_9`, `fence_outlasts_a_restart_while_the_lost_lock_is_held`,
-`known_issue_restart_ends_no_fence_under_a_plain_script_needs_linux_6_9`.
+`restart_ends_no_fence_under_a_plain_script_needs_linux_6_9`, and for the open part
+`known_issue_restart_ends_no_fence_under_a_script_outside_the_mount_needs_linux_6_9`.

@@ -22,7 +22,7 @@ use crate::commands::SavedChannel;
 use crate::filesystem::{CAPABILITIES, MAX_REQUEST_BYTES, RequestHandler};
 use crate::mount::{Mount, MountOptions, create_handler, serve_session};
 use crate::permissions::PermissionRecords;
-use crate::root_binding::{BOUND_ROOT_NODE, RootBinding};
+use crate::root_binding::{BOUND_ROOT_NODE, RootBinding, read_device};
 use crate::snapshot_server::SavedConnection;
 use crate::syncfs::ReportedLoss;
 
@@ -32,8 +32,6 @@ const PAUSE_TIMEOUT: Duration = Duration::from_secs(60);
 const MIN_DRAIN_TIMEOUT: Duration = Duration::from_millis(100);
 const MAX_DRAIN_TIMEOUT: Duration = Duration::from_millis(800);
 const FUSE_INIT_OPCODE: u32 = 26;
-const REMAINING_FENCE_MESSAGE: &str = "the new process stays fenced, because a process holds a lock or \
-    a `stripefold` command runs on the mount; stop those and repeat the restart";
 
 /// The result of INIT, which the kernel sends only once.
 #[derive(Clone, Copy, Serialize, Deserialize)]
@@ -254,11 +252,15 @@ impl Resumption {
         *adapter.kernel_permissions.0.lock() = saved.permissions;
         adapter.client.restore_state(saved.client);
         // One channel is that of the restart. A job with another can have seen the lost changes.
-        if saved.is_fenced && saved.channels.len() > 1 {
+        // So can a script, which shows only in its working directory.
+        let device = saved.binding.as_ref().map(|(_, device)| *device).filter(|_| saved.is_fenced);
+        let process_ids = device.map(list_processes_on_device).unwrap_or_default();
+        if saved.is_fenced && (saved.channels.len() > 1 || !process_ids.is_empty()) {
             adapter.client.restore_fence();
         }
         let is_still_fenced = saved.is_fenced && adapter.client.find_fence().is_some();
-        let failure = failure.or_else(|| is_still_fenced.then(|| REMAINING_FENCE_MESSAGE.into()));
+        let failure =
+            failure.or_else(|| is_still_fenced.then(|| describe_remaining_fence(&process_ids)));
         adapter.coherence.restore_state(saved.coherence);
         adapter.commands.restore_state(&adapter, saved.channels, failure);
         *adapter.opening_files.lock() = saved.opening_files;
@@ -277,4 +279,23 @@ impl Resumption {
         }
         Ok(mount)
     }
+}
+
+/// The processes whose working directory is on the file system `device`. Sends no FUSE request.
+fn list_processes_on_device(device: (u32, u32)) -> Vec<u32> {
+    let find_process = |entry: std::fs::DirEntry| {
+        let id = entry.file_name().to_str()?.parse().ok()?;
+        (read_device(&entry.path().join("cwd")).ok()? == device).then_some(id)
+    };
+    std::fs::read_dir("/proc").into_iter().flatten().flatten().filter_map(find_process).collect()
+}
+
+fn describe_remaining_fence(process_ids: &[u32]) -> String {
+    let cause = match process_ids {
+        [] => "a process holds a lock or a `stripefold` command runs on the mount".into(),
+        ids => format!("the processes {ids:?} have their working directory on the mount"),
+    };
+    format!(
+        "the new process stays fenced, because {cause}; stop those and repeat the restart from outside the mount"
+    )
 }

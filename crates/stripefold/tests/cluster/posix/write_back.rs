@@ -5,7 +5,7 @@ use std::io::Read;
 use std::os::fd::AsRawFd;
 use std::os::unix::fs::PermissionsExt;
 use std::path::PathBuf;
-use std::process::Stdio;
+use std::process::{Output, Stdio};
 
 use super::support::*;
 use crate::harness::{TestCluster, run_command, wait_until};
@@ -80,20 +80,38 @@ fn paused_mount_replays_its_changes_or_is_fenced_until_a_restart_needs_linux_6_9
     wait_until("status shows no fence", || !is_reported());
 }
 
-#[test]
-#[should_panic(expected = "the job has published without its unlink")]
-fn known_issue_restart_ends_no_fence_under_a_plain_script_needs_linux_6_9() {
-    let cluster = &TestCluster::configure().with_setting("session_timeout=10s").start();
+/// Restarts a fenced mount while a script waits after the command `prefix`. Returns the restart's output.
+fn restart_under_script(cluster: &TestCluster, prefix: &str) -> Output {
     let mountpoint = cluster.get_mountpoint(0);
     // The script sends no request while it waits. The unlink below stands for its last command.
-    let mut job = build_shell_command(&mountpoint, "echo; read || true; cp job/stale result");
+    let script =
+        format!("root=$PWD; {prefix}; echo; read || true; cp $root/job/stale $root/result");
+    let mut job = build_shell_command(&mountpoint, &script);
     let mut job = job.stdin(Stdio::piped()).stdout(Stdio::piped()).spawn().unwrap();
     job.stdout.as_mut().unwrap().read_exact(&mut [0]).unwrap();
     let [_, b] = pause_with_unsent_changes(cluster, "job");
     fs::set_permissions(b.join("stale"), Permissions::from_mode(0o400)).unwrap();
     cluster.resume_process("mount-0");
     assert_errno(save_file(mountpoint.join("done"), ""), libc::EIO);
-    cluster.create_command(&["restart-mount"]).arg(&mountpoint).output().unwrap();
+    let output = cluster.create_command(&["restart-mount"]).arg(&mountpoint).output().unwrap();
     job.wait().unwrap();
     assert!(!b.with_file_name("result").exists(), "the job has published without its unlink");
+    output
+}
+
+#[test]
+fn restart_ends_no_fence_under_a_plain_script_needs_linux_6_9() {
+    let cluster = &TestCluster::configure().with_setting("session_timeout=10s").start();
+    let message = String::from_utf8(restart_under_script(cluster, "true").stderr).unwrap();
+    assert!(message.contains("have their working directory on the mount"), "{message}");
+    let mountpoint = cluster.get_mountpoint(0);
+    run_stripefold(cluster, &["restart-mount", mountpoint.to_str().unwrap()]);
+    save_file(mountpoint.join("done"), "").unwrap();
+}
+
+#[test]
+#[should_panic(expected = "the job has published without its unlink")]
+fn known_issue_restart_ends_no_fence_under_a_script_outside_the_mount_needs_linux_6_9() {
+    let cluster = &TestCluster::configure().with_setting("session_timeout=10s").start();
+    restart_under_script(cluster, "cd /");
 }

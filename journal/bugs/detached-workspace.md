@@ -49,5 +49,9 @@ were tried on Linux 7.3, in a script that replaces the path under a job. Each ke
 The same holds for a job that the mount cannot see. Its requests have process id 0, and so equal those of any other hidden process of
 its user. The mount could only refuse all of them, which was the first regression above, or delay them, which ends in the same write.
 
+A fanotify mark on the job's own copy of a mount would tell its calls apart in both cases, given `CAP_SYS_ADMIN`. A prototype on Linux 7.3
+denied each permission event of a marked mount. That stopped an overwrite, but `unlink`, `rename` and `chmod` succeeded, and a refused
+`open` with `O_CREAT` left its file. So it was not built in.
+
 Tests: `command_keeps_its_contract_for_root_and_another_user_needs_root`, and for the open part
 `known_issue_job_changes_the_replacement_of_a_local_path`.

@@ -37,7 +37,12 @@ Cost: such a job first makes its copy in vain, and its writes count towards the 
 writable directory on the mount, it still fails or waits.
 
 One difference remains for root: a mapping of a descriptor that was opened before a file's first change shows the snapshot's data.
-[workspace-run.md](../workspace-run.md) says why.
+[workspace-run.md](../workspace-run.md) says why. The manual states that difference, and two fixes were tried:
+
+| Attempt | Result |
+|---|---|
+| A fanotify listener opens each file for writing before the job's `open` proceeds, which copies it up | In a prototype on Linux 7.3 the mapping was right. But a plain read changed the file's ctime, and the second start of a running program failed |
+| Root gets a copy too (`experiments/no-overlay.patch`) | A copy has no such mapping, but each job would copy its whole snapshot, which removes the reason for the option. The default mode is exact already. The patch was not run |
 
 Tests: `local_writes_give_the_results_of_a_clone_needs_root`, `local_job_waits_for_the_time_of_its_snapshot`,
 `job_uses_a_clone_if_the_local_disk_cannot_hold_its_snapshot_needs_root`, `job_uses_a_clone_if_the_local_clock_is_far_behind`.

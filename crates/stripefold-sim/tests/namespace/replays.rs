@@ -5,7 +5,9 @@ use stripefold_protocol::metadata::{OwnershipChange, RenameMode};
 use stripefold_protocol::{Errno, NodeKind, Result, Scope};
 
 use crate::evictions::create_inspector;
-use crate::write_back::{create_leased_directory, create_mode_change, unlink_locally};
+use crate::write_back::{
+    create_leased_directory, create_mode_change, run_write_back_scenario, unlink_locally,
+};
 use crate::*;
 
 pub const AFTER_SESSION_TIMEOUT: Duration = Duration::from_secs(40);
@@ -34,7 +36,7 @@ pub fn assert_fenced<T>(result: Result<T>) {
 #[test]
 fn log_is_replayed_once_after_other_mounts_have_read_and_changed_other_names() {
     for duration in [Duration::ZERO, AFTER_SESSION_TIMEOUT] {
-        run_default_scenario(async |scenario @ Scenario { cluster, a, b }| {
+        run_write_back_scenario(async |scenario @ Scenario { cluster, a, b }| {
             let (directory, files) = create_leased_directory(a, "tree").await;
             let inode = a.lookup(&files[1]).await.unwrap().unwrap();
             // Lets the reservation of inode numbers arrive.
@@ -85,7 +87,7 @@ fn log_is_replayed_once_after_other_mounts_have_read_and_changed_other_names() {
 
 /// `a` logs a `chmod` of the first file and an unlink of the others, and `b` then runs `conflict`.
 fn check_conflict(conflict: impl AsyncFn(&SimulatedMount, &[Location], InodeId) -> Result<()>) {
-    run_default_scenario(async |scenario @ Scenario { cluster, a, b }| {
+    run_write_back_scenario(async |scenario @ Scenario { cluster, a, b }| {
         let log = a.create_exclusively(&create_location(ROOT, "log")).await.unwrap();
         let (directory, files) = create_leased_directory(a, "tree").await;
         let inode = a.lookup(&files[0]).await.unwrap().unwrap();
@@ -139,7 +141,7 @@ fn conflicting_change_fences_the_mount_until_a_restart() {
 
 #[test]
 fn chmod_outlasts_the_failure_of_the_data_that_it_has_joined() {
-    run_default_scenario(async |scenario @ Scenario { cluster, a, b }| {
+    run_write_back_scenario(async |scenario @ Scenario { cluster, a, b }| {
         let file = a.create_exclusively(&create_location(ROOT, "file")).await.unwrap();
         a.client.write(file.handle, 0, b"public").await.unwrap();
         cluster.get_world().get_network().isolate_machine(&a.machine);
@@ -157,7 +159,7 @@ fn chmod_outlasts_the_failure_of_the_data_that_it_has_joined() {
 
 #[test]
 fn replayed_unlink_keeps_a_file_whose_last_commit_has_an_older_write() {
-    run_default_scenario(async |scenario @ Scenario { cluster, a, b }| {
+    run_write_back_scenario(async |scenario @ Scenario { cluster, a, b }| {
         let (directory, files) = create_leased_directory(a, "tree").await;
         let inode = a.lookup(&files[0]).await.unwrap().unwrap();
         let file = b.open_for_writing(inode).await.unwrap();
@@ -184,7 +186,7 @@ fn replayed_unlink_keeps_a_file_whose_last_commit_has_an_older_write() {
 
 #[test]
 fn directory_that_leaves_the_subtree_fences_no_restricted_mount() {
-    run_default_scenario(async |scenario @ Scenario { cluster, a, .. }| {
+    run_write_back_scenario(async |scenario @ Scenario { cluster, a, .. }| {
         let root = a.make_directory(ROOT, "tenant").await.unwrap();
         let (machine, scope) =
             (cluster.add_machine("tenant"), Scope { root, ..Scope::UNRESTRICTED });
@@ -203,7 +205,7 @@ fn directory_that_leaves_the_subtree_fences_no_restricted_mount() {
 
 #[test]
 fn chmod_of_a_failed_commit_replaces_no_later_one() {
-    run_default_scenario(async |scenario @ Scenario { cluster, a, b }| {
+    run_write_back_scenario(async |scenario @ Scenario { cluster, a, b }| {
         let file = a.create_exclusively(&create_location(ROOT, "file")).await.unwrap();
         a.client.write(file.handle, 0, b"data").await.unwrap();
         cluster.get_world().get_network().isolate_machine(&a.machine);
@@ -334,7 +336,9 @@ fn known_issue_other_mounts_see_an_unlink_of_an_owner_whose_session_has_ended() 
 #[test]
 #[should_panic(expected = "the split has fenced the mount")]
 fn known_issue_log_is_replayed_after_a_split_of_its_directory() {
-    let configure = |settings: &mut Settings| settings.directory_split_entries = 64;
+    let configure = |settings: &mut Settings| {
+        (settings.directory_split_entries, settings.unowned_write_back) = (64, true);
+    };
     run_scenario(1, configure, async |scenario @ Scenario { cluster, a, b }| {
         let (directory, _) = create_leased_directory(a, "tree").await;
         let files = create_files(a, directory, "more", 16).await;

@@ -5,6 +5,10 @@ use stripefold_protocol::{Errno, NodeKind, Timestamp};
 
 use crate::*;
 
+pub fn run_write_back_scenario(test: impl AsyncFnOnce(&Scenario)) {
+    run_scenario(1, |settings| settings.unowned_write_back = true, test);
+}
+
 const ROUND_TRIP: Duration = Duration::from_millis(20);
 
 /// Returns a new directory whose write lease `mount` holds, and its files.
@@ -28,7 +32,7 @@ pub fn create_mode_change(mode: u16) -> AttributeChanges {
 
 #[test]
 fn private_tree_stays_in_its_shard_until_another_client_changes_it() {
-    run_default_scenario(async |Scenario { a, b, .. }| {
+    run_write_back_scenario(async |Scenario { a, b, .. }| {
         let list_shards = async |parent, prefix: &str| {
             let mut shards = std::collections::BTreeSet::new();
             for index in 0..16 {
@@ -47,7 +51,7 @@ fn private_tree_stays_in_its_shard_until_another_client_changes_it() {
 
 #[test]
 fn mkdir_grants_its_leases() {
-    run_default_scenario(async |Scenario { a, b, .. }| {
+    run_write_back_scenario(async |Scenario { a, b, .. }| {
         let (parent, _) = create_leased_directory(a, "tree").await;
         let location = create_location(a.make_directory(parent, "new").await.unwrap(), "file");
         assert_eq!(lookup_locally(&a.client, &location), Some(None));
@@ -58,7 +62,7 @@ fn mkdir_grants_its_leases() {
 
 #[test]
 fn other_mount_sees_logged_changes_with_the_shown_times() {
-    run_default_scenario(async |Scenario { a, b, .. }| {
+    run_write_back_scenario(async |Scenario { a, b, .. }| {
         let (directory, files) = create_leased_directory(a, "tree").await;
         let subdirectory = create_location(directory, "subdirectory");
         a.make_node(&subdirectory, FileKind::Directory).await.unwrap();
@@ -91,7 +95,7 @@ fn other_mount_sees_logged_changes_with_the_shown_times() {
 
 #[test]
 fn other_mount_removes_a_directory_that_logged_removals_have_emptied() {
-    run_default_scenario(async |scenario| {
+    run_write_back_scenario(async |scenario| {
         let Scenario { cluster, a, b } = scenario;
         let (directory, files) = create_leased_directory(a, "tree").await;
         let parent = b.lookup(&create_location(ROOT, "tree")).await.unwrap().unwrap();
@@ -110,7 +114,9 @@ fn other_mount_removes_a_directory_that_logged_removals_have_emptied() {
 #[test]
 fn hard_links_and_disabled_leases_keep_calls_durable() {
     for exclusive_leases in [true, false] {
-        let configure = |settings: &mut Settings| settings.exclusive_leases = exclusive_leases;
+        let configure = |settings: &mut Settings| {
+            (settings.exclusive_leases, settings.unowned_write_back) = (exclusive_leases, true);
+        };
         run_scenario(1, configure, async |Scenario { a, b, .. }| {
             let (directory, files) = create_leased_directory(a, "tree").await;
             let inode = a.lookup(&files[0]).await.unwrap().unwrap();
@@ -128,7 +134,7 @@ fn hard_links_and_disabled_leases_keep_calls_durable() {
 
 #[test]
 fn log_outlasts_an_outage_of_the_shard() {
-    run_default_scenario(async |scenario| {
+    run_write_back_scenario(async |scenario| {
         let Scenario { cluster, a, b } = scenario;
         let (directory, files) = create_leased_directory(a, "tree").await;
         let network = cluster.get_world().get_network();
@@ -147,7 +153,7 @@ fn log_outlasts_an_outage_of_the_shard() {
 #[test]
 fn name_in_another_shard_does_not_outlive_earlier_removals() {
     for kind in [FileKind::Regular, FileKind::Directory] {
-        run_default_scenario(async |scenario| {
+        run_write_back_scenario(async |scenario| {
             let Scenario { cluster, a, b } = scenario;
             let mut trees = Vec::new();
             for index in 0..8 {
@@ -208,7 +214,7 @@ fn recursive_commands_lease_a_tree_that_another_client_has_just_written() {
 }
 
 fn check_recursive_commands(idle_duration: Duration) {
-    run_default_scenario(async move |scenario| {
+    run_write_back_scenario(async move |scenario| {
         let Scenario { cluster, a, b } = scenario;
         let mut directories = vec![a.make_directory(ROOT, "tree").await.unwrap()];
         for index in 0..80 {

@@ -8,6 +8,8 @@ LISTXATTR now has the check of the ancestors, and a squashed mount lets the kern
 request per use. The second takes effect at a new mount, and has no test.
 
 **Open:** `stat`, which the manual allows. The kernel answers it for root from the names that other users have cached.
-Refusing it needs a request per path component in private directories, and would fail root's bind mounts of such paths.
+Refusing it needs a request per path component in private directories, and would fail root's bind mounts of such paths. A check in LOOKUP alone was
+tried. It refused root on a cold mount, and so made the expected failure pass, but root's `stat` succeeded once the owner had used the path.
+An answer that depends on the cache is worse than the documented one, so it was not kept.
 
 Test: `a_squashed_certificate_lacks_the_rights_of_root`.

@@ -45,4 +45,5 @@ One difference remains for root: a mapping of a descriptor that was opened befor
 | Root gets a copy too (`experiments/no-overlay.patch`) | A copy has no such mapping, but each job would copy its whole snapshot, which removes the reason for the option. The default mode is exact already. The patch was not run |
 
 Tests: `local_writes_give_the_results_of_a_clone_needs_root`, `local_job_waits_for_the_time_of_its_snapshot`,
-`job_uses_a_clone_if_the_local_disk_cannot_hold_its_snapshot_needs_root`, `job_uses_a_clone_if_the_local_clock_is_far_behind`.
+`job_uses_a_clone_if_the_local_disk_cannot_hold_its_snapshot_needs_root`, `job_uses_a_clone_if_the_local_clock_is_far_behind`. Both tests of the clock first
+passed without any offset, because the processes did not read their clock through the preloaded library. They now check the offset.

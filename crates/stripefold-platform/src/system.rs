@@ -2,7 +2,7 @@
 
 use std::cell::Cell;
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, SystemTime};
 
 use futures::future::BoxFuture;
 use rustix::time::{ClockId, clock_gettime};
@@ -100,8 +100,11 @@ impl Scheduler for SystemScheduler {
     }
 
     fn read_wall_clock(&self) -> Timestamp {
-        let time = clock_gettime(ClockId::Realtime);
-        Timestamp(i128::from(time.tv_sec) * 1_000_000_000 + i128::from(time.tv_nsec))
+        // Unlike rustix, std calls the C library, in which a test can shift the clock.
+        Timestamp(match SystemTime::now().duration_since(SystemTime::UNIX_EPOCH) {
+            Ok(duration) => duration.as_nanos() as i128,
+            Err(error) => -(error.duration().as_nanos() as i128),
+        })
     }
 
     fn sleep_until(&self, deadline: Instant) -> BoxFuture<'static, ()> {

@@ -118,7 +118,12 @@ fn run_with_clock_offset(offset_seconds: u32, fixture_name: &str) {
         chmod +x launcher"#;
     run_cli_script(directory.path(), &format!("offset={offset_seconds}; {script}"));
     let cluster = TestCluster::configure().with_executable(&directory.path().join("launcher"));
-    run_fixture(&cluster.start(), fixture_name, "");
+    let cluster = cluster.start();
+    let check = format!(
+        "now=$(date +%s); touch probe; (($(stat -c %Z probe) >= now + {offset_seconds} - 1))"
+    );
+    run_cli_script(&cluster.get_mountpoint(0), &check);
+    run_fixture(&cluster, fixture_name, "");
 }
 
 #[test]

@@ -29,6 +29,17 @@ impl DurableWorkspace {
             true => clone_reference(snapshot, path, None).map(|()| None),
             false => TemporaryTree::create(path, Some(snapshot)).map(Some),
         }?;
+        Self::open_clone(path, temporary_tree)
+    }
+
+    /// The clone is in the temporary directory `parent`, which other users cannot search.
+    pub fn create_private(snapshot: &TreeReference, parent: &Path) -> Result<Self> {
+        let (temporary_tree, path) = (TemporaryTree::create(parent, None)?, parent.join("files"));
+        clone_reference(snapshot, &path, None)?;
+        Self::open_clone(&path, Some(temporary_tree))
+    }
+
+    fn open_clone(path: &Path, temporary_tree: Option<TemporaryTree>) -> Result<Self> {
         // It only saves round trips, and is refused below a tree that another mount owns.
         drop(change_ownership(path, OwnershipChange::Own));
         let (root, watch) = (File::open(path)?, CommandChannel::open_directory(path)?);

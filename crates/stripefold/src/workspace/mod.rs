@@ -164,7 +164,7 @@ impl RunArguments {
         let mut paths =
             siblings.map(|path| path.with_file_name(&name)).filter(is_outside_job_paths);
         paths.find_map(|path| {
-            let clone = DurableWorkspace::create(snapshot, &path, false).ok()?;
+            let clone = DurableWorkspace::create_private(snapshot, &path).ok()?;
             processes::print_message(format_args!("note: using the clone {path:?}: {reason}"));
             Some(Box::new(clone) as _)
         })

@@ -46,8 +46,10 @@ impl Client {
             user: user.clone(),
         };
         self.0.metadata.record_usage_release();
+        let is_reported = self.get_cluster().get_map().is_version_active(3);
         let effects = self.mutate_name(directory, name, create_operation).await?;
-        if effects.inodes.iter().any(|changed| changed.id == inode.id)
+        // From version 3 on, a change of the root tells that the tree can have hard links.
+        if (!is_reported || effects.inodes.iter().any(|changed| changed.id == inode.id))
             && let Err(error) = wait_for_deletion(self.get_cluster(), Some(inode.id)).await
         {
             return Err(Error::Unavailable(format!(

@@ -48,8 +48,10 @@ impl Leader {
                 walk.unfenced_checks.extend(page.unfenced_checks);
                 walk.has_hard_links |= page.has_hard_links;
             } else if walk.leased_items.is_empty() {
-                let finding = (self.shard, RemovalCheck::HardLinks);
-                walk.unfenced_checks.extend(walk.has_hard_links.then_some(finding));
+                // A node of release 0.2.0 cannot decode this finding.
+                if walk.has_hard_links && self.cluster.get_map().is_version_active(3) {
+                    walk.unfenced_checks.push((self.shard, RemovalCheck::HardLinks));
+                }
                 return Ok(walk.unfenced_checks);
             } else {
                 self.end_write_leases(&walk.leased_items).await?;

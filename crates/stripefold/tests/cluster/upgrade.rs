@@ -52,6 +52,9 @@ fn builds_pass_through_a_node_failure_during_the_upgrade_from_the_previous_relea
         assert_eq!(project.link_and_run(&second).unwrap(), expected_output);
         project.compare_files(&second, &reference).unwrap();
         fs::remove_dir_all(first).unwrap();
+        let script =
+            "mkdir -p removed/{1..12}; touch removed/{1..12}/file; stripefold tree remove removed";
+        run_cli_script(&mounts[round % 2], script);
     };
     let restart_node = |launcher: &LocalCluster, name: &str| {
         terminate_process(&cluster, name);

@@ -1,0 +1,12 @@
+# `tree remove` made nodes of 0.2.0 discard their replicas
+
+**Found by** an independent test of the operator's tools, run by a model, during a rolling upgrade. It came with the
+[exact link counts for old trees](link-count-after-removal-of-split-directory.md).
+
+**Cause.** A shard tells the coordinator of a removal that the tree can have hard links with a variant that 0.2.0 cannot decode. That
+needed no check of the version while only the marks of version 3 caused it. Then each directory from before the marks caused it too.
+
+**Fix.** The variant is sent only once version 3 is active. Until then a mount waits for the deletion of each removed tree, so link counts
+stay exact. That wait is the cost.
+
+**Tests.** `removal_before_version_3_logs_no_finding_and_gives_exact_link_counts`. The test of the upgrade from a previous binary now removes trees.

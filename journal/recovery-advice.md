@@ -51,5 +51,8 @@ Three of 1,002 later states failed. One was a [loss](bugs/accept-rollback-gave-u
 The check once exempted every file that was unreadable after an accepted loss. It now exempts only those with more than m fragments on the lost nodes,
 which exposed a [bug of the simulated disk](bugs/simulated-disk-reused-file-ids.md).
 
+Four of 700 further states with accepted losses never ended. A stripe had lost all its fragments, and then the new holder of one of its slots was lost, so
+the restore could only call it unavailable. The error names `--accept-data-loss`, but the simulated operator passed that only for lost stripes.
+
 A mutant that prefers a lagging intact replica to a newer rolled-back one survived 600 states, so a scenario test covers
 that choice. The states lose at most one storage node, and have no partition and no disputed replica.

@@ -221,8 +221,9 @@ impl Operator {
                 };
                 self.run_command(async {
                     match restore(*options).await {
-                        // The error names this flag for a backup with lost stripes.
-                        Err(Error::Invalid(text))
+                        // The error names this flag for a backup with lost stripes. Those count as
+                        // unavailable once a node that has replaced their holder is lost too.
+                        Err(Error::Invalid(text) | Error::Unavailable(text))
                             if may_lose_stripes && text.contains("--accept-data-loss") =>
                         {
                             restore(RecoveryOptions { should_accept_data_loss: true, ..*options })

@@ -13,4 +13,8 @@ backup lacks a stripe itself. After the loss of a node the stripe is [abandoned]
 
 **Cost.** Each such stripe is checked twice.
 
-**Test.** `restore_keeps_a_backup_released_although_a_node_has_missed_the_release` in the simulator.
+**Open.** In a cluster that has ever lost or removed a storage node, the released backup is listed until it is released again. Telling a deletion from a
+loss needs a record of the release outside the metadata disks: `known_issue_restore_keeps_a_backup_released_after_the_loss_of_a_storage_node`.
+
+**Tests.** `restore_keeps_a_backup_released_although_a_node_has_missed_the_release` and
+`no_rebuild_waits_for_a_released_backup_that_a_restore_lists_again` in the simulator.

@@ -12,6 +12,17 @@ use crate::harness::{TestCluster, run_command, wait_until};
 
 const METADATA_NODES: [&str; 3] = ["metadata-0", "metadata-1", "metadata-2"];
 
+/// Waits for the pause, because the threads of a process keep running for a moment after its SIGSTOP.
+fn stop_process(cluster: &TestCluster, name: &str) {
+    cluster.pause_process(name);
+    let path = format!("/proc/{}/task", cluster.get_process(name).pid.unwrap());
+    let is_running = |thread: fs::DirEntry| {
+        let status = fs::read_to_string(thread.path().join("status")).unwrap_or_default();
+        status.contains("State:\tR")
+    };
+    wait_until("no thread runs", || !fs::read_dir(&path).unwrap().flatten().any(is_running));
+}
+
 fn run_stripefold(cluster: &TestCluster, arguments: &[&str]) -> String {
     run_command(&mut cluster.create_command(arguments))
 }
@@ -37,12 +48,14 @@ fn pause_with_unsent_changes(cluster: &TestCluster, name: &str) -> [PathBuf; 2] 
         directory.metadata().unwrap();
         count_logged() == count + 3.0
     });
-    METADATA_NODES.iter().for_each(|name| cluster.pause_process(name));
+    // A late reply to those changes would let the mount send all of the following ones.
+    directory.sync_all().unwrap();
+    METADATA_NODES.iter().for_each(|name| stop_process(cluster, name));
     // The later changes wait for the reply to this one.
     fs::remove_file(leased.join("first")).unwrap();
     fs::set_permissions(leased.join("secret"), Permissions::from_mode(0o600)).unwrap();
     fs::remove_file(leased.join("stale")).unwrap();
-    cluster.pause_process("mount-0");
+    stop_process(cluster, "mount-0");
     METADATA_NODES.iter().for_each(|name| cluster.resume_process(name));
     let blockers = run_stripefold(cluster, &["admin", "list-blockers", name]);
     assert!(blockers.contains("ago) owns the tree"), "{blockers}");

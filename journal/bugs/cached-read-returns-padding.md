@@ -24,6 +24,9 @@ sets the size before it copies.
 
 **What remains.** The wait needs the reader in `/proc`, covers the last 64 threads and ends after 1 s. A write through the
 page cache does not wait, since it changes the cached page itself; a reader can hold an earlier copy of that.
+`known_issue_preempted_read_of_a_hidden_caller_returns_no_padding` shows the first limit in the kernel model. A fixed wait for
+hidden callers was not built: it would delay each append beside a reader, and a thread can be preempted for longer. Filling the
+padding through a helper's mapping fails too, since a [write-back zeroes it](write-back-zeroed-appended-bytes.md).
 
 **Cost.** The first growth after a read of the last page reads `/proc` for each reader, and waits about a scheduler tick for
 one that is running.

@@ -12,18 +12,19 @@ which makes the kernel pass the reply only to `stat`.
 The periodic check also dropped the pages of a new file once, because an `ftruncate` before the first use of its handle
 left their version unconfirmed.
 
-A truncation that grows the file from a page boundary now raises the kernel's size before its reply, since
-`fuse_do_setattr` drops the pages only at a new size.
+A truncation that grows the file from a page boundary, or from a last page that the kernel has not filled, raises the kernel's
+size before its reply, since `fuse_do_setattr` drops the pages only at a new size.
 
 **What remains.** Pages are still dropped under such a read by another mount's commit to the mapped file, by any other
 truncation, and by an `mmap` of a direct descriptor. `invalidate_complete_folio2` ignores pins, and no request shows them.
 No notification lowers the size. A partial last page can have stores beyond the end, which must become zeros. Storing those
-zeros was not built: the notification can wait for that page until after the reply, and would then erase new stores.
+zeros was not built: the notification can wait for that page until after the reply, and would then erase new stores. Dropping only that page
+was not built either: if it is dirty, the drop waits for the write-back that the truncation suspends.
 
 **Cost.** A `stat` of a mapped file starts a helper, but no longer empties its page cache. The helper
 [needs a descriptor](stat-opened-mapped-file.md).
 
-**Tests.** `stat_keeps_the_pages_that_a_direct_read_is_filling`, `growth_by_whole_pages_keeps_*`, and for what remains
+**Tests.** `stat_keeps_the_pages_that_a_direct_read_is_filling`, `growth_by_whole_pages_keeps_*`, `growth_of_an_unused_last_page_keeps_*`, and for what remains
 `known_issue_ftruncate_keeps_the_pages_that_a_direct_read_is_filling`.
 
 The first fails with the binary of release 0.3.0.

@@ -273,8 +273,9 @@ impl Adapter {
             self.list_entries(directory, handle, cookie, max_count).await?;
         let add_attributes = |entry: DirectoryEntry| {
             let reply = self.client.lookup_cached(directory, &entry.name);
-            let needs_preparation =
-                |id| self.client.has_grown(id) || self.client.has_mapped_pages(id);
+            let needs_preparation = |id| {
+                self.client.has_grown(id) || self.client.has_mapped_pages(id) || self.has_shrunk(id)
+            };
             (entry, reply.filter(|reply| !needs_preparation(reply.attributes.inode.id)))
         };
         Ok(Listing { dot_entries, entries: entries.into_iter().map(add_attributes).collect() })

@@ -191,9 +191,11 @@ impl Adapter {
         let write =
             self.change_data_as(request.caller, request.is_privileged(), (inode, handle), write);
         let range = request.get_range(data.len());
+        // An append can be at the wrong offset even in a page that its own thread has loaded.
+        let thread_id = if request.is_append() { 0 } else { request.caller.0 };
         match request.is_direct() {
             true => self.client.change_directly(handle, range, write).await.map(Some),
-            false => self.client.change_cached_pages(request.caller.0, handle, range, write).await,
+            false => self.client.change_cached_pages(thread_id, handle, range, write).await,
         }
     }
 
@@ -206,6 +208,18 @@ impl Adapter {
     ) -> Result<()> {
         let (inode, range) = (request.inode, request.get_range(length));
         self.record_size(inode, range.end);
+        // Until the kernel has the new size, the write-back of a reloaded page zeroes the new bytes.
+        let is_bypass = request.is_direct() && self.client.is_mappable(inode);
+        let _lock_holder = is_bypass.then(|| self.record_lock_holder(inode));
+        if is_bypass {
+            self.end_pending_reply(inode);
+            self.announce_growth(inode).await;
+        } else if !request.is_direct()
+            && !request.is_write_back()
+            && (direct_change.is_some() || self.client.has_excess_bytes(inode, &range))
+        {
+            self.announce_cached_growth(inode).await;
+        }
         if request.is_append() && !request.is_write_back() {
             // A page that was loaded again lacks the bytes that its copy has.
             if !request.is_direct() && direct_change.is_some() {
@@ -222,15 +236,30 @@ impl Adapter {
             self.drop_bypassed_pages(inode, range.clone()).await?;
         } else if direct_change.is_some() {
             self.drop_written_pages(inode, range.clone()).await?;
+        } else if !request.is_write_back() {
+            self.drop_unleased_pages(inode, range.clone()).await?;
         }
         drop(direct_change);
         // Not earlier: a concurrent GETATTR would raise the size over the padding.
         self.client.confirm_growth(inode, range.end);
+        if !request.is_direct() && !request.is_write_back() {
+            self.client.confirm_cached_write(inode, &range);
+        }
         // The kernel sends no FSYNC after a direct write.
         if request.is_synchronous() {
             self.client.fsync(request.handle).await?;
         }
         Ok(())
+    }
+
+    /// The writer can keep its last page locked until the reply. That page is not loaded.
+    async fn announce_cached_growth(self: &Arc<Self>, inode: InodeId) {
+        if self.client.has_grown(inode) {
+            let (adapter, runtime) = (self.clone(), self.client.get_runtime());
+            let (sender, receiver) = futures::channel::oneshot::channel();
+            runtime.spawn(async move { drop(sender.send(adapter.raise_size(inode).await)) });
+            drop(runtime.run_with_timeout(MAX_NOTIFICATION_DELAY, receiver).await);
+        }
     }
 
     /// A reader can have loaded the pages of a direct write of `range`, or the padded last one, since the
@@ -280,6 +309,16 @@ impl Adapter {
                     .run_with_timeout(MAX_NOTIFICATION_DELAY, invalidation)
                     .await,
             );
+        }
+        Ok(())
+    }
+
+    /// The pages that a cached write of `range` fills need no READ, which would have taken their lease.
+    async fn drop_unleased_pages(&self, inode: InodeId, range: Range<u64>) -> Result<()> {
+        let page_size = rustix::param::page_size() as u64;
+        let pages = range.start.next_multiple_of(page_size)..range.end / page_size * page_size;
+        if !pages.is_empty() && self.client.lacks_page_lease(inode) {
+            self.invalidator.drop_page_range(inode, pages).await?;
         }
         Ok(())
     }

@@ -3,15 +3,20 @@
 //! No notification does that, and the kernel ignores the size in a reply that a write, a notification or
 //! another reply has overtaken. It then takes the padding of a short READ for data. So a request that
 //! depends on the size is answered only after a helper has seen it in the kernel's inode.
+//!
+//! At a smaller size the kernel zeroes the rest of the last page, even if a write has just filled it and
+//! its WRITE is still queued. Only a SETATTR holds the inode lock for that, so other replies may not
+//! lower the size of a file with cached writes.
 
 use std::io::ErrorKind;
 use std::ops::Range;
+use std::pin::pin;
 use std::sync::{Arc, OnceLock, Weak};
 use std::time::Duration;
 
 use bytes::Bytes;
 use futures::FutureExt;
-use futures::future::Shared;
+use futures::future::{Either, Shared, select};
 use serde::{Deserialize, Serialize};
 use stripefold_client::{AttributeReply, FileHandle};
 use stripefold_coherence::HelperAction;
@@ -20,6 +25,7 @@ use stripefold_protocol::timing::Tunable;
 use stripefold_protocol::{Errno, Inode, InodeId, Result};
 
 use crate::adapter::Adapter;
+use crate::admission::Gate;
 use crate::dispatch::Caller;
 use crate::file_data::WriteRequest;
 
@@ -32,6 +38,12 @@ pub const MAX_LOAD_ATTEMPTS: usize = 100;
 const PENDING_SIZE_TIMEOUT: Duration = Duration::from_millis(500);
 /// The same for an append that is not answered yet, which then drops the pages again.
 const PENDING_REPLY_TIMEOUT: Tunable = Tunable::from_millis(5);
+/// A SETATTR that waits this long for the inode lock is taken to wait for a hidden caller's `SEEK_END`.
+const INODE_LOCK_TIMEOUT: Duration = Duration::from_millis(250);
+/// Limits the delay of calls after a restart while a shard is unavailable.
+const ADOPTION_TIMEOUT: Duration = Duration::from_secs(2);
+/// A short READ that has waited this long is taken to block the holder of the inode lock.
+const BLOCKED_LOAD_TIMEOUT: Duration = Duration::from_millis(100);
 
 /// A size that the kernel will take whatever has overtaken it, and the end of the wait for that.
 type PendingSize = Option<(u64, Instant)>;
@@ -55,15 +67,38 @@ pub struct KernelSize {
     /// The helper whose SETATTR was answered last.
     #[serde(skip)]
     setattr_thread: Option<u32>,
+    #[serde(skip)]
+    lowering: Lowering,
     /// Exists while the size is being lowered.
     #[serde(skip)]
     lock: Weak<tokio::sync::Mutex<()>>,
 }
 
+/// Who waits for a smaller size, and how the kernel may get it.
+#[derive(Clone, Default)]
+struct Lowering {
+    /// Exists during a request that holds the inode lock, and is no cached write.
+    lock_holder: Weak<()>,
+    /// Exists while a short READ waits. A cached write can then hold the inode lock and wait for its page.
+    blocked_loads: Weak<()>,
+    /// That of the last READ that has failed because the size could not be lowered.
+    refused_offset: Option<u64>,
+    can_use_getattr: bool,
+    /// The helpers whose GETATTR can still be lowering the size.
+    getattr_threads: Vec<u32>,
+}
+
+/// Returns the value of `weak`, after creating it if it has none.
+fn upgrade_or_create<T: Default>(weak: &mut Weak<T>) -> Arc<T> {
+    let value = weak.upgrade().unwrap_or_default();
+    *weak = Arc::downgrade(&value);
+    value
+}
+
 impl KernelSize {
     pub fn new(max_size: u64) -> Self {
         let (recent_size, observed_size, pending_reply, pending_notification) = Default::default();
-        let (setattr_thread, lock) = Default::default();
+        let (setattr_thread, lowering, lock) = Default::default();
         Self {
             max_size,
             recent_size,
@@ -71,6 +106,7 @@ impl KernelSize {
             pending_reply,
             pending_notification,
             setattr_thread,
+            lowering,
             lock,
         }
     }
@@ -105,7 +141,7 @@ impl Adapter {
     /// kernel's sizes and without the copies of its pages.
     pub fn adopt_open_files(self: &Arc<Self>) {
         if !self.kernel_permissions.0.lock().is_empty() {
-            return;
+            return self.lease_adopted_pages();
         }
         for inode in self.client.list_open_files() {
             self.kernel_permissions.record_reply(inode.id.into(), &inode, 0);
@@ -115,6 +151,22 @@ impl Adapter {
             for inode in adapter.client.list_mappable_files() {
                 drop(adapter.reload_file(inode).await);
             }
+        });
+    }
+
+    /// The kernel keeps its pages during a restart, but their leases end. Calls, and with them the reply to
+    /// `restart-mount`, wait for new ones.
+    fn lease_adopted_pages(self: &Arc<Self>) {
+        let (adapter, inodes) = (self.clone(), self.client.list_mappable_files());
+        if inodes.is_empty() {
+            return;
+        }
+        let gate = self.invalidator.get_admission().close_gate(Gate::Calls).now_or_never();
+        self.client.get_runtime().spawn(async move {
+            let runtime = adapter.client.get_runtime();
+            // The periodic check continues after a timeout.
+            drop(runtime.run_with_timeout(ADOPTION_TIMEOUT, adapter.poll_files(inodes)).await);
+            drop(gate);
         });
     }
 
@@ -133,7 +185,7 @@ impl Adapter {
 
     /// The reply to the SETATTR of the helper `caller`.
     pub async fn answer_helper_setattr(
-        &self,
+        self: &Arc<Self>,
         caller: Caller,
         inode: InodeId,
     ) -> Result<AttributeReply> {
@@ -171,12 +223,14 @@ impl Adapter {
     }
 
     /// True if a truncation to `size` changes no page of a file that can be mapped. A partial last page
-    /// has to be dropped, since it can have stores beyond the end.
+    /// that the kernel has filled must be dropped, since it can have stores beyond the end.
     pub fn can_grow_in_place(&self, inode: InodeId, size: u64) -> bool {
         self.client.has_mapped_pages(inode)
             && self.client.find_open_size(inode).is_some_and(|old_size| {
+                let partial_length = old_size % rustix::param::page_size() as u64;
                 old_size < size
-                    && old_size.is_multiple_of(rustix::param::page_size() as u64)
+                    && (partial_length == 0
+                        || !self.client.has_mapped_pages_from(inode, old_size - partial_length))
                     && self.client.find_padding(inode) == Some(old_size)
             })
     }
@@ -222,6 +276,55 @@ impl Adapter {
         self.client.find_open_size(inode).is_some_and(|size| size < max_size)
     }
 
+    /// Keep the result during a request that holds the lock of `inode`, and is no cached write.
+    pub fn record_lock_holder(&self, inode: InodeId) -> Arc<()> {
+        self.access_size(inode, |kernel| upgrade_or_create(&mut kernel.lowering.lock_holder))
+    }
+
+    /// True if a reply to `caller` with `inode` can make the kernel zero the bytes of a cached write. A
+    /// helper then lowers the size.
+    pub fn can_zero_write(self: &Arc<Self>, caller: Caller, inode: &Inode) -> bool {
+        let id = inode.id;
+        if inode.size >= self.get_max_size(id) || !self.client.is_mappable(id) {
+            return false;
+        }
+        if !self.is_lowering_size(id) {
+            self.start_lowering_size(id);
+            return true;
+        }
+        let is_helper = self.coherence.is_refreshing_helper(caller.thread_id);
+        self.access_size(id, |kernel| {
+            let lowering = &mut kernel.lowering;
+            // At a page boundary the kernel only removes pages, which leaves a WRITE intact.
+            let is_allowed = lowering.can_use_getattr
+                || is_helper
+                    && lowering.blocked_loads.strong_count() > 0
+                    && inode.size.is_multiple_of(rustix::param::page_size() as u64);
+            if is_allowed && is_helper {
+                lowering.getattr_threads.push(caller.thread_id);
+            }
+            !is_allowed
+        })
+    }
+
+    /// The write that follows a `SEEK_END` must not meet a helper that is still zeroing the last page.
+    pub async fn wait_for_helper_getattrs(&self, inode: InodeId) {
+        let list_threads = |kernel: &mut KernelSize| kernel.lowering.getattr_threads.clone();
+        for id in self.access_size(inode, list_threads) {
+            while self.coherence.is_helper(id) {
+                self.client.get_runtime().sleep(MIN_RETRY_DELAY.get_value()).await;
+            }
+            self.access_size(inode, |kernel| {
+                kernel.lowering.getattr_threads.retain(|other| *other != id)
+            });
+        }
+    }
+
+    fn start_lowering_size(self: &Arc<Self>, inode: InodeId) {
+        let adapter = self.clone();
+        self.client.get_runtime().spawn(async move { drop(adapter.lower_size(inode).await) });
+    }
+
     /// A READ of pages. It is short only if the kernel's size ends there too.
     pub async fn load_pages(
         &self,
@@ -235,9 +338,40 @@ impl Adapter {
             if data.len() == length || offset + data.len() as u64 >= self.get_max_size(inode) {
                 return Ok(data);
             }
-            self.lower_size(inode).await?;
+            let _blocked_load = self
+                .access_size(inode, |kernel| upgrade_or_create(&mut kernel.lowering.blocked_loads));
+            let resolution = Box::pin(self.resolve_blocked_load((inode, handle), offset, length));
+            match select(pin!(self.lower_size(inode)), resolution).await {
+                Either::Left((result, _)) => result?,
+                Either::Right((result, _)) => return result,
+            }
         }
         Err(Errno::Io.into())
+    }
+
+    /// Nothing lowers the size while a truncation or an extending write waits for a page of a short READ.
+    /// That READ then gets the bytes from before the file shrank. Without those, readahead fails, which
+    /// the kernel repeats for single pages.
+    async fn resolve_blocked_load(
+        &self,
+        (inode, handle): (InodeId, FileHandle),
+        offset: u64,
+        length: usize,
+    ) -> Result<Bytes> {
+        loop {
+            self.client.get_runtime().sleep(BLOCKED_LOAD_TIMEOUT).await;
+            let (range, size) = (offset..offset + length as u64, self.get_max_size(inode));
+            if let Some(data) = self.client.load_outdated_pages(handle, range, size).await {
+                return Ok(data);
+            }
+            // A kernel with large folios repeats the same range, and reports the second failure.
+            let is_new = |kernel: &mut KernelSize| {
+                kernel.lowering.refused_offset.replace(offset) != Some(offset)
+            };
+            if length > rustix::param::page_size() && self.access_size(inode, is_new) {
+                return Err(Errno::WouldBlock.into());
+            }
+        }
     }
 
     /// The kernel derives the `end` of an append from its own size, and takes it as the new one after the
@@ -269,8 +403,7 @@ impl Adapter {
         }
         self.record_size(inode, end);
         if self.client.find_open_size(inode) < Some(end) && !self.is_lowering_size(inode) {
-            let adapter = self.clone();
-            runtime.spawn(async move { drop(adapter.lower_size(inode).await) });
+            self.start_lowering_size(inode);
         }
         Ok(())
     }
@@ -280,15 +413,12 @@ impl Adapter {
         if !self.has_shrunk(inode) {
             return Ok(());
         }
-        let lock = self.access_size(inode, |kernel| {
-            let lock: Arc<_> = kernel.lock.upgrade().unwrap_or_default();
-            kernel.lock = Arc::downgrade(&lock);
-            lock
-        });
+        let lock = self.access_size(inode, |kernel| upgrade_or_create(&mut kernel.lock));
         let timeout = self.client.get_cluster().get_settings().request_timeout;
         let refresh = Box::pin(async {
             let _guard = lock.lock().await;
             self.refresh_size(inode).await;
+            self.access_size(inode, |kernel| kernel.lowering.refused_offset = None);
         });
         self.client.get_runtime().run_with_timeout(timeout, refresh).await
     }
@@ -301,17 +431,34 @@ impl Adapter {
         let start_action =
             |action| self.coherence.start_file_action(inode.into(), action).map(can_repeat);
         let mut setattr_call = None::<Shared<BoxFuture<'static, bool>>>;
+        let start = runtime.now();
+        scopeguard::defer!(
+            self.access_size(inode, |kernel| kernel.lowering.can_use_getattr = false)
+        );
         while self.is_kernel_size_larger(inode).await {
             // Writes can overtake each GETATTR, but no SETATTR, which takes the inode lock. While that
             // waits for the lock, the writes do too.
+            let previous_result = setattr_call.clone().map(|call| call.now_or_never());
             let should_set_times = self.client.is_open_for_writing(inode)
-                && setattr_call.clone().is_none_or(|call| call.now_or_never() == Some(true));
-            let call = match should_set_times {
-                true => {
+                && matches!(previous_result, None | Some(Some(true)));
+            let is_required =
+                !self.client.is_mappable(inode) || previous_result == Some(Some(false));
+            let should_send_getattr = self.access_size(inode, |kernel| {
+                let lowering = &mut kernel.lowering;
+                lowering.can_use_getattr = is_required
+                    || lowering.lock_holder.strong_count() > 0
+                    || !should_set_times
+                        && runtime.now() - start >= INODE_LOCK_TIMEOUT
+                        && lowering.blocked_loads.strong_count() == 0;
+                lowering.can_use_getattr || lowering.blocked_loads.strong_count() > 0
+            });
+            let call = match setattr_call.clone() {
+                _ if should_set_times => {
                     let call = start_action(HelperAction::SetTimes).boxed().shared();
                     setattr_call.insert(call).clone().boxed()
                 }
-                false => start_action(HelperAction::RefreshPermissions).boxed(),
+                Some(call) if !should_send_getattr => call.boxed(),
+                _ => start_action(HelperAction::RefreshPermissions).boxed(),
             };
             drop(runtime.run_with_timeout(REFRESH_TIMEOUT.get_value(), call).await);
             if !self.is_kernel_size_larger(inode).await {

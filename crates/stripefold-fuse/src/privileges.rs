@@ -95,7 +95,11 @@ impl Adapter {
             self.write_back_mappings(inode).await?;
         }
         let can_keep_pages = size.is_some_and(|size| self.can_grow_in_place(inode, size));
-        let reply = self.client.set_attributes(inode, size, changes).await?;
+        let mut reply = self.client.set_attributes(inode, size, changes).await?;
+        // After a truncation the kernel waits for READs, and takes no smaller size until they end.
+        if size.is_some() && Box::pin(self.client.keep_current_version(inode)).await {
+            reply = self.client.get_open_attributes(inode).unwrap_or(reply);
+        }
         if size.is_none() {
             self.announce_growth(inode).await;
         } else if can_keep_pages {

@@ -28,15 +28,32 @@ impl Adapter {
         handle: FileHandle,
     ) -> Result<AttributeReply> {
         self.client.record_reader_thread(inode, caller.thread_id);
-        self.revalidate_read(inode, handle).await?;
+        self.revalidate_handle(inode, handle).await?;
+        // A cached write can wait for a page of this read, and the file can shrink before its READ.
+        if self.client.is_mappable(inode) {
+            Box::pin(self.client.keep_current_version(inode)).await;
+        }
+        // `SEEK_END` sends this request too, under the inode lock.
+        let mut _lock_holder = None;
+        if self.has_shrunk(inode) {
+            let call = self.processes.find_system_call(self.client.get_runtime(), caller.thread_id);
+            let is_seek = call.await.is_some_and(|call| call.number == libc::SYS_lseek);
+            _lock_holder = is_seek.then(|| self.record_lock_holder(inode));
+        }
+        self.refresh_file(inode).await?;
+        self.wait_for_helper_getattrs(inode).await;
         self.client.get_read_attributes(handle)
     }
 
     /// After a `read`, no other kind of read may return older data.
     pub async fn revalidate_read(&self, inode: InodeId, handle: FileHandle) -> Result<()> {
-        self.client.confirm_open(handle)?;
-        self.client.revalidate_data(inode, RevalidationCause::Read).await?;
+        self.revalidate_handle(inode, handle).await?;
         self.refresh_file(inode).await
+    }
+
+    async fn revalidate_handle(&self, inode: InodeId, handle: FileHandle) -> Result<()> {
+        self.client.confirm_open(handle)?;
+        self.client.revalidate_data(inode, RevalidationCause::Read).await
     }
 
     /// See [`stripefold_client::Client::lease_mapped_pages`].
@@ -128,7 +145,7 @@ impl Adapter {
     }
 
     /// Call before a reply to `caller` with the attributes `inode`.
-    pub async fn prepare_attribute_reply(&self, caller: Caller, inode: &Inode) {
+    pub async fn prepare_attribute_reply(self: &Arc<Self>, caller: Caller, inode: &Inode) {
         if inode.kind != FileKind::Regular {
             return;
         }
@@ -144,7 +161,7 @@ impl Adapter {
             true => self.can_expose_padding(inode),
             false => is_awaited || !is_lowering && self.client.has_mapped_pages(inode.id),
         };
-        if should_be_ignored {
+        if self.can_zero_write(caller, inode) || should_be_ignored {
             drop(self.invalidator.drop_attributes(inode.id));
         }
     }
@@ -160,6 +177,12 @@ impl Adapter {
     /// Gives the kernel the size of the open file `inode`, once it has dropped the padding. A reply could
     /// not, because the kernel ignores one that a notification has overtaken.
     pub async fn raise_size(&self, inode: InodeId) -> Result<()> {
+        self.send_growth(inode).await?;
+        let invalidate = |range| self.invalidator.drop_page_range(inode, range);
+        self.client.drop_exposed_ranges(inode, invalidate).await
+    }
+
+    async fn send_growth(&self, inode: InodeId) -> Result<()> {
         for _ in 0..MAX_LOAD_ATTEMPTS {
             let Some(growth) = self.client.find_growth(inode) else { return Ok(()) };
             let load_count = self.drop_padding(inode, growth.start..u64::MAX).await?;

@@ -148,9 +148,13 @@ impl Client {
         (old_size < new_size).then_some(old_size..new_size)
     }
 
-    /// True if a reply with the size of `inode` can expose padding.
+    /// True if a reply with the size of `inode` can expose padding, or bytes that the kernel has zeroed.
     pub fn has_grown(&self, inode: InodeId) -> bool {
-        self.find_padding(inode).is_some() && self.find_growth(inode).is_some()
+        self.0.open_inodes.find(inode).is_some_and(|open| {
+            open.padding.has_readers()
+                && (self.find_growth(inode).is_some()
+                    || !open.mappings.list_exposed_ranges(&open.padding).is_empty())
+        })
     }
 
     /// The size of the open file `inode`, with the uncommitted changes.
@@ -170,6 +174,7 @@ impl Client {
         let Some(open) = self.0.open_inodes.find(inode) else { return Ok(true) };
         let (padding, _size_lock) = (&open.padding, open.padding.size_lock.lock().await);
         let Some(growth) = self.find_growth(inode) else { return Ok(true) };
+        open.mappings.recent_write_backs.lock().record_growth(growth.start);
         let size = growth.end.min(max_size);
         // The file can have shrunk and grown again.
         let has_padding = || {

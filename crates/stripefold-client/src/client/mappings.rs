@@ -5,7 +5,7 @@
 
 use std::ops::Range;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize, Ordering::SeqCst};
+use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering::SeqCst};
 
 use bytes::Bytes;
 use futures::FutureExt;
@@ -16,6 +16,8 @@ use tokio::sync::RwLock;
 
 use super::Client;
 use super::files::{OpenHandle, OpenInode};
+use super::growth::Padding;
+use super::overtaken_appends::RecentWriteBacks;
 use crate::FileHandle;
 use crate::data::{BaseContent, WriteBase};
 
@@ -38,8 +40,8 @@ struct PageLoad {
 pub(super) struct Mappings {
     /// The handles that allow a writable mapping. A mapping keeps its handle open.
     pub handle_count: AtomicUsize,
-    /// False from the open of the first such handle, which drops all pages, until the kernel fills one.
-    has_pages: AtomicBool,
+    /// The kernel has filled no page from here on since the first such open, which drops all pages.
+    pages_end: AtomicU64,
     /// Each page of the kernel includes the commits up to this data version.
     pub min_page_version: AtomicU64,
     /// From this offset on, a page can have an append where the file has other bytes.
@@ -48,6 +50,10 @@ pub(super) struct Mappings {
     ordering: RwLock<()>,
     /// The bytes of each unfinished direct change whose pages the kernel has not loaded again.
     stale_ranges: Mutex<Vec<(u64, Range<u64>)>>,
+    /// The bytes that each load has put beyond the kernel's size, until their pages are dropped. A
+    /// write-back zeroes them in the page, and a cached append overwrites them.
+    excess_ranges: Mutex<Vec<(u64, Range<u64>)>>,
+    pub recent_write_backs: Mutex<RecentWriteBacks>,
     /// Those since the last cached write whose pages the kernel can still have.
     recent_loads: Mutex<Vec<PageLoad>>,
     /// Each handle that allows a writable mapping, with the thread that has opened it.
@@ -82,15 +88,37 @@ fn subtract_range(
         .filter(|part| !part.is_empty())
 }
 
+/// Removes the bytes of `removed` from `ranges`. Returns true if there were any.
+fn remove_range(ranges: &mut Vec<(u64, Range<u64>)>, removed: &Range<u64>) -> bool {
+    let overlapping: Vec<_> =
+        ranges.extract_if(.., |(_, range)| are_overlapping(range, removed)).collect();
+    for (id, range) in &overlapping {
+        ranges.extend(subtract_range(range.clone(), removed).map(|part| (*id, part)));
+    }
+    !overlapping.is_empty()
+}
+
+/// Joins the ascending `indexes` into ranges, after those in `runs`.
+fn extend_runs(runs: &mut Vec<Range<usize>>, indexes: impl Iterator<Item = usize>) {
+    for index in indexes {
+        match runs.last_mut().filter(|run| run.end == index) {
+            Some(run) => run.end += 1,
+            None => runs.push(index..index + 1),
+        }
+    }
+}
+
 impl Mappings {
     pub fn new(inode: &Inode) -> Self {
         Self {
             handle_count: AtomicUsize::new(0),
-            has_pages: AtomicBool::new(true),
+            pages_end: u64::MAX.into(),
             min_page_version: inode.data_version.into(),
             min_append_offset: u64::MAX.into(),
             ordering: RwLock::default(),
             stale_ranges: Mutex::default(),
+            excess_ranges: Mutex::default(),
+            recent_write_backs: Mutex::default(),
             recent_loads: Mutex::default(),
             threads: Mutex::default(),
             next_id: AtomicU64::new(0),
@@ -106,12 +134,12 @@ impl Mappings {
         size > 0 && self.is_mappable()
     }
 
-    fn record_page(&self) {
-        self.has_pages.store(true, SeqCst);
+    fn record_pages(&self, end: u64) {
+        self.pages_end.fetch_max(end, SeqCst);
     }
 
     fn begin_load(&self, thread_id: u32, range: Range<u64>) {
-        self.record_page();
+        self.record_pages(range.end);
         let mut loads = self.recent_loads.lock();
         let id = self.next_id.fetch_add(1, SeqCst);
         loads.push(PageLoad { id, thread_id, range });
@@ -125,13 +153,24 @@ impl Mappings {
     /// Returns true if a direct change overlaps `loaded`, whose bytes then have to be read again.
     async fn record_load(&self, loaded: &Range<u64>) -> bool {
         let _ordering = self.ordering.read().await;
-        let mut ranges = self.stale_ranges.lock();
-        let overlapping: Vec<_> =
-            ranges.extract_if(.., |(_, stale)| are_overlapping(stale, loaded)).collect();
-        for (id, stale) in &overlapping {
-            ranges.extend(subtract_range(stale.clone(), loaded).map(|part| (*id, part)));
+        remove_range(&mut self.stale_ranges.lock(), loaded)
+    }
+
+    /// The kernel fills its pages in `pages` with the file's bytes up to `end`.
+    fn record_excess(&self, padding: &Padding, pages: &Range<u64>, end: u64) {
+        let mut ranges = self.excess_ranges.lock();
+        remove_range(&mut ranges, pages);
+        // Read under the lock, so that whoever raises it afterwards finds this range.
+        let start = padding.get_start().max(pages.start);
+        if start < end {
+            ranges.push((self.next_id.fetch_add(1, SeqCst), start..end));
         }
-        !overlapping.is_empty()
+    }
+
+    /// The excess ranges that the kernel's size has reached since their load.
+    pub fn list_exposed_ranges(&self, padding: &Padding) -> Vec<(u64, Range<u64>)> {
+        let (ranges, size) = (self.excess_ranges.lock(), padding.get_start());
+        ranges.iter().filter(|(_, range)| range.start < size).cloned().collect()
     }
 
     /// The ranges of `data`, a write-back at `offset`, without the bytes that can be from an append.
@@ -147,19 +186,34 @@ impl Mappings {
         let prefix_length = self.min_append_offset.load(SeqCst).saturating_sub(offset);
         let prefix_length = prefix_length.min(data.len() as u64) as usize;
         let mut runs = Vec::from_iter((prefix_length > 0).then_some(0..prefix_length));
-        for index in (prefix_length..data.len()).filter(|&index| data[index] != base[index]) {
-            match runs.last_mut().filter(|run| run.end == index) {
-                Some(run) => run.end += 1,
-                None => runs.push(index..index + 1),
-            }
-        }
+        let indexes = (prefix_length..data.len()).filter(|&index| data[index] != base[index]);
+        extend_runs(&mut runs, indexes);
         runs
     }
 
-    fn list_current_parts(&self, range: Range<u64>) -> Vec<Range<u64>> {
-        self.stale_ranges.lock().iter().fold(vec![range], |parts, (_, stale)| {
+    /// The file ranges in which `data`, a write-back at `offset`, can have stores.
+    fn list_current_parts(&self, offset: u64, data: &[u8]) -> Vec<Range<u64>> {
+        let range = offset..offset.saturating_add(data.len() as u64);
+        let mut excess_ranges = self.excess_ranges.lock().clone();
+        excess_ranges.retain(|(_, excess)| are_overlapping(excess, &range));
+        let parts = self.stale_ranges.lock().iter().fold(vec![range], |parts, (_, stale)| {
             parts.into_iter().flat_map(|part| subtract_range(part, stale)).collect()
-        })
+        });
+        if excess_ranges.is_empty() {
+            return parts;
+        }
+        // The kernel's size is known only as a lower bound, so other values can be stores. But the
+        // write-back of a cached append can overtake its WRITE.
+        let has_appends = self.min_append_offset.load(SeqCst) < u64::MAX;
+        let can_be_store = |index: &usize| {
+            let position = offset + *index as u64;
+            data[*index] != 0 && !has_appends
+                || !excess_ranges.iter().any(|(_, excess)| excess.contains(&position))
+        };
+        let (indexes, mut runs) = (parts.into_iter().flatten(), Vec::new());
+        let indexes = indexes.map(|position| (position - offset) as usize);
+        extend_runs(&mut runs, indexes.filter(can_be_store));
+        runs.into_iter().map(|run| offset + run.start as u64..offset + run.end as u64).collect()
     }
 }
 
@@ -172,11 +226,12 @@ impl Client {
         let handle = self.0.file_handles.get(handle.0)?;
         // A write through it can fill a page without a READ.
         handle.inode.padding.record_reader();
+        handle.file.keep_outdated_versions();
         let mappings = &handle.inode.mappings;
         let is_first = !handle.is_mappable.swap(true, SeqCst)
             && mappings.handle_count.fetch_add(1, SeqCst) == 0;
         if is_first {
-            mappings.has_pages.store(false, SeqCst);
+            mappings.pages_end.store(0, SeqCst);
             mappings.min_page_version.fetch_max(handle.file.get_data_version(), SeqCst);
         }
         Ok(!is_first)
@@ -203,8 +258,19 @@ impl Client {
 
     /// True if `inode` can be mapped writably, and the kernel has filled a page of it since then.
     pub fn has_mapped_pages(&self, inode: InodeId) -> bool {
-        let open = self.0.open_inodes.find(inode);
-        open.is_some_and(|open| open.mappings.is_mappable() && open.mappings.has_pages.load(SeqCst))
+        self.has_mapped_pages_from(inode, 0)
+    }
+
+    /// Like [`Self::has_mapped_pages`], for the pages from the aligned `offset` on.
+    pub fn has_mapped_pages_from(&self, inode: InodeId, offset: u64) -> bool {
+        self.0.open_inodes.find(inode).is_some_and(|open| {
+            open.mappings.is_mappable() && open.mappings.pages_end.load(SeqCst) > offset
+        })
+    }
+
+    /// True if a handle of `inode` allows a writable mapping. No other writes through the kernel's pages.
+    pub fn is_mappable(&self, inode: InodeId) -> bool {
+        self.0.open_inodes.find(inode).is_some_and(|open| open.mappings.is_mappable())
     }
 
     /// The open files that a handle allows to be mapped writably.
@@ -235,13 +301,61 @@ impl Client {
             let data = handle.file.read(offset, length).await?;
             // This ends, since a direct change of these pages waits for their load.
             if !handle.inode.mappings.record_load(&range).await {
-                if data.len() < length {
-                    handle.inode.padding.record_short_load(offset + data.len() as u64);
-                }
-                if handle.inode.mappings.is_mappable() {
-                    self.0.page_bases.record_load(handle.inode.id, data_version, offset, &data);
-                }
+                self.record_loaded_pages(&handle.inode, data_version, &range, &data);
                 return Ok(data);
+            }
+        }
+    }
+
+    /// Like [`Self::load_pages`], but continues up to `kernel_size` with the bytes from before the file
+    /// shrank. An earlier load and the own writes since would have given the kernel the same pages.
+    pub async fn load_outdated_pages(
+        &self,
+        handle: FileHandle,
+        range: Range<u64>,
+        kernel_size: u64,
+    ) -> Option<Bytes> {
+        let handle = self.get_handle(handle).ok()?;
+        let (data_version, outdated) =
+            handle.file.read_before_shrink(&range, kernel_size.min(range.end)).await?;
+        loop {
+            let read = handle.file.read(range.start, (range.end - range.start) as usize);
+            let current = read.await.ok()?;
+            if !handle.inode.mappings.record_load(&range).await {
+                let data = [&current, outdated.get(current.len()..).unwrap_or_default()].concat();
+                self.record_loaded_pages(&handle.inode, data_version, &range, &data);
+                self.0.metadata.page_cache.discard_version(handle.inode.id);
+                return Some(data.into());
+            }
+        }
+    }
+
+    /// Prepares [`Self::load_outdated_pages`] for the present size of `inode`. Returns false if no handle
+    /// can load pages.
+    pub async fn keep_current_version(&self, inode: InodeId) -> bool {
+        let file = self.find_padding(inode).and_then(|_| self.0.files.reopen(inode));
+        let Some(file) = file else { return false };
+        file.keep_last_extents().await;
+        true
+    }
+
+    /// The kernel fills its pages in `range` with `data` and then zeros.
+    fn record_loaded_pages(
+        &self,
+        inode: &OpenInode,
+        data_version: u64,
+        range: &Range<u64>,
+        data: &[u8],
+    ) {
+        let end = range.start + data.len() as u64;
+        if end < range.end {
+            inode.padding.record_short_load(end);
+        }
+        if inode.mappings.is_mappable() {
+            self.0.page_bases.record_load(inode.id, data_version, range.start, data);
+            // Without a kernel, nothing confirms a size.
+            if self.0.metadata.page_cache.invalidation.get().is_some() {
+                inode.mappings.record_excess(&inode.padding, range, end);
             }
         }
     }
@@ -255,7 +369,7 @@ impl Client {
     ) -> Result<()> {
         let open = self.get_handle(handle)?;
         let data_version = open.file.get_data_version();
-        open.inode.mappings.record_page();
+        open.inode.mappings.record_pages(offset.saturating_add(data.len() as u64));
         open.inode.padding.record_written_page();
         self.write(handle, offset, data).await?;
         self.0.page_bases.record_write(open.inode.id, Some(data_version), offset, data);
@@ -274,6 +388,18 @@ impl Client {
         let data_version = open.file.get_data_version();
         self.0.page_bases.record_write(open.inode.id, Some(data_version), offset, data);
         open.inode.mappings.min_append_offset.fetch_min(offset, SeqCst);
+        if self.has_mapped_pages(open.inode.id) {
+            open.inode.mappings.record_pages(offset.saturating_add(data.len() as u64));
+        }
+        let now = self.get_runtime().now();
+        let runs =
+            open.inode.mappings.recent_write_backs.lock().list_replaced_runs(now, offset, data);
+        for (offset, bytes) in runs {
+            // A truncation has removed the others.
+            if Some(offset + bytes.len() as u64) <= self.find_open_size(open.inode.id) {
+                self.write(handle, offset, &bytes).await?;
+            }
+        }
         self.append(handle, data).await
     }
 
@@ -316,11 +442,15 @@ impl Client {
         }
         let min_version = inode.mappings.min_page_version.load(SeqCst);
         let _ordering = inode.mappings.ordering.read().await;
-        let range = offset..offset.saturating_add(length);
-        for Range { start, end } in inode.mappings.list_current_parts(range) {
+        for Range { start, end } in inode.mappings.list_current_parts(offset, data) {
             let bytes = &data[(start - offset) as usize..(end - offset) as usize];
             for (part, base) in bases.list_bases(inode.id, min_version, start, bytes.len()) {
                 let (part_start, bytes) = (start + part.start as u64, &bytes[part]);
+                if let BaseContent::Bytes(base) = &base.content {
+                    let (now, recent) =
+                        (self.get_runtime().now(), &inode.mappings.recent_write_backs);
+                    recent.lock().record_write_back(now, part_start, base, bytes);
+                }
                 let mut base = WriteBase { claim: Some(claim.clone()), ..base };
                 let mut index = 0;
                 for run in inode.mappings.select_written_bytes(part_start, bytes, &base) {
@@ -351,6 +481,39 @@ impl Client {
             inode.mappings.recent_loads.lock().retain(|load| load.id >= first_id);
         }
         Ok(())
+    }
+
+    /// Passes each range of `id` to `invalidate` that was loaded beyond the kernel's size, and is now
+    /// within it. The kernel can have zeroed those bytes.
+    pub async fn drop_exposed_ranges<F: Future<Output = std::io::Result<()>>>(
+        &self,
+        id: InodeId,
+        invalidate: impl Fn(Range<u64>) -> F,
+    ) -> Result<()> {
+        let Some(inode) = self.0.open_inodes.find(id) else { return Ok(()) };
+        for exposed in inode.mappings.list_exposed_ranges(&inode.padding) {
+            invalidate(exposed.1.clone()).await?;
+            inode.mappings.excess_ranges.lock().retain(|(load_id, range)| {
+                *load_id != exposed.0 || !are_overlapping(range, &exposed.1)
+            });
+        }
+        Ok(())
+    }
+
+    /// True if bytes of `id` in `range` were loaded beyond the kernel's size.
+    pub fn has_excess_bytes(&self, id: InodeId, range: &Range<u64>) -> bool {
+        self.0.open_inodes.find(id).is_some_and(|inode| {
+            let ranges = inode.mappings.excess_ranges.lock();
+            ranges.iter().any(|(_, excess)| are_overlapping(excess, range))
+        })
+    }
+
+    /// A write through the pages of `id` is complete, so stores to its `range` can follow at once.
+    pub fn confirm_cached_write(&self, id: InodeId, range: &Range<u64>) {
+        if let Some(inode) = self.0.open_inodes.find(id) {
+            remove_range(&mut inode.mappings.excess_ranges.lock(), range);
+            inode.mappings.recent_write_backs.lock().record_cached_write(range);
+        }
     }
 
     /// Runs `write`, whose bytes the kernel has copied to its pages in `range`. It unlocks those before

@@ -11,6 +11,7 @@ mod import;
 mod locks;
 mod mappings;
 mod names;
+mod overtaken_appends;
 mod page_bases;
 mod paths;
 mod pins;

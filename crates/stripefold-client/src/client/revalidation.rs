@@ -115,10 +115,7 @@ impl Client {
         let Some((open, file)) = self.0.open_inodes.find(id).zip(self.0.files.reopen(id)) else {
             return Ok(());
         };
-        if !self.has_mapped_pages(id)
-            || metadata.page_cache.invalidation.get().is_none()
-            || !self.get_cluster().get_map().is_version_active(4)
-        {
+        if !self.needs_page_lease(id) {
             return Ok(());
         }
         let find_grant = || metadata.access_cache(shard, |cache| cache.find_grant_index(key));
@@ -138,6 +135,19 @@ impl Client {
             open.revalidation.lease.lock().confirmed_grant = grant;
         }
         Ok(())
+    }
+
+    fn needs_page_lease(&self, id: InodeId) -> bool {
+        self.has_mapped_pages(id)
+            && self.0.metadata.page_cache.invalidation.get().is_some()
+            && self.get_cluster().get_map().is_version_active(4)
+    }
+
+    /// True if the kernel must not keep a page of `id`. See [`Self::lease_mapped_pages`].
+    pub fn lacks_page_lease(&self, id: InodeId) -> bool {
+        let (metadata, key) = (&self.0.metadata, LeaseKey::Contents(id));
+        self.needs_page_lease(id)
+            && metadata.access_cache(id.get_shard(), |cache| cache.find_grant_index(key)).is_none()
     }
 
     /// Call it when the last handle of `inode` is freed.

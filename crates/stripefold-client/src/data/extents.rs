@@ -3,10 +3,14 @@
 use std::collections::VecDeque;
 use std::ops::Range;
 use std::sync::Arc;
+use std::time::Duration;
 
+use bytes::Bytes;
 use stripefold_protocol::metadata::{ExtentPage, MAX_PAGE_LENGTH};
 use stripefold_protocol::{Errno, Error, Extent, Inode, Result};
+use stripefold_stripes::concatenate;
 
+use super::OpenFile;
 use super::file::File;
 use crate::SeekTarget;
 
@@ -14,6 +18,9 @@ use crate::SeekTarget;
 const WINDOW_EXTENT_COUNT: u64 = 64;
 const MIN_WINDOW_LENGTH: u64 = 64 << 10;
 const MAX_CACHED_EXTENT_COUNT: usize = 4 * MAX_PAGE_LENGTH;
+const MAX_VERSION_COUNT: usize = 64;
+/// The caller can do without the extents.
+const FETCH_TIMEOUT: Duration = Duration::from_secs(1);
 
 /// A range of one version of the extent map.
 #[derive(Clone)]
@@ -79,11 +86,28 @@ impl ExtentCache {
 
     fn insert(&mut self, inode: &Inode, view: ExtentView) {
         self.0.push_front(view);
+        self.0.retain(|view| view.is_current(inode));
+        self.evict_oldest_views();
+    }
+
+    fn evict_oldest_views(&mut self) {
         let mut extent_count = 0;
         self.0.retain(|view| {
             extent_count += view.get_extents().len().max(WINDOW_EXTENT_COUNT as usize);
-            extent_count <= MAX_CACHED_EXTENT_COUNT && view.is_current(inode)
+            extent_count <= MAX_CACHED_EXTENT_COUNT
         });
+    }
+
+    /// Takes the views of `inode`, which a newer data version replaces, from it and from `current`.
+    fn add_outdated_views(&mut self, inode: &Arc<Inode>, current: &mut Self) {
+        let complete = inode.extents.is_some().then(|| ExtentView::Complete(inode.clone()));
+        current.0.drain(..).rev().chain(complete).for_each(|view| self.0.push_front(view));
+        self.evict_oldest_views();
+    }
+
+    /// The views that cover `offset`, newest first.
+    pub fn list_views(&self, offset: u64) -> Vec<ExtentView> {
+        self.0.iter().filter(|view| view.get_range().contains(&offset)).cloned().collect()
     }
 }
 
@@ -162,6 +186,64 @@ impl File {
                 SeekTarget::Hole => {}
             }
         }
+    }
+}
+
+/// The versions of a file that commits have replaced. Their stripes last for `garbage_retention`.
+#[derive(Default)]
+pub(super) struct OutdatedVersions {
+    /// The last data versions that the client has had, each with its size, newest first.
+    sizes: VecDeque<(u64, u64)>,
+    pub views: ExtentCache,
+}
+
+impl OutdatedVersions {
+    /// A newer data version replaces `inode`, whose views are in `current_views`.
+    pub fn add_version(&mut self, inode: &Arc<Inode>, current_views: &mut ExtentCache) {
+        self.sizes.push_front((inode.data_version, inode.size));
+        self.sizes.truncate(MAX_VERSION_COUNT);
+        self.views.add_outdated_views(inode, current_views);
+    }
+}
+
+impl OpenFile {
+    pub fn keep_outdated_versions(&self) {
+        self.file.state.lock().outdated_versions.get_or_insert_default();
+    }
+
+    /// Keeps the end of the current version readable after the next commit.
+    pub async fn keep_last_extents(&self) {
+        self.keep_outdated_versions();
+        let Some(offset) = self.file.state.lock().inode.size.checked_sub(1) else { return };
+        let fetch = self.file.get_extent_view(offset);
+        drop(self.file.context.runtime.run_with_timeout(FETCH_TIMEOUT, fetch).await);
+    }
+
+    /// Reads `range` from the last outdated version of at least `min_size` bytes, and returns that version
+    /// too. `None` if its extents are unknown.
+    pub async fn read_before_shrink(
+        &self,
+        range: &Range<u64>,
+        min_size: u64,
+    ) -> Option<(u64, Bytes)> {
+        let view = {
+            let state = self.file.state.lock();
+            let versions = state.outdated_versions.as_ref()?;
+            let (data_version, _) = *versions.sizes.iter().find(|(_, size)| *size >= min_size)?;
+            versions.views.list_views(range.start).into_iter().find(|view| {
+                view.get_inode().data_version == data_version && view.get_range().end >= range.end
+            })?
+        };
+        Some((view.get_inode().data_version, self.file.read_view(&view, range).await?))
+    }
+}
+
+impl File {
+    /// Short only at the end of that version. `None` if a stripe is unavailable.
+    pub(super) async fn read_view(&self, view: &ExtentView, range: &Range<u64>) -> Option<Bytes> {
+        let range = range.start..view.get_inode().size.clamp(range.start, range.end);
+        let parts = self.context.read_extents(view, range, false, self.context.compute_deadline());
+        parts.await.ok().map(concatenate)
     }
 }
 

@@ -13,7 +13,7 @@ use tokio::sync::{Notify, Semaphore, oneshot};
 
 use super::Context;
 use super::batch::Batch;
-use super::extents::ExtentCache;
+use super::extents::{ExtentCache, OutdatedVersions};
 use super::readahead::StreamDetector;
 
 /// Encoding and sending this much on the caller's thread is faster than waking another thread.
@@ -44,6 +44,8 @@ pub(super) struct FileState {
     pub failure_count: u64,
     pub last_failure: Option<Error>,
     pub pages: ExtentCache,
+    /// Kept if the file can be mapped writably, or has been truncated beside a reader.
+    pub outdated_versions: Option<OutdatedVersions>,
     pub streams: StreamDetector,
     pub should_cache_short_reads: bool,
     pub quotas: Option<super::quota::FileQuotas>,
@@ -53,6 +55,11 @@ impl FileState {
     pub fn adopt_inode(&mut self, inode: &Arc<Inode>) {
         // A logged change raises only the ctime, and packing only the version.
         if inode.version >= self.inode.version || inode.ctime > self.inode.ctime {
+            if inode.data_version > self.inode.data_version
+                && let Some(versions) = &mut self.outdated_versions
+            {
+                versions.add_version(&self.inode, &mut self.pages);
+            }
             self.inode = inode.clone();
         }
     }
@@ -74,6 +81,7 @@ impl File {
                 failure_count: 0,
                 last_failure: None,
                 pages: ExtentCache::default(),
+                outdated_versions: None,
                 streams: StreamDetector::default(),
                 should_cache_short_reads: false,
                 quotas: None,

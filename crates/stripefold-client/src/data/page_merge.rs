@@ -38,7 +38,7 @@ pub(crate) struct WriteBase {
 #[derive(Clone, Debug)]
 pub(crate) enum BaseContent {
     Bytes(Bytes),
-    /// The index and hash of each page. They can show only that a conflict has left the pages alone.
+    /// The index and hash of each page, which identify its bytes in the current or an earlier version.
     Hashes(Arc<[(u64, u64)]>),
     Unknown,
 }
@@ -201,7 +201,7 @@ impl File {
         Ok(())
     }
 
-    /// The bytes of `range` before the change at `position`. Fails unless their pages have `hashes`.
+    /// The bytes of `range` before the change at `position`, from versions whose pages have `hashes`.
     async fn read_base(
         &self,
         position: ChangePosition,
@@ -210,16 +210,44 @@ impl File {
     ) -> Result<Bytes> {
         let page_length = PAGE_LENGTH as u64;
         let indexes = range.start / page_length..range.end.div_ceil(page_length);
-        let pages = self
+        let mut pages = self
             .read_before(position, indexes.start * page_length..indexes.end * page_length)
             .await?;
-        let mut found = indexes.zip(pages.chunks(PAGE_LENGTH).map(xxh3_64));
-        if found.all(|hash| hashes.binary_search(&hash).is_ok()) {
-            let start = (range.start % page_length) as usize;
-            return Ok(Bytes::from(pages).slice(start..start + (range.end - range.start) as usize));
+        for (index, page) in indexes.zip(pages.chunks_mut(PAGE_LENGTH)) {
+            let is_base = |page: &[u8]| hashes.binary_search(&(index, xxh3_64(page))).is_ok();
+            if is_base(page) {
+                continue;
+            }
+            let Some(base) = self.find_outdated_page(position, index, is_base).await else {
+                tracing::error!(inode = %self.id, ?range, "another mount has changed a dirty page that cannot be merged");
+                return Err(Errno::Io.into());
+            };
+            page.copy_from_slice(&base);
         }
-        tracing::error!(inode = %self.id, ?range, "another mount has changed a dirty page that cannot be merged");
-        Err(Errno::Io.into())
+        let start = (range.start % page_length) as usize;
+        Ok(Bytes::from(pages).slice(start..start + (range.end - range.start) as usize))
+    }
+
+    /// The newest earlier content of the page `index` that satisfies `is_base`.
+    async fn find_outdated_page(
+        &self,
+        position: ChangePosition,
+        index: u64,
+        is_base: impl Fn(&[u8]) -> bool,
+    ) -> Option<Vec<u8>> {
+        let range = index * PAGE_LENGTH as u64..(index + 1) * PAGE_LENGTH as u64;
+        let mut views = self.state.lock().outdated_versions.as_ref()?.views.list_views(range.start);
+        views.dedup_by(|left, right| left.iterate(range.clone()).eq(right.iterate(range.clone())));
+        for view in views {
+            let Some(committed) = self.read_view(&view, &range).await else { continue };
+            let overlay = self.state.lock().create_commit_overlay(&range, position);
+            let mut page = Vec::from(overlay.apply(&range, committed));
+            page.resize(PAGE_LENGTH, 0);
+            if is_base(&page) {
+                return Some(page);
+            }
+        }
+        None
     }
 
     /// The bytes of `range` without the changes from `position` on, padded with zeros.

@@ -226,6 +226,7 @@ impl Thread {
         while range.start + data.len() < range.end.min(inode.get_size()) {
             let offset = range.start + data.len();
             let page = self.load_page(file, offset).await?;
+            self.apply_delay().await;
             data.extend(page.read_bytes(offset..range.end.min(inode.get_size())));
         }
         Ok(data)

@@ -179,6 +179,15 @@ impl Kernel {
 impl Thread {
     /// Returns the page that contains `offset`, after a READ of it and of some that follow it.
     pub(super) async fn load_page(&self, file: &KernelFile, offset: usize) -> Result<Arc<Page>> {
+        self.read_pages_ahead(file, offset, MAX_READAHEAD_PAGES).await
+    }
+
+    async fn read_pages_ahead(
+        &self,
+        file: &KernelFile,
+        offset: usize,
+        max_readahead_count: usize,
+    ) -> Result<Arc<Page>> {
         let (kernel, inode) = (&self.kernel, &file.inode);
         let is_uptodate = |page: &Arc<Page>| page.state.lock().is_uptodate;
         if let Some(page) = inode.find_page(offset).filter(is_uptodate) {
@@ -189,14 +198,21 @@ impl Thread {
         if is_uptodate(&first_page) {
             return Ok(first_page);
         }
-        for _ in 0..kernel.world.generate_in_range(0..=MAX_READAHEAD_PAGES) {
+        for _ in 0..kernel.world.generate_in_range(0..=max_readahead_count) {
             let offset = start + pages.len() * PAGE_SIZE;
             if offset < inode.get_size() && inode.find_page(offset).is_none() {
                 pages.push(inode.grab_page(offset).await);
             }
         }
         let (version, length) = (kernel.read_version(), pages.len() * PAGE_SIZE);
-        let mut data = Vec::from(self.send_request(file.encode_read(start, length, false)).await?);
+        let mut data = match self.send_request(file.encode_read(start, length, false)).await {
+            // Only `read_folio` reports an error.
+            Err(_) if pages.len() > 1 => {
+                drop(pages);
+                return Box::pin(self.read_pages_ahead(file, offset, 0)).await;
+            }
+            result => Vec::from(result?),
+        };
         if data.len() < length {
             kernel.lower_size(inode, start + data.len(), version);
         }

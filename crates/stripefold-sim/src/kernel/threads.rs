@@ -92,9 +92,16 @@ impl Thread {
         self.access_state(|state| state.request_count)
     }
 
-    /// The thread gets no CPU for `delay` after its next reply.
+    /// The thread gets no CPU for `delay` after its next reply, or after it has taken a cached page.
     pub fn delay_next_reply(&self, delay: Duration) {
         self.access_state(|state| state.next_delay = delay);
+    }
+
+    pub(super) async fn apply_delay(&self) {
+        let delay = self.access_state(|state| std::mem::take(&mut state.next_delay));
+        if !delay.is_zero() {
+            self.kernel.world.sleep(delay).await;
+        }
     }
 
     pub(super) async fn wait_in_function<T>(

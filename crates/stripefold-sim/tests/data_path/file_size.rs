@@ -122,3 +122,95 @@ fn read_that_overlaps_a_truncation_returns_no_zeros() {
         }
     });
 }
+
+#[test]
+fn truncation_does_not_wait_for_a_read_that_another_mount_has_made_short() {
+    for (seed, extent_count) in [(0, 1), (1, 20)] {
+        Simulation::new(seed).run(|world| async move {
+            let cluster = SimulatedCluster::start(&world, ClusterOptions::default()).await;
+            let other = cluster.add_mount("other").await;
+            let location = create_location(InodeId::ROOT, "file");
+            let inode = other.write_file(&location, &[1; 4000]).await.unwrap();
+            let remote_file = other.open_for_writing(inode).await.unwrap();
+            for index in 1..extent_count {
+                other.client.write(remote_file.handle, 100 * index, &[1]).await.unwrap();
+            }
+            other.client.fsync(remote_file.handle).await.unwrap();
+            let mount = cluster.with_kernel(Some(KernelOptions::HEALTHY)).add_mount("mount").await;
+            let [truncator, reader] = [(); 2].map(|()| Thread::new(mount.get_kernel()));
+            let path = Path::new(&mount.get_kernel().root, "file");
+            let file = truncator.open_file(&path, libc::O_RDWR).await.unwrap();
+            let start = world.get_runtime().now();
+            truncator.delay_next_reply(Duration::from_millis(300));
+            let read_after_shrink = async {
+                world.sleep(Duration::from_millis(100)).await;
+                other.client.set_attributes(inode, Some(1000), Default::default()).await.unwrap();
+                world.sleep(Duration::from_millis(150)).await;
+                reader.splice_range(&file, ALL_BYTES).await.unwrap()
+            };
+            let (result, data) =
+                futures::join!(truncator.truncate_file(&file, 3000), read_after_shrink);
+            result.unwrap();
+            assert!(
+                world.get_runtime().now() - start < Duration::from_secs(2),
+                "a READ has timed out"
+            );
+            assert!(data == [1; 3000] || data == [1; 1000], "[wrong data] {} bytes", data.len());
+            assert_eq!(reader.read_range(&file, ALL_BYTES).await.unwrap(), [1; 1000]);
+        });
+    }
+}
+
+#[test]
+#[should_panic(expected = "the read has returned padding")]
+fn known_issue_preempted_read_of_a_hidden_caller_returns_no_padding() {
+    Simulation::new(0).run(|world| async move {
+        let cluster = SimulatedCluster::start(&world, ClusterOptions::default()).await;
+        let other = cluster.add_mount("other").await;
+        let location = create_location(InodeId::ROOT, "file");
+        let inode = other.write_file(&location, &[1; 100]).await.unwrap();
+        let remote_file = other.open_for_writing(inode).await.unwrap();
+        let options = KernelOptions { visibility: Visibility::Hidden, ..KernelOptions::HEALTHY };
+        let mount = cluster.with_kernel(Some(options)).add_mount("mount").await;
+        let [preempted, reader] = [(); 2].map(|()| Thread::new(mount.get_kernel()));
+        let path = Path::new(&mount.get_kernel().root, "file");
+        let file = reader.open_file(&path, libc::O_RDONLY).await.unwrap();
+        reader.read_range(&file, ALL_BYTES).await.unwrap();
+        preempted.delay_next_reply(Duration::from_millis(300));
+        let grow_file = async {
+            other.client.write(remote_file.handle, 100, &[1; 100]).await.unwrap();
+            other.client.fsync(remote_file.handle).await.unwrap();
+            reader.read_range(&file, ALL_BYTES).await.unwrap();
+        };
+        let (data, ()) = futures::join!(preempted.splice_range(&file, ALL_BYTES), grow_file);
+        assert!(!data.unwrap().contains(&0), "the read has returned padding");
+    });
+}
+
+#[test]
+#[should_panic(expected = "the write has waited for a timeout")]
+fn known_issue_write_does_not_wait_for_a_read_that_another_mount_has_made_short() {
+    Simulation::new(0).run(|world| async move {
+        let cluster = SimulatedCluster::start(&world, ClusterOptions::default()).await;
+        let other = cluster.add_mount("other").await;
+        let inode = other.write_file(&create_location(InodeId::ROOT, "file"), &[1]).await.unwrap();
+        let mount = cluster.with_kernel(Some(KernelOptions::HEALTHY)).add_mount("mount").await;
+        let [writer, reader] = [(); 2].map(|()| Thread::new(mount.get_kernel()));
+        let path = Path::new(&mount.get_kernel().root, "file");
+        let file = writer.open_file(&path, libc::O_RDWR).await.unwrap();
+        // The extents of this version do not fit into the inode.
+        for index in 1..20 {
+            writer.write_range(&file, 100 * index, &[1]).await.unwrap();
+        }
+        writer.sync_file(&file).await.unwrap();
+        other.client.set_attributes(inode, Some(10), Default::default()).await.unwrap();
+        let start = world.get_runtime().now();
+        let write_byte = async {
+            world.sleep(Duration::from_micros(1)).await;
+            writer.write_range(&file, 3000, &[1]).await.unwrap();
+            world.get_runtime().now() - start
+        };
+        let (_, duration) = futures::join!(reader.splice_range(&file, ALL_BYTES), write_byte);
+        assert!(duration < Duration::from_secs(2), "the write has waited for a timeout");
+    });
+}

@@ -17,6 +17,20 @@ async fn open_mappable_file(client: &Client, inode: InodeId) -> FileHandle {
     handle
 }
 
+/// Returns a new sparse file, whose pages can replace the writer's copies of all others.
+async fn create_evicting_file(fixture: &Fixture) -> (InodeId, FileHandle) {
+    let (inode, handle) = fixture.create_file().await;
+    fixture.writer.allow_mapping(handle).unwrap();
+    fixture.writer.set_attributes(inode, Some(1 << 30), Default::default()).await.unwrap();
+    (inode, handle)
+}
+
+async fn evict_copies(client: &Client, evicting_handle: FileHandle) {
+    for index in 0..65 {
+        client.load_pages(0, evicting_handle, (index * MIB) as u64, MIB).await.unwrap();
+    }
+}
+
 #[test]
 fn stores_of_two_clients_to_the_same_pages_are_all_kept() {
     run_test(
@@ -60,8 +74,7 @@ fn stores_of_two_clients_to_the_same_pages_are_all_kept() {
 }
 
 #[test]
-fn page_whose_copy_is_evicted_is_refused_only_if_another_client_has_changed_it() {
-    const EVICTING_MIB_COUNT: usize = 65;
+fn page_whose_copy_is_evicted_is_merged_with_the_write_of_another_client() {
     run_test(
         1,
         |_| {},
@@ -70,26 +83,24 @@ fn page_whose_copy_is_evicted_is_refused_only_if_another_client_has_changed_it()
             let (inode, mut expected) = fixture.write_file(8 * KIB).await;
             let (handle, other_handle) =
                 (open_mappable_file(client, inode).await, open_file(other, inode).await);
-            let (sparse_inode, sparse_handle) = fixture.create_file().await;
-            client.allow_mapping(sparse_handle).unwrap();
-            client.set_attributes(sparse_inode, Some(1 << 30), Default::default()).await.unwrap();
+            let (sparse_inode, sparse_handle) = create_evicting_file(fixture).await;
             let refusal = Err(Errno::Io.into());
             for (is_loaded, offset, result) in
-                [(false, 9, &refusal), (true, 5000, &Ok(())), (true, 9, &refusal)]
+                [(false, 9, &refusal), (true, 5000, &Ok(())), (true, 9, &Ok(()))]
             {
                 if is_loaded {
                     client.load_pages(0, handle, 0, 4 * KIB).await.unwrap();
                 }
-                for index in 0..EVICTING_MIB_COUNT {
-                    client.load_pages(0, sparse_handle, (index * MIB) as u64, MIB).await.unwrap();
-                }
+                evict_copies(client, sparse_handle).await;
+                let mut page = fixture.generate_data(4 * KIB);
+                page[9] = expected[9];
                 expected[offset] ^= 1;
                 other.write(other_handle, offset as u64, &[expected[offset]]).await.unwrap();
                 other.fsync(other_handle).await.unwrap();
-                let page = fixture.generate_data(4 * KIB);
                 client.write_back_pages(handle, 0, &page).await.unwrap();
                 assert_eq!(client.fsync(handle).await, *result);
                 if result.is_ok() {
+                    page[9] = expected[9];
                     expected[..page.len()].copy_from_slice(&page);
                 }
                 assert!(read_file(client, inode).await.unwrap() == expected);
@@ -106,6 +117,48 @@ fn page_whose_copy_is_evicted_is_refused_only_if_another_client_has_changed_it()
             }
         },
     );
+}
+
+/// Merges a page without a copy in a file whose extents do not fit into its inode.
+fn merge_page_of_a_fragmented_file(has_own_commit: bool) {
+    run_test(
+        1,
+        |_| {},
+        async |fixture| {
+            let (client, other) = (&fixture.writer, &fixture.reader);
+            let (inode, mut expected) = fixture.write_file(64 * KIB).await;
+            let other_handle = open_file(other, inode).await;
+            for offset in (0..64 * KIB).step_by(4 * KIB) {
+                other.write(other_handle, offset as u64, &[expected[offset]]).await.unwrap();
+            }
+            other.fsync(other_handle).await.unwrap();
+            let handle = open_mappable_file(client, inode).await;
+            let mut page = client.load_pages(0, handle, 0, 4 * KIB).await.unwrap().to_vec();
+            if has_own_commit {
+                (page[0], expected[0]) = (!page[0], !page[0]);
+                client.write_back_pages(handle, 0, &page).await.unwrap();
+                client.fsync(handle).await.unwrap();
+            }
+            evict_copies(client, create_evicting_file(fixture).await.1).await;
+            (page[1], expected[1], expected[2]) = (!page[1], !page[1], !page[2]);
+            other.write(other_handle, 2, &[expected[2]]).await.unwrap();
+            other.fsync(other_handle).await.unwrap();
+            client.write_back_pages(handle, 0, &page).await.unwrap();
+            client.fsync(handle).await.expect("the page was refused");
+            fixture.assert_content(inode, &expected).await;
+        },
+    );
+}
+
+#[test]
+fn evicted_page_of_a_fragmented_file_is_merged() {
+    merge_page_of_a_fragmented_file(false);
+}
+
+#[test]
+#[should_panic(expected = "the page was refused")]
+fn known_issue_evicted_page_of_a_fragmented_file_is_merged_after_an_own_commit() {
+    merge_page_of_a_fragmented_file(true);
 }
 
 #[test]

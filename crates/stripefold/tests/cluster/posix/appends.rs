@@ -1,8 +1,11 @@
 //! Appends that the kernel splits, or places at an outdated end of the file.
 
+use std::collections::HashSet;
 use std::fs::{self, File};
 use std::io::{IoSlice, Write};
 use std::os::unix::fs::{FileExt, OpenOptionsExt};
+use std::path::Path;
+use std::sync::Mutex;
 use std::thread::sleep;
 use std::time::Duration;
 
@@ -142,7 +145,7 @@ fn readers_behind_the_appends_of_two_mounts_do_not_wait_for_each_other() {
 }
 
 #[test]
-fn known_issue_sometimes_concurrent_appends_into_a_dirty_mapped_page_are_saved_once() {
+fn concurrent_appends_into_a_dirty_mapped_page_are_saved_once() {
     let cluster = TestCluster::start();
     let [a, b] = cluster.get_mounts().map(|mount| mount.join("log"));
     let check_round = |_| {
@@ -166,5 +169,87 @@ fn known_issue_sometimes_concurrent_appends_into_a_dirty_mapped_page_are_saved_o
         records.sort();
         assert_eq!(records, Vec::from_iter(1..81), "lost record");
     };
-    crate::harness::run_known_issue("lost record", || (0..10).for_each(check_round));
+    (0..10).for_each(check_round);
+}
+
+#[test]
+fn known_issue_sometimes_read_returns_a_cached_append_only_at_its_offset() {
+    let cluster = TestCluster::start();
+    let paths = cluster.get_mounts().map(|mount| mount.join("log"));
+    let check_round = |_| {
+        save_file(&paths[0], [0]).unwrap();
+        let (reader, results) = (File::open(&paths[0]).unwrap(), Mutex::new(HashSet::new()));
+        let read_file = |_, _| {
+            let mut data = vec![0; 4096];
+            let length = reader.read_at(&mut data, 0).unwrap();
+            results.lock().unwrap().insert(data[..length].to_vec());
+            sleep(Duration::from_micros(200));
+        };
+        let append_records = |index: usize| {
+            let mut file = open_read_write(&paths[index]);
+            rustix::fs::fcntl_setfl(&file, OFlags::APPEND).unwrap();
+            for _ in 0..50 {
+                file.write_all(&[index as u8 + 1; 30]).and_then(|()| file.sync_all()).unwrap();
+            }
+        };
+        repeat_during(3, read_file, || {
+            _ = run_concurrently(|| append_records(0), || append_records(1))
+        });
+        let (content, results) = (fs::read(&paths[1]).unwrap(), results.into_inner().unwrap());
+        assert!(results.iter().all(|data| content.starts_with(data)), "misplaced record");
+    };
+    crate::harness::run_known_issue("misplaced record", || (0..5).for_each(check_round));
+}
+
+/// Appends from each of `mount_indexes`, while the first mount stores to the page and writes it back.
+fn check_appends_during_write_backs(mount_indexes: &[usize], open_appender: fn(&Path) -> File) {
+    let cluster = TestCluster::start();
+    let paths = cluster.get_mounts().map(|mount| mount.join("log"));
+    for _ in 0..10 {
+        save_file(&paths[0], [1]).unwrap();
+        let file = open_read_write(&paths[0]);
+        let header = SharedMapping::new(&file, 1, true).unwrap();
+        let access_page = |thread_index, _| match thread_index {
+            0 => _ = file.metadata().unwrap(),
+            _ => {
+                header.store_bytes(0, &[1]);
+                sleep(Duration::from_micros(50));
+            }
+        };
+        let append_records = |index: usize| {
+            let mut appender = open_appender(&paths[mount_indexes[index]]);
+            for value in 1..=40 {
+                appender.write_all(&[index as u8 * 40 + value]).unwrap();
+                match mount_indexes[index] {
+                    0 => sleep(Duration::from_millis(1)),
+                    _ => appender.sync_all().unwrap(),
+                }
+            }
+        };
+        repeat_during(2, access_page, || {
+            std::thread::scope(|scope| {
+                (0..mount_indexes.len()).for_each(|index| {
+                    scope.spawn(move || append_records(index));
+                })
+            })
+        });
+        file.sync_all().unwrap();
+        let mut records = fs::read(&paths[1]).unwrap().split_off(1);
+        records.sort();
+        assert_eq!(records, Vec::from_iter(1..=40 * mount_indexes.len() as u8), "lost record");
+    }
+}
+
+#[test]
+fn write_back_of_the_last_page_keeps_a_direct_append() {
+    check_appends_during_write_backs(&[0], |path| File::options().append(true).open(path).unwrap());
+}
+
+#[test]
+fn write_back_of_the_last_page_keeps_the_cached_appends_of_two_mounts() {
+    check_appends_during_write_backs(&[0, 1], |path| {
+        let file = open_read_write(path);
+        rustix::fs::fcntl_setfl(&file, OFlags::APPEND).unwrap();
+        file
+    });
 }

@@ -2,7 +2,7 @@
 
 use std::fs::{self, File};
 use std::os::unix::fs::{FileExt, MetadataExt, OpenOptionsExt, PermissionsExt};
-use std::os::unix::process::CommandExt;
+use std::os::unix::process::{CommandExt, ExitStatusExt};
 use std::path::Path;
 use std::process::Command;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
@@ -216,9 +216,17 @@ fn stat_keeps_the_pages_that_a_direct_read_is_filling() {
 }
 
 #[test]
+fn growth_of_an_unused_last_page_keeps_the_pages_that_a_direct_read_is_filling() {
+    read_directly_into_mapping(|_, file| file.set_len(file.metadata().unwrap().len() + 1).unwrap());
+}
+
+#[test]
 #[should_panic(expected = "the bytes of the read are lost")]
 fn known_issue_ftruncate_keeps_the_pages_that_a_direct_read_is_filling() {
-    read_directly_into_mapping(|_, file| file.set_len(file.metadata().unwrap().len() + 1).unwrap());
+    read_directly_into_mapping(|_, file| {
+        let size = file.metadata().unwrap().len();
+        [size + 1, size].into_iter().for_each(|size| file.set_len(size).unwrap());
+    });
 }
 
 #[test]
@@ -333,26 +341,57 @@ fn store_after_the_close_of_another_mount_replaces_its_bytes_even_with_old_value
 }
 
 #[test]
+fn store_to_a_page_that_a_write_has_filled_replaces_the_bytes_of_another_mount() {
+    let cluster = TestCluster::start();
+    for name in ["1", "2", "3", "4", "5"] {
+        let [a, b] = cluster.get_mounts().map(|mount| mount.join(name));
+        let file = open_read_write(&a);
+        file.write_all_at(&[b'A'; PAGE_LENGTH], 0).and_then(|()| file.sync_all()).unwrap();
+        let mapping = SharedMapping::new(&file, PAGE_LENGTH, true).unwrap();
+        check_store_after_remote_write(&mapping, &b);
+    }
+}
+
+/// `mapping` starts with `AAAAAAAA`, and `remote_path` is its file on another mount.
+pub fn check_store_after_remote_write(mapping: &SharedMapping, remote_path: &Path) {
+    let remote_file = open_read_write(remote_path);
+    remote_file.write_all_at(b"BBBBBBBB", 0).unwrap();
+    close_file(remote_file).unwrap();
+    mapping.store_bytes(0, b"AAAACCCC");
+    mapping.sync_pages().unwrap();
+    assert_eq!(&fs::read(remote_path).unwrap()[..8], b"AAAACCCC");
+}
+
+#[test]
 #[should_panic(expected = "no call has reported the loss")]
 fn known_issue_stores_after_the_last_close_are_saved_or_refused_needs_root() {
     require_root();
     let cluster = TestCluster::start();
     let [a, b] = cluster.get_mounts();
     run_cli_script(&a, "mkdir limited; stripefold quota set limited --bytes 64KiB");
-    // A refusal can be an error of any of these calls, or `SIGBUS`.
-    let program = "import ctypes, os
-libc, length = ctypes.CDLL(None), 4 << 20
-libc.mmap.restype = ctypes.c_void_p
+    // A refusal is `EDQUOT` from one of these calls, or `SIGBUS`.
+    let program = "import ctypes, errno, os
+libc, length = ctypes.CDLL(None, use_errno=True), 4 << 20
+libc.mmap.restype = ctypes.c_long
+def check_result(result):
+    if result == -1: raise OSError(ctypes.get_errno(), 'a call of libc has failed')
+    return result
 file = os.open('limited/file', os.O_RDWR | os.O_CREAT)
-os.ftruncate(file, length)
-address = ctypes.c_void_p(libc.mmap(None, length, 3, 1, file, ctypes.c_long(0)))
-os.close(file)
-ctypes.memset(address, 1, length)
-assert libc.munmap(address, length) == 0";
+try:
+    os.ftruncate(file, length)
+    address = ctypes.c_void_p(check_result(libc.mmap(None, length, 3, 1, file, ctypes.c_long(0))))
+    os.close(file)
+    ctypes.memset(address, 1, length)
+    check_result(libc.munmap(address, length))
+except OSError as error:
+    if error.errno != errno.EDQUOT: raise
+    exit(errno.EDQUOT)";
     let status = Command::new("python3").args(["-c", program]).current_dir(a).status().unwrap();
+    let is_refused = status.code() == Some(libc::EDQUOT) || status.signal() == Some(libc::SIGBUS);
+    assert!(status.success() || is_refused, "the script has failed with {status}");
     std::thread::sleep(std::time::Duration::from_secs(3));
     let content = fs::read(b.join("limited/file")).unwrap();
-    assert!(!status.success() || !content.contains(&0), "no call has reported the loss");
+    assert!(is_refused || content == vec![1; 4 << 20], "no call has reported the loss");
 }
 
 #[test]
@@ -412,6 +451,33 @@ fn truncations_of_a_file_that_two_mounts_map_do_not_wait_for_each_other() {
 }
 
 #[test]
+fn truncation_does_not_wait_for_a_page_fault_that_another_mount_has_made_short() {
+    let configuration = TestCluster::configure().with_setting("request_timeout=120s");
+    let cluster = configuration.start();
+    let paths = cluster.get_mounts().map(|mount| mount.join("file"));
+    let files = paths.each_ref().map(|path| create_mapped_file(path, 2 * PAGE_LENGTH));
+    let store_byte = |index: usize, iteration: usize| {
+        files[index].1.store_bytes(iteration % 2 * PAGE_LENGTH + 100 + index, &[iteration as u8]);
+        std::thread::sleep(std::time::Duration::from_micros(200));
+    };
+    // A blocked truncation would resume if the file grew.
+    repeat_during(2, store_byte, || {
+        for round in 1..=100 {
+            let truncate_file = |index: usize| {
+                let (file, mapping) = &files[index];
+                (0..2).for_each(|page| mapping.store_bytes(page * PAGE_LENGTH + index, &[round]));
+                file.set_len(30_000 - 200 * u64::from(round) - 100 * index as u64).unwrap()
+            };
+            let start = std::time::Instant::now();
+            run_concurrently(|| truncate_file(0), || truncate_file(1));
+            assert!(start.elapsed().as_secs() < 100, "a READ has timed out");
+        }
+    });
+    files.iter().for_each(|(file, _)| file.sync_all().unwrap());
+    assert_eq!(fs::read(&paths[0]).unwrap()[PAGE_LENGTH..][..2], [100, 100]);
+}
+
+#[test]
 fn known_issue_sometimes_store_and_write_of_two_mounts_to_the_same_bytes_do_not_mix() {
     let cluster = TestCluster::start();
     let [a, b] = cluster.get_mounts().map(|mount| mount.join("file"));
@@ -429,7 +495,7 @@ fn known_issue_sometimes_store_and_write_of_two_mounts_to_the_same_bytes_do_not_
 }
 
 #[test]
-fn known_issue_sometimes_page_without_a_copy_is_merged_with_the_write_of_another_mount() {
+fn page_without_a_copy_is_merged_with_the_write_of_another_mount() {
     // The mount keeps copies of 64 MiB.
     const LENGTH: usize = 68 << 20;
     let cluster = TestCluster::start();
@@ -441,10 +507,8 @@ fn known_issue_sometimes_page_without_a_copy_is_merged_with_the_write_of_another
     let remote_file = open_read_write(&b);
     remote_file.write_all_at(&[3], 1).unwrap();
     close_file(remote_file).unwrap();
-    run_known_issue("the page was refused", || {
-        mapping.sync_pages().expect("the page was refused");
-        assert_eq!(fs::read(&b).unwrap()[..3], [2, 3, 1]);
-    });
+    mapping.sync_pages().expect("the page was refused");
+    assert_eq!(fs::read(&b).unwrap()[..3], [2, 3, 1]);
 }
 
 #[test]
@@ -460,6 +524,31 @@ fn known_issue_sometimes_repeated_lock_of_another_file_refreshes_a_read_only_map
             lock_file.lock().unwrap();
             assert_eq!(mapping.load_bytes(0, 1), [value], "stale mapping");
             lock_file.unlock().unwrap();
+        }
+    });
+}
+
+#[test]
+fn cached_write_after_a_remote_truncation_is_not_zeroed() {
+    let cluster = TestCluster::start();
+    let [a, b] = cluster.get_mounts().map(|mount| mount.join("file"));
+    save_file(&a, [1; 10]).unwrap();
+    let (writer, reader) = (open_read_write(&a), File::open(&a).unwrap());
+    let remote_file = File::options().read(true).append(true).open(&b).unwrap();
+    let access_file = |thread_index, _| match thread_index {
+        0 => _ = fs::metadata(&a).unwrap(),
+        _ => _ = reader.read_at(&mut [0; PAGE_LENGTH], 0).unwrap(),
+    };
+    repeat_during(3, access_file, || {
+        for round in 0..300 {
+            remote_file.set_len(10).unwrap();
+            std::thread::sleep(std::time::Duration::from_micros(round % 30 * 50));
+            writer.write_all_at(&[1; PAGE_LENGTH], 0).and_then(|()| writer.sync_all()).unwrap();
+            for file in [&remote_file, &reader] {
+                let mut data = [0; PAGE_LENGTH];
+                file.read_exact_at(&mut data, 0).unwrap();
+                assert!(!data.contains(&0), "round {round} has zeros");
+            }
         }
     });
 }

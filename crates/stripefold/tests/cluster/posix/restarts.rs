@@ -34,6 +34,20 @@ fn read_bytes(file: &File, length: usize) -> Vec<u8> {
 }
 
 #[test]
+fn store_after_a_restart_replaces_the_bytes_of_another_mount() {
+    let cluster = TestCluster::start();
+    let [a, b] = cluster.get_mounts();
+    save_file(a.join("file"), [0; 8]).unwrap();
+    let mapping = SharedMapping::new(&open_read_write(a.join("file")), 8, true).unwrap();
+    for _ in 0..3 {
+        mapping.store_bytes(0, b"AAAAAAAA");
+        mapping.sync_pages().unwrap();
+        restart_mount(&a);
+        super::mappings::check_store_after_remote_write(&mapping, &b.join("file"));
+    }
+}
+
+#[test]
 fn open_files_directories_and_mappings_survive() {
     let cluster = TestCluster::configure().with_setting("garbage_retention=2s").start();
     let [a, b] = cluster.get_mounts();

@@ -8,14 +8,15 @@ Found by independent tests of the mount and of the clients, run by models. While
 write, the kernel holds the inode lock, ignores the size in each reply, and waits for such a page.
 
 **Fix.** After 100 ms the READ is completed with the bytes from the last version that was long enough, as if the page had been cached
-earlier. A truncation fetches the extents for that. Without them a READ of several pages fails, and the kernel repeats it for single pages.
+earlier. A truncation fetches the extents for that, and so does a `read` of a file that is open with `O_RDWR`. Without them a READ of several pages fails, and the kernel repeats it for single pages.
 
 **Failed attempt.** Padding for every caller that `/proc` did not show in a read ended the stalls of mappings, but not those of
 `read`, and another thread could have read the zeros.
 
 **What remains.** A READ of one page still waits if the client never had the extents of that version, typically when it stems from an own write.
+The finder's script with `write`, `cat` and a remote `O_TRUNC` still stalled with this fix.
 
-**Cost.** Each such cycle takes 100 ms. The truncation of a file with readers takes one more query if its extents do not fit into the inode.
+**Cost.** Each such cycle takes 100 ms. The truncation of a file with readers and such a `read` after a commit take one more query if its extents do not fit into the inode.
 
 **Tests.** `truncation_does_not_wait_for_a_read_that_another_mount_has_made_short` in the kernel model,
 `truncation_does_not_wait_for_a_page_fault_that_another_mount_has_made_short`, and for what remains

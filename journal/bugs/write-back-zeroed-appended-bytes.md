@@ -8,7 +8,8 @@ from that size on. Once the size had risen, those zeros were written back, and d
 
 **Fix.** The client records the range that each READ has put beyond the kernel's size, and a write-back omits zeros there.
 Whoever raises the size drops that range before the call returns. A direct write to a file that is open with `O_RDWR` raises
-the size before its reply, since nothing shows when the kernel applies the reply. The script then lost nothing in 40 rounds.
+the size before its reply, since nothing shows when the kernel applies the reply. So does a cached write whose page can have been loaded again.
+The script then lost nothing in 40 rounds.
 
 | Option | Result |
 |---|---|

@@ -47,10 +47,20 @@ impl FileState {
         self.iterate_changes().any(is_append)
     }
 
+    /// The base of a write-back of which only the stored bytes will be committed. It adds nothing to the
+    /// size, since another client can have truncated the file.
+    fn find_outdated_base<'a>(&self, change: &'a Change) -> Option<&'a Bytes> {
+        let Change::Write { base: Some(base), .. } = change else { return None };
+        let BaseContent::Bytes(bytes) = &base.content else { return None };
+        (self.get_base_version(base) < self.inode.data_version).then_some(bytes)
+    }
+
     pub fn overlay_inode(&self) -> Inode {
         let mut inode = Inode { extents: None, ..(*self.inode).clone() };
         for batch in &self.batches {
-            for change in &batch.changes {
+            for change in
+                batch.changes.iter().filter(|change| self.find_outdated_base(change).is_none())
+            {
                 inode.size = change.apply_to_size(inode.size);
             }
             inode.allocated_bytes += batch.get_bytes().len() as u64;
@@ -91,24 +101,22 @@ impl FileState {
         let mut overlay = ReadOverlay::default();
         for (batch, change) in changes {
             overlay.is_size_set |= matches!(change, Change::SetSize(_));
-            overlay.min_size = change.apply_to_size(overlay.min_size);
+            let outdated_base = self.find_outdated_base(change);
+            if outdated_base.is_none() {
+                overlay.min_size = change.apply_to_size(overlay.min_size);
+            }
             let changed = change.get_range();
             let (start, end) = (changed.start.max(range.start), changed.end.min(range.end));
             if start >= end {
                 continue;
             }
             let patch = match change {
-                Change::Write { offset, bytes, base } => {
+                Change::Write { offset, bytes, .. } => {
                     let part = (start - offset) as usize..(end - offset) as usize;
                     let data = batch.slice(bytes.start + part.start..bytes.start + part.end);
-                    let outdated_base = base
-                        .as_ref()
-                        .filter(|base| self.get_base_version(base) < self.inode.data_version);
-                    match outdated_base.map(|base| &base.content) {
-                        Some(BaseContent::Bytes(base)) => {
-                            Patch::Stores { data, base: base.slice(part) }
-                        }
-                        _ => Patch::Data(data),
+                    match outdated_base {
+                        Some(base) => Patch::Stores { data, base: base.slice(part) },
+                        None => Patch::Data(data),
                     }
                 }
                 _ => Patch::Zeros,

@@ -162,6 +162,26 @@ fn known_issue_evicted_page_of_a_fragmented_file_is_merged_after_an_own_commit()
 }
 
 #[test]
+fn uncommitted_write_back_adds_no_zeros_to_a_truncated_file() {
+    run_test(
+        1,
+        |_| {},
+        async |fixture| {
+            let (client, (inode, _)) = (&fixture.writer, fixture.write_file(4 * KIB).await);
+            let handle = open_mappable_file(client, inode).await;
+            let mut page = client.load_pages(0, handle, 0, 4 * KIB).await.unwrap().to_vec();
+            page[0] = !page[0];
+            client.write_back_pages(handle, 0, &page).await.unwrap();
+            fixture.reader.set_attributes(inode, Some(10), Default::default()).await.unwrap();
+            assert_eq!(client.get_attributes(inode).await.unwrap().inode.size, 10);
+            assert_eq!(client.load_pages(0, handle, 0, 4 * KIB).await.unwrap()[..], page[..10]);
+            client.fsync(handle).await.unwrap();
+            fixture.assert_content(inode, &page[..10]).await;
+        },
+    );
+}
+
+#[test]
 fn write_back_to_a_new_file_keeps_the_commit_that_precedes_its_first_own_commit() {
     run_test(
         2,

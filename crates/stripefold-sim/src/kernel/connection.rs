@@ -63,7 +63,7 @@ impl Drop for SessionGuard {
 fn decode_errno(number: i32) -> Errno {
     use Errno::*;
     let errors = [Io, NoSpace, Stale, NotFound, Exists, NotEmpty, IsDirectory, Busy, Interrupted];
-    let errno = errors.into_iter().find(|errno| *errno as i32 == number);
+    let errno = errors.into_iter().chain([WouldBlock]).find(|errno| *errno as i32 == number);
     errno.unwrap_or_else(|| panic!("[wrong error] a request failed with errno {number}"))
 }
 

@@ -5,7 +5,7 @@ use std::sync::{Arc, Weak};
 
 use fuser::WriteFlags;
 use parking_lot::Mutex;
-use stripefold_protocol::Result;
+use stripefold_protocol::{Errno, Error, Result};
 use tokio::sync::OwnedMutexGuard;
 
 use super::inodes::TIMES;
@@ -205,9 +205,11 @@ impl Thread {
             }
         }
         let (version, length) = (kernel.read_version(), pages.len() * PAGE_SIZE);
-        let mut data = match self.send_request(file.encode_read(start, length, false)).await {
-            // Only `read_folio` reports an error.
-            Err(_) if pages.len() > 1 => {
+        let message = file.encode_read(start, length, false);
+        let mut data = match self.send_optional_request(message).await {
+            // `read_folio` follows a failed readahead.
+            Err(Error::Posix(Errno::WouldBlock)) => {
+                assert!(pages.len() > 1, "[wrong error] the READ of one page got EAGAIN");
                 drop(pages);
                 return Box::pin(self.read_pages_ahead(file, offset, 0)).await;
             }

@@ -117,6 +117,13 @@ impl Thread {
 
     /// Returns when the thread runs again after the reply.
     pub(super) async fn send_request(&self, message: Message) -> Result<Bytes> {
+        let result = self.send_optional_request(message).await;
+        assert!(result != Err(Errno::WouldBlock.into()), "[wrong error] a request got EAGAIN");
+        result
+    }
+
+    /// Like [`Self::send_request`], for a request that the mount may refuse with `EAGAIN`.
+    pub(super) async fn send_optional_request(&self, message: Message) -> Result<Bytes> {
         let reply = self.access_state(|state| {
             let id = if state.visibility == Visibility::OtherNamespace { 0 } else { self.id };
             let (request_id, reply) = self.kernel.connection.send_message(id, message);

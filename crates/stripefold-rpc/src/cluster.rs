@@ -327,13 +327,13 @@ impl ClusterState {
                         (cursor, retry_delay) = (source, MIN_RETRY_DELAY);
                         should_pause = true;
                     }
-                    None => {
+                    None if polls.is_empty() => {
                         cursor += 1;
-                        if polls.is_empty() {
-                            self.runtime.sleep(self.runtime.add_jitter(retry_delay)).await;
-                            retry_delay = (retry_delay * 5 / 4).min(MAX_RETRY_DELAY);
-                        }
+                        self.runtime.sleep(self.runtime.add_jitter(retry_delay)).await;
+                        retry_delay = (retry_delay * 5 / 4).min(MAX_RETRY_DELAY);
                     }
+                    // Only a new poll advances `cursor`, so that no source is skipped.
+                    None => {}
                 },
                 () = hedge_timer, if polls.len() < MAX_MAP_POLL_COUNT => {
                     cursor += 1;

@@ -29,3 +29,22 @@ fn read_fetches_the_map_from_another_node_while_its_source_is_paused() {
         });
     }
 }
+
+#[test]
+fn new_process_finds_the_only_node_that_serves_a_map() {
+    Simulation::new(1).run(|world| async move {
+        let options = ClusterOptions { metadata_node_count: 4, ..ClusterOptions::default() };
+        let cluster = SimulatedCluster::start(&world, options).await;
+        let nodes = cluster.get_nodes(NodeKind::Metadata);
+        [0, 2].iter().for_each(|index| nodes[*index].machine.kill());
+        nodes[1].machine.pause();
+        let operator = stripefold_sim::Operator::new(&cluster);
+        // Each process starts at a random node.
+        for _ in 0..16 {
+            let client = operator.start_process();
+            let map = client.wait_for_map_version(1);
+            let result = world.get_runtime().run_with_timeout(Duration::from_secs(2), map).await;
+            assert!(result.is_ok(), "the process has no map");
+        }
+    });
+}

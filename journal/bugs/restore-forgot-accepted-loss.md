@@ -7,7 +7,7 @@ the health never returned to `ok`.
 
 **Cause.** The restore verified [abandoned stripes](accepted-loss-never-ended.md) too, and an older backup lacks their records.
 
-**Fix.** It skips the stripes that the backup records as abandoned. If a storage node is out or removed, it records each stripe that it finds lost.
+**Fix.** It skips the stripes that the backup records as abandoned. If a storage node is out or removed, it records each stripe that lacks more fragments than it has parity.
 
 **Cost.** `restore --accept-data-loss` now reads the first block of each fragment too.
 

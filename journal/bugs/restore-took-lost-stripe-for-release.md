@@ -6,9 +6,6 @@
 
 **Cause.** A stripe without fragments counted as deleted, and so as proof of a release. A short stripe has only three, which can all be lost.
 
-**Fix.** That inference is drawn only if no storage node was ever removed or is out, every holder answers, and no intact shard retains the backup.
-
-**Cost.** In a cluster that has lost or removed a storage node, a restore onto empty disks lists released backups again. Restoring one of them is
-refused, and the operator releases it again.
+**Fix.** That inference was first limited to clusters that had lost no storage node, and [then removed](restore-released-backup-beside-outdated-disks.md).
 
 **Test.** `restore_keeps_an_older_backup_that_has_lost_a_whole_stripe`.

@@ -85,23 +85,17 @@ pub async fn restore_backup(
         ))
     })?;
     check_retention(&manifest, states)?;
-    // Once storage has been lost, a stripe without fragments proves no release (I10).
-    lost_ids.flush()?;
-    let has_lost_storage = has_lost_storage_node(cluster) || !lost_ids.is_empty();
+    // Without an accepted loss, the files that need these stripes must show in the health.
+    if !has_lost_storage_node(cluster) {
+        lost_ids = scratch.create_map();
+    }
     let rows = backup_stripes.iterate_rows().map_ok(|(_, (stripe, _))| stripe);
     find_lost_stripes(cluster, rows, &abandoned_ids, &mut lost_ids).await?;
     lost_ids.flush()?;
-    let mut released_ids = BTreeSet::new();
-    for row in backup_stripes.iterate_rows().take_while(|_| !has_lost_storage) {
-        let (stripe_id, (_, backup_ids)) = row?;
-        if lost_ids.contains_key(&stripe_id)? {
-            released_ids.extend(backup_ids);
-        }
-    }
-    let intact_backups =
-        states.iter().filter(|state| !state.needs_repair).flat_map(|state| &state.backups);
-    for (id, _) in intact_backups.filter(|(_, backup)| backup.status != BackupStatus::Releasing) {
-        released_ids.remove(id);
+    // A missing stripe proves no release, because a disk can be lost or outdated (I10).
+    let (mut incomplete_ids, mut released_ids) = (BTreeSet::new(), BTreeSet::new());
+    for id in lost_ids.iterate_keys() {
+        incomplete_ids.extend(backup_stripes.get(&id?)?.into_iter().flat_map(|(_, ids)| ids));
     }
     for (shard, BackupRecords(records)) in &backups {
         let state = states.get(usize::from(shard.0));
@@ -129,8 +123,8 @@ pub async fn restore_backup(
         });
         run_for_shards(writes).await?;
     }
-    // Empty disks do not know of an accepted loss, so the slots would wait for its stripes again.
-    if has_lost_storage_node(cluster) && cluster.get_map().is_version_active(4) {
+    // Empty disks know of no accepted loss and no release, so the slots would wait for these stripes.
+    if cluster.get_map().is_version_active(4) {
         run_for_shards(rewriters.iter_mut().map(|rewriter| abandon_stripes(rewriter, &lost_ids)))
             .await?;
     }
@@ -141,6 +135,9 @@ pub async fn restore_backup(
 
     for id in &released_ids {
         release_backup(cluster, *id).await?;
+    }
+    for id in incomplete_ids.difference(&released_ids).filter(|id| **id != manifest.id) {
+        tracing::warn!("backup {id:016x} can lack file data; if it was released, release it again");
     }
     Ok(RestoreResult { manifest, released_ids })
 }

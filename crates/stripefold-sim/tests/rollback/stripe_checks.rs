@@ -130,63 +130,60 @@ fn restore_keeps_an_older_backup_that_has_lost_a_whole_stripe() {
     }
 }
 
-async fn replace_disk(fixture: &Fixture, node: &SimulatedNode) {
-    node.machine.kill();
-    node.machine.get_disk().wipe();
-    node.start();
-    fixture.world.sleep(REFUSAL_DURATION).await;
-    fixture.cluster.wait_until_healthy(RECOVERY_TIMEOUT).await;
-}
-
-/// Restores onto empty disks after a release that one storage node has missed, and rebuilds another
-/// node. Returns true if the released backup is listed again.
-async fn restore_after_missed_release(fixture: &Fixture, does_node_return: bool) -> bool {
-    let Fixture { world, cluster, writer, .. } = fixture;
-    let ((_, nodes), (older_id, _)) = (create_stripe(fixture).await, fixture.create_backup().await);
-    writer.unlink(&create_location(InodeId::ROOT, "large")).await.unwrap();
-    world.sleep(3 * REFUSAL_DURATION).await;
-    let (newer_id, file) = fixture.create_backup().await;
-    nodes[0].machine.kill();
-    release_backup(cluster.get_admin(), older_id).await.unwrap();
-    world.sleep(REFUSAL_DURATION).await;
-    stripefold_sim::erase_metadata_disks(&fixture.metadata);
-    if does_node_return {
-        nodes[0].start();
-    }
-    fixture.restore_backup(&file).await.unwrap();
-    let backups = list_backups(cluster.get_admin()).await.unwrap();
-    assert!(backups.contains_key(&newer_id));
-    fixture.check_clean_repair().await;
-    // The rebuild must not wait for the stripe of which `nodes[0]` has the only fragment.
-    nodes[0].start();
-    replace_disk(fixture, &nodes[1]).await;
-    fixture.check_recovery(0..10).await;
-    backups.len() > 1
-}
-
 #[test]
-fn restore_keeps_a_backup_released_although_a_node_has_missed_the_release() {
+fn no_rebuild_waits_for_a_released_backup_that_a_restore_lists_again() {
     for does_node_return in [false, true] {
         run_scenario(async |fixture| {
-            assert!(!restore_after_missed_release(&fixture, does_node_return).await)
+            let Fixture { world, cluster, writer, .. } = &fixture;
+            let ((_, nodes), (older_id, _)) =
+                (create_stripe(&fixture).await, fixture.create_backup().await);
+            writer.unlink(&create_location(InodeId::ROOT, "large")).await.unwrap();
+            world.sleep(3 * REFUSAL_DURATION).await;
+            let (_, file) = fixture.create_backup().await;
+            nodes[0].machine.kill();
+            release_backup(cluster.get_admin(), older_id).await.unwrap();
+            world.sleep(REFUSAL_DURATION).await;
+            stripefold_sim::erase_metadata_disks(&fixture.metadata);
+            if does_node_return {
+                nodes[0].start();
+            }
+            fixture.restore_backup(&file).await.unwrap();
+            fixture.check_clean_repair().await;
+            // The rebuild must not wait for the stripe of which `nodes[0]` has the only fragment.
+            nodes[0].start();
+            nodes[1].machine.kill();
+            nodes[1].machine.get_disk().wipe();
+            nodes[1].start();
+            world.sleep(REFUSAL_DURATION).await;
+            fixture.check_recovery(0..10).await;
         });
     }
 }
 
 #[test]
-fn no_rebuild_waits_for_a_released_backup_that_a_restore_lists_again() {
+fn restore_beside_outdated_storage_disks_keeps_an_older_backup() {
     run_scenario(async |fixture| {
-        replace_disk(&fixture, &fixture.storage[0]).await;
-        restore_after_missed_release(&fixture, false).await;
-    });
-}
-
-#[test]
-#[should_panic(expected = "the released backup is listed again")]
-fn known_issue_restore_keeps_a_backup_released_after_the_loss_of_a_storage_node() {
-    run_scenario(async |fixture| {
-        replace_disk(&fixture, &fixture.storage[0]).await;
-        let is_listed = restore_after_missed_release(&fixture, true).await;
-        assert!(!is_listed, "the released backup is listed again");
+        let Fixture { world, cluster, writer, storage, .. } = &fixture;
+        let old_disks = copy_disks(storage);
+        let ((stripe, _), (older_id, older_file)) =
+            (create_stripe(&fixture).await, fixture.create_backup().await);
+        writer.unlink(&create_location(InodeId::ROOT, "large")).await.unwrap();
+        world.sleep(3 * REFUSAL_DURATION).await;
+        let (_, file) = fixture.create_backup().await;
+        kill_nodes(&fixture.metadata);
+        let current_disks = copy_disks(storage);
+        restore_disks(storage, &old_disks);
+        stripefold_sim::erase_metadata_disks(&fixture.metadata);
+        start_nodes(storage);
+        fixture.restore_backup(&file).await.unwrap();
+        restore_disks(storage, &current_disks);
+        start_nodes(storage);
+        fixture.check_clean_repair().await;
+        world.sleep(3 * REFUSAL_DURATION).await;
+        let admin = cluster.get_admin();
+        assert!(list_backups(admin).await.unwrap().contains_key(&older_id));
+        let report = StripeChecker::new(admin, false).check_stripe(&stripe).await.unwrap();
+        assert_eq!(report.get_health(), StripeHealth::Intact);
+        fixture.restore_backup(&older_file).await.unwrap();
     });
 }

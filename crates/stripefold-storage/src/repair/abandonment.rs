@@ -32,9 +32,10 @@ pub async fn abandon_lost_stripes(node: &Node, unrestored: &[ListedFragment]) ->
     Ok(())
 }
 
-/// Leaves out the stripes of a shard that does not answer.
-pub async fn select_abandoned(node: &Node, ids: &BTreeSet<StripeId>) -> BTreeSet<StripeId> {
-    call_shards(node, ids, false).await
+/// Leaves out the stripes of a shard that does not answer, and those whose fragments have returned.
+pub async fn select_abandoned(node: &Node, listing: &[ListedFragment]) -> BTreeSet<StripeId> {
+    let partial = listing.iter().filter(|listed| listed.is_partial);
+    call_shards(node, &partial.map(|listed| listed.fragment.stripe.id).collect(), false).await
 }
 
 async fn call_shards(

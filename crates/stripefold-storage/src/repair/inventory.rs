@@ -81,8 +81,9 @@ pub async fn compare_slot(node: &Node, slot: SlotId, group: Arc<PlacementGroup>)
         // A write that was in flight during the listing has arrived if its stripe is committed.
         let committed = select_fragments(StripeState::Committed);
         let mut missing = node.store.run_reader(|reader| reader.select_absent(committed)).await?;
-        let ids = missing.iter().map(|fragment| fragment.stripe.id).collect();
-        let abandoned_ids = select_abandoned(node, &ids).await;
+        let ids = BTreeSet::from_iter(missing.iter().map(|fragment| fragment.stripe.id));
+        page.retain(|listed| ids.contains(&listed.fragment.stripe.id));
+        let abandoned_ids = select_abandoned(node, &page).await;
         missing.retain(|fragment| !abandoned_ids.contains(&fragment.stripe.id));
         // The second query excludes stripes that were deleted since the first one.
         let states = node.query_stripe_states(missing.iter().map(|item| item.stripe.id)).await;

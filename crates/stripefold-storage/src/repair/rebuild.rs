@@ -333,8 +333,7 @@ async fn discard_unneeded(
         };
         absent_ids.contains(&id) && !states.get(&id).is_some_and(is_unneeded)
     });
-    let ids = listing.iter().map(|listed| listed.fragment.stripe.id).collect();
-    let abandoned_ids = select_abandoned(node, &ids).await;
+    let abandoned_ids = select_abandoned(node, &listing).await;
     listing.retain(|listed| !abandoned_ids.contains(&listed.fragment.stripe.id));
     Ok(listing)
 }

@@ -33,6 +33,10 @@ impl Client {
         }
         if self.find_kind(inode) != Some(FileKind::Directory) {
             let inode = metadata.get_inode(inode).await?;
+            if let Some(file) = self.0.files.reopen(inode.id) {
+                file.revalidate(inode.clone());
+                file.wait_for_exact_size().await;
+            }
             if inode.kind != FileKind::Directory {
                 return Ok(self.create_attribute_reply(inode));
             }

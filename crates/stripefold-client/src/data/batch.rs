@@ -78,6 +78,8 @@ pub(super) struct Batch {
     pub quota_charge: QuotaCharge,
     /// Set for the permissions of a failed commit, which must not replace a change after this time.
     pub max_ctime: Option<Timestamp>,
+    /// The data version from whose size the `expected_end` of the appends was computed.
+    pub append_base_version: Option<u64>,
     pub start_time: Instant,
     /// True if a call has returned success for a change in the batch.
     pub is_acknowledged: bool,
@@ -96,6 +98,7 @@ impl Batch {
             reservation: Reservation::default(),
             quota_charge: QuotaCharge::default(),
             max_ctime: None,
+            append_base_version: None,
             start_time,
             is_acknowledged: false,
             upload: None,
@@ -131,6 +134,14 @@ impl Batch {
             self.buffer = Buffer::Sealed(Bytes::from_owner(std::mem::take(bytes)));
         }
         self.slice(0..self.get_bytes().len())
+    }
+
+    /// Returns a receiver for the outcome of the batch's commit.
+    pub fn add_waiter(&mut self) -> oneshot::Receiver<Result<()>> {
+        let (sender, receiver) = oneshot::channel();
+        self.waiters.retain(|waiter| !waiter.is_closed());
+        self.waiters.push(sender);
+        receiver
     }
 
     pub fn add_change(&mut self, change: Change) {

@@ -127,7 +127,7 @@ impl File {
     /// Waits for the upload of the first batch, and adds the following batches that are ready.
     fn poll_commit(&self, task: &mut std::task::Context<'_>) -> Poll<Result<Commit>> {
         let mut state = self.state.lock();
-        let mut size = state.inode.size;
+        let (mut size, data_version) = (state.inode.size, state.inode.data_version);
         let mut commit = Commit { max_ctime: state.batches[0].max_ctime, ..Commit::default() };
         let (mut change_count, mut inline_length) = (0, 0);
         for batch in state.batches.iter_mut().take_while(|batch| !batch.is_open()) {
@@ -149,6 +149,7 @@ impl File {
                 size = change.apply_to_size(size);
                 if let Change::Append { expected_end, .. } = change {
                     *expected_end = Some(size);
+                    batch.append_base_version = Some(data_version);
                 }
             }
             commit.attributes.merge_later(batch.attributes);

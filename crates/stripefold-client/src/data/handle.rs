@@ -52,6 +52,11 @@ impl OpenFile {
         self.file.get_overlaid_inode()
     }
 
+    /// Call before [`Self::get_overlaid_inode`] if its size must include every completed append.
+    pub async fn wait_for_exact_size(&self) {
+        self.file.wait_for_exact_size().await;
+    }
+
     /// Like those of [`Self::get_overlaid_inode`], but the mode keeps bits that a change is clearing.
     pub fn get_permissions(&self) -> Permissions {
         let state = self.file.state.lock();

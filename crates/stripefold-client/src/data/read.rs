@@ -11,6 +11,7 @@ use stripefold_protocol::timing::Tunable;
 use stripefold_protocol::{Error, Extent, ExtentData, Result};
 use stripefold_stripes::{Piece, REFUSAL_TIMEOUT, concatenate, read_piece};
 
+use super::batch::Batch;
 use super::extents::ExtentView;
 use super::file::File;
 use super::{Context, OpenFile};
@@ -46,16 +47,8 @@ impl File {
             (state.has_appends(), is_old || is_at_end)
         };
         if has_appends {
-            let start = self.context.runtime.now();
-            self.blocked_read_starts.lock().push(start);
-            scopeguard::defer! {
-                let mut starts = self.blocked_read_starts.lock();
-                if let Some(index) = starts.iter().position(|time| *time == start) {
-                    starts.remove(index);
-                }
-            }
             // Only the commit determines the offsets of appended bytes.
-            self.commit().await?;
+            self.run_blocked_read(async { self.commit().await }).await?;
         } else if needs_revalidation
             // A fenced client still loads pages, since a failure would be a SIGBUS.
             && self.context.metadata.find_fence() != Some(FenceReason::LostChanges)
@@ -69,6 +62,39 @@ impl File {
             false => self.read_committed(range.clone()).await?,
         };
         Ok(overlay.apply(&range, committed))
+    }
+
+    /// Returns once the overlaid size is exact. An inode that has changed during the commit of an
+    /// append may or may not include that append, which only the result of the commit tells.
+    pub(super) async fn wait_for_exact_size(&self) {
+        loop {
+            let commit = {
+                let mut state = self.state.lock();
+                let version = state.inode.data_version;
+                let is_outdated = |batch: &&mut Batch| {
+                    batch.append_base_version.is_some_and(|base| base != version)
+                };
+                let Some(batch) = state.batches.iter_mut().find(is_outdated) else { return };
+                batch.add_waiter()
+            };
+            // The writer receives the error of a failed commit.
+            if self.run_blocked_read(commit).await.is_err() {
+                return;
+            }
+        }
+    }
+
+    /// Awaits `commit` on behalf of a call that can keep the kernel from dropping pages.
+    async fn run_blocked_read<T>(&self, commit: impl Future<Output = T>) -> T {
+        let start = self.context.runtime.now();
+        self.blocked_read_starts.lock().push(start);
+        scopeguard::defer! {
+            let mut starts = self.blocked_read_starts.lock();
+            if let Some(index) = starts.iter().position(|time| *time == start) {
+                starts.remove(index);
+            }
+        }
+        commit.await
     }
 
     /// Each part takes its bytes and the file size from one view, so a concurrent truncation makes

@@ -1,5 +1,7 @@
 //! What readers see while and after files are changed.
 
+use std::time::Duration;
+
 use futures::future::{join, join_all};
 use stripefold_client::{AllocateMode, Client, RevalidationCause, SeekTarget};
 use stripefold_protocol::{Errno, InodeId, MAX_FILE_SIZE, Settings};
@@ -221,6 +223,31 @@ fn revalidated_read_sees_each_saved_overwrite_and_costs_few_queries() {
                     }
                 }
                 assert!(fixture.take_count("GetInodes") < READ_COUNT / 4);
+            }
+        },
+    );
+}
+
+#[test]
+fn size_during_the_commit_of_an_append_includes_it_and_the_resize_of_another_mount() {
+    run_test(
+        4,
+        |_| {},
+        async |fixture| {
+            let (writer, other) = (&fixture.writer, &fixture.reader);
+            let (inode, handle) = fixture.create_file().await;
+            writer.fsync(handle).await.unwrap();
+            for round in 0..40 {
+                let size = [5000, 10][round as usize % 2];
+                other.set_attributes(inode, Some(size), Default::default()).await.unwrap();
+                writer.append(handle, &[1; 100]).await.unwrap();
+                let get_size = async {
+                    fixture.world.sleep(Duration::from_micros(round / 2 * 50)).await;
+                    writer.get_attributes(inode).await.unwrap().inode.size
+                };
+                let (result, actual_size) = join(writer.fsync(handle), get_size).await;
+                result.unwrap();
+                assert_eq!(actual_size, size + 100, "round {round}");
             }
         },
     );

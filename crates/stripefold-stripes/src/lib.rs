@@ -25,4 +25,4 @@ pub use range_reader::concatenate;
 pub use reference_audit::{ReferenceAudit, audit_references, visit_image_stripes};
 pub use stripe_checker::{FragmentState, StripeChecker, StripeHealth, StripeReport};
 pub use stripe_reader::{Piece, read_piece};
-pub use stripe_writer::{StoredData, StripeWriter, store_stripes};
+pub use stripe_writer::{RewriteDeadline, StoredData, StripeWriter, store_stripes};

@@ -206,6 +206,10 @@ impl StorageNodes {
         })
     }
 
+    pub fn compute_deadline(&self) -> Instant {
+        self.runtime.now() + self.cluster.get_settings().request_timeout
+    }
+
     /// Also probes a node that is silent or down.
     pub fn check_health(self: &Arc<Self>, node: &Arc<Node>, now: Instant) -> Health {
         let is_slow = self.cluster.get_map().policy.slow_nodes.contains(&node.id);

@@ -2,7 +2,6 @@
 
 use bytes::Bytes;
 use futures::future::try_join_all;
-use stripefold_platform::Instant;
 use stripefold_protocol::{Errno, Error, ExtentData, Result, Stripe, StripeId};
 use stripefold_rpc::ClusterClient;
 
@@ -10,7 +9,7 @@ use crate::nodes::StorageNodes;
 use crate::placement::SpaceClass;
 use crate::range_reader::concatenate;
 use crate::stripe_reader::{Piece, read_piece};
-use crate::stripe_writer::{StoredData, StripeWriter, store_stripes};
+use crate::stripe_writer::{RewriteDeadline, StoredData, StripeWriter, store_stripes};
 
 pub struct PackStore(StripeWriter);
 
@@ -43,13 +42,15 @@ impl PackStore {
         allocate_id: impl Fn() -> StripeId,
         may_use_reserve: bool,
     ) -> Result<StoredPack> {
-        let (writer, deadline) = (&self.0, self.compute_deadline());
+        let (writer, mut deadline) = (&self.0, RewriteDeadline::new(&self.0.nodes));
         let reserve_stripe = || (allocate_id(), ());
         let mut class = SpaceClass::Unreserved;
         loop {
             let can_escalate = may_use_reserve && matches!(class, SpaceClass::Unreserved);
-            class = match store_stripes(writer, reserve_stripe, data, deadline, class).await {
+            let store = store_stripes(writer, reserve_stripe, data, deadline.get_time(), class);
+            class = match store.await {
                 Ok(stored) if stored.placement.has_failed_holder(&writer.nodes) => {
+                    deadline.renew_time();
                     SpaceClass::Unreserved
                 }
                 Err(Error::Posix(Errno::NoSpace)) if can_escalate => {
@@ -62,14 +63,9 @@ impl PackStore {
 
     /// Returns `length` verified bytes at `offset` of the stripe's user data.
     pub async fn read_range(&self, stripe: Stripe, offset: u32, length: u32) -> Result<Bytes> {
-        let deadline = self.compute_deadline();
+        let deadline = self.0.nodes.compute_deadline();
         let pieces = Piece::split_range(stripe, offset, length)?.into_iter();
         let reads = pieces.map(|piece| read_piece(&self.0.nodes, piece, deadline));
         try_join_all(reads).await.map(concatenate)
-    }
-
-    fn compute_deadline(&self) -> Instant {
-        let nodes = &self.0.nodes;
-        nodes.runtime.now() + nodes.cluster.get_settings().request_timeout
     }
 }

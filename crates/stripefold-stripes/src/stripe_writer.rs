@@ -30,6 +30,8 @@ const PLACEMENT_RETRY_DELAY: Tunable = Tunable::from_millis(20);
 const MAX_CONCURRENT_ATTEMPTS: usize = 4;
 /// How often the loss of an attempt that has waited in the nodes' queues postpones the deadline.
 const MAX_POSTPONEMENT_COUNT: usize = 8;
+/// Bounds the rewrites of data whose holders or session keep failing before its commit.
+const MAX_RENEWAL_COUNT: usize = 32;
 /// More nodes that refuse a write point to overload, which a narrower stripe would increase.
 const MAX_AVOIDED_FAILURE_COUNT: usize = 2;
 /// Shorter uploads have their own window, so that they do not queue behind streams.
@@ -107,6 +109,31 @@ impl<R> StoredData<R> {
                 length: (end - start) as u32,
             })
         })
+    }
+}
+
+/// The deadline of data that is stored repeatedly, until no holder has failed before its commit.
+pub struct RewriteDeadline<'a> {
+    nodes: &'a StorageNodes,
+    time: Instant,
+    renewal_count: usize,
+}
+
+impl<'a> RewriteDeadline<'a> {
+    pub fn new(nodes: &'a StorageNodes) -> Self {
+        Self { nodes, time: nodes.compute_deadline(), renewal_count: 0 }
+    }
+
+    pub fn get_time(&self) -> Instant {
+        self.time
+    }
+
+    /// Call after the data was stored. That shows that the time so far was backpressure, not an outage.
+    pub fn renew_time(&mut self) {
+        if self.renewal_count < MAX_RENEWAL_COUNT {
+            self.time = self.nodes.compute_deadline();
+            self.renewal_count += 1;
+        }
     }
 }
 

@@ -12,6 +12,7 @@ use stripefold_protocol::metadata::{
 };
 use stripefold_protocol::timing::{MAX_BATCH_AGE, Tunable};
 use stripefold_protocol::{Errno, Error, Result, SETGID_BIT, SETUID_BIT, Timestamp};
+use stripefold_stripes::RewriteDeadline;
 
 use super::batch::{Batch, Change, convert_changes};
 use super::file::{File, FileState};
@@ -220,9 +221,9 @@ impl File {
 
     async fn send_parts(&self, commit: &mut Commit) -> Result<Effects> {
         let context = &self.context;
-        let deadline = context.compute_deadline();
+        let mut rewrite_deadline = RewriteDeadline::new(&context.nodes);
         loop {
-            let session = self.get_session().await?;
+            let (session, deadline) = (self.get_session().await?, rewrite_deadline.get_time());
             let rewrites = commit.parts.iter_mut().filter_map(|part| {
                 let stored = part.stored.as_mut()?;
                 let (session, data) = (&session, &part.data);
@@ -235,6 +236,7 @@ impl File {
             if !results.is_empty() {
                 // Another holder can have failed in the meantime.
                 results.into_iter().collect::<Result<()>>()?;
+                rewrite_deadline.renew_time();
                 continue;
             }
 

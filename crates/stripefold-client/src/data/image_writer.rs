@@ -9,6 +9,7 @@ use stripefold_platform::Backoff;
 use stripefold_protocol::image::{EncodedImage, ImageBuilder, ImageChange, ImageId, ImageTree};
 use stripefold_protocol::metadata::Operation;
 use stripefold_protocol::{Error, ExtentData, Result, ShardId};
+use stripefold_stripes::RewriteDeadline;
 use tokio::sync::OwnedSemaphorePermit;
 
 use super::image_memory::{MEMORY_WAIT_TIMEOUT, MemoryCharge};
@@ -63,12 +64,15 @@ impl ImageWriter {
     }
 
     async fn write_chunk(&self, data: Bytes) -> Result<Vec<ExtentData>> {
-        let (context, deadline) = (&self.context, self.context.compute_deadline());
+        let (context, mut deadline) = (&self.context, RewriteDeadline::new(&self.context.nodes));
         let stored = loop {
-            let stored = context.store_in_any_space(&self.session, &data, deadline, false).await?;
+            let stored = context
+                .store_in_any_space(&self.session, &data, deadline.get_time(), false)
+                .await?;
             if is_committable(&stored, &context.nodes, &self.session) {
                 break stored;
             }
+            deadline.renew_time();
         };
         let parts = stored.slice(0, data.len()).collect();
         let change = ImageChange::CommitStripes(stored.stripes.clone());

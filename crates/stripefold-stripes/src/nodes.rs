@@ -68,6 +68,8 @@ struct NodeState {
     /// `Silent` or `Down`, until the next response.
     suspicion: Option<Health>,
     last_response: Option<Instant>,
+    /// When a response last delivered data.
+    last_read: Option<Instant>,
     /// The latest start time of a request or probe that has been answered.
     latest_answered_start: Instant,
     /// When the short requests sent so far should be complete. A probe queues behind them.
@@ -254,6 +256,15 @@ impl StorageNodes {
         self.update_node(node, |state| state.straggler_until = end);
     }
 
+    /// True if `node` has delivered data within half of `request_timeout`, and has not failed since.
+    /// Its delays are then those of a queue that moves.
+    pub fn is_serving_reads(&self, node: NodeId) -> bool {
+        let (now, max_age) = (self.runtime.now(), self.cluster.get_settings().request_timeout / 2);
+        self.update_node(node, |state| {
+            state.suspicion.is_none() && state.last_read.is_some_and(|time| now - time < max_age)
+        })
+    }
+
     /// True while more nodes answer late than can be faulty.
     pub fn is_overloaded(&self) -> bool {
         !self.state.lock().policy.get_overload_margin(self.runtime.now()).is_zero()
@@ -329,6 +340,9 @@ impl StorageNodes {
                 policy.record_queue_delay(now - start, now);
                 return result;
             }
+            if call.class.is_read() {
+                nodes.entry(call.node.id).or_default().last_read = Some(now);
+            }
             policy.record_response(call.class, start, now);
             policy.earn_budget(call.length);
             if call.class.is_bulk() {
@@ -369,7 +383,9 @@ impl StorageNodes {
                 if !self.has_received_since(call.node, recent_time)
                     || (is_read
                         && call.upstream.is_none()
-                        && self.measure_reordering(call.node, start) >= max_reordering)
+                        && self.measure_reordering(call.node, start) >= max_reordering
+                        // A node with a full send queue takes many requests at once, in any order.
+                        && !self.is_serving_reads(call.node.id))
                 {
                     return;
                 }

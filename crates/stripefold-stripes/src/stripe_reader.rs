@@ -10,13 +10,16 @@ use futures::channel::mpsc;
 use futures::stream::FuturesUnordered;
 use metrics::counter;
 use stripefold_erasure::Decoder;
-use stripefold_platform::Instant;
+use stripefold_platform::{Backoff, Instant};
 use stripefold_protocol::storage::RepairFragment;
 use stripefold_protocol::{BLOCK_SIZE, Errno, Error, Node, NodeId, Result, Stripe};
 
 use crate::fragment_reader::read_blocks;
 use crate::nodes::{Call, Health, StorageNodes};
 use crate::range_reader::read_permitted_ranges;
+
+/// How often one read returns to failed sources that serve other reads.
+const MAX_RETRY_COUNT: usize = 8;
 
 /// A non-empty range of a stripe's user data that lies within one data fragment.
 #[derive(Clone, Copy, Debug)]
@@ -79,6 +82,8 @@ enum Progress {
     Valid,
     Missing,
     Corrupt,
+    /// With a transient error.
+    Interrupted,
     Failed,
 }
 
@@ -91,8 +96,9 @@ struct Source {
     progress: Progress,
 }
 
-/// Asks each source at most once. If they do not suffice, the error is `Busy` or `Timeout` if a
-/// source can still answer, `Io` during an established outage, else `Unavailable`.
+/// Asks a source again, even after `deadline`, only if it serves other reads. If the sources do not
+/// suffice, the error is `Busy` or `Timeout` if one can still answer, `Io` during an established
+/// outage, else `Unavailable`.
 pub async fn read_piece(
     nodes: &Arc<StorageNodes>,
     piece: Piece,
@@ -126,7 +132,7 @@ pub async fn read_piece(
     let (late_sender, mut late_receiver) = mpsc::unbounded();
     let mut responses = FuturesUnordered::new();
     let mut missing_count = usize::from(stripe.data_count);
-    let mut transient_error = None;
+    let (mut transient_error, mut retry_count, mut backoff) = (None, 0, Backoff::FOREGROUND);
     let result = loop {
         while let Some(index) = choose_source(&sources, target, missing_count) {
             let source = &mut sources[index];
@@ -153,6 +159,13 @@ pub async fn read_piece(
             }
         };
         let Some((index, response)) = response else {
+            if retry_count < MAX_RETRY_COUNT
+                && reset_recovered_sources(nodes, &mut sources, target, missing_count)
+            {
+                (transient_error, retry_count) = (None, retry_count + 1);
+                backoff.wait(&nodes.runtime).await;
+                continue;
+            }
             break Err(transient_error.unwrap_or_else(|| describe_failure(&stripe, &sources)));
         };
         let source = &mut sources[index];
@@ -171,8 +184,9 @@ pub async fn read_piece(
             Err(Error::Corrupt(_)) => Progress::Corrupt,
             Err(error @ (Error::Busy | Error::Timeout)) => {
                 transient_error = Some(error);
-                Progress::Failed
+                Progress::Interrupted
             }
+            Err(Error::Unreachable(_)) => Progress::Interrupted,
             Err(_) => Progress::Failed,
         };
         if missing_count == 0 {
@@ -224,21 +238,49 @@ fn list_sources(nodes: &Arc<StorageNodes>, stripe: &Stripe, target: u8) -> Vec<S
     sources
 }
 
+/// The fragment indexes of the sources with `progress`.
+fn compute_mask(sources: &[Source], progress: Progress) -> u32 {
+    let matching = sources.iter().filter(|source| source.progress == progress);
+    matching.fold(0, |mask, source| mask | 1 << source.fragment_index)
+}
+
+/// True if the fragments of `mask` include `target`, or complete its decoding.
+fn is_sufficient(mask: u32, target: u8, missing_count: usize) -> bool {
+    mask >> target & 1 == 1 || mask.count_ones() as usize >= missing_count
+}
+
 /// The next source to ask, unless the requests that are not late would suffice.
 fn choose_source(sources: &[Source], target: u8, missing_count: usize) -> Option<usize> {
-    let compute_mask = |progress: Progress| {
-        let matching = sources.iter().filter(|source| source.progress == progress);
-        matching.fold(0u32, |mask, source| mask | 1 << source.fragment_index)
-    };
-    let valid_mask = compute_mask(Progress::Valid);
-    let requested_mask = compute_mask(Progress::Requested) & !valid_mask;
-    if requested_mask >> target & 1 == 1 || requested_mask.count_ones() as usize >= missing_count {
+    let valid_mask = compute_mask(sources, Progress::Valid);
+    let requested_mask = compute_mask(sources, Progress::Requested) & !valid_mask;
+    if is_sufficient(requested_mask, target, missing_count) {
         return None;
     }
     sources.iter().position(|source| {
         source.progress == Progress::Unused
             && (valid_mask | requested_mask) >> source.fragment_index & 1 == 0
     })
+}
+
+/// Marks the interrupted sources that serve other reads as unused, if they would suffice. During a
+/// long wait in the queues, more than m nodes can fail one at a time.
+fn reset_recovered_sources(
+    nodes: &StorageNodes,
+    sources: &mut [Source],
+    target: u8,
+    missing_count: usize,
+) -> bool {
+    let valid_mask = compute_mask(sources, Progress::Valid);
+    let is_recovered = |source: &&mut Source| {
+        source.progress == Progress::Interrupted && nodes.is_serving_reads(source.node.id)
+    };
+    let recovered: Vec<_> = sources.iter_mut().filter(is_recovered).collect();
+    let mask = recovered.iter().fold(0, |mask, source| mask | 1 << source.fragment_index);
+    let is_sufficient = is_sufficient(mask & !valid_mask, target, missing_count);
+    if is_sufficient {
+        recovered.into_iter().for_each(|source| source.progress = Progress::Unused);
+    }
+    is_sufficient
 }
 
 /// True if more than m holders lack their fragments, and only late nodes have not answered. The
@@ -251,9 +293,10 @@ fn is_deleted(stripe: &Stripe, sources: &[Source]) -> bool {
 }
 
 fn describe_failure(stripe: &Stripe, sources: &[Source]) -> Error {
-    let [failed_count, missing_count, corrupt_count] =
-        [Progress::Failed, Progress::Missing, Progress::Corrupt]
+    let [interrupted_count, failed_count, missing_count, corrupt_count] =
+        [Progress::Interrupted, Progress::Failed, Progress::Missing, Progress::Corrupt]
             .map(|progress| sources.iter().filter(|source| source.progress == progress).count());
+    let failed_count = failed_count + interrupted_count;
     Error::Unavailable(format!(
         "fewer than {} fragments of stripe {} are readable: of {} nodes, {failed_count} did not \
          answer, {missing_count} lack the fragment and {corrupt_count} have a corrupt one",

@@ -2,6 +2,7 @@
 
 use std::collections::{BTreeMap, VecDeque};
 use std::ops::Range;
+use std::sync::{Arc, OnceLock};
 
 use bytes::Bytes;
 use futures::FutureExt;
@@ -141,9 +142,17 @@ struct Entry {
     used_ranges: Vec<Range<u32>>,
     unread_length: usize,
     start_time: Instant,
+    end_time: Arc<OnceLock<Instant>>,
 }
 
 impl Entry {
+    /// The response to an abandoned request would still occupy the link. After the response, the
+    /// reader can wait as long again for the piece before this one.
+    fn is_evictable(&self, now: Instant) -> bool {
+        let min_age = |end: Instant| MIN_EVICTION_AGE.get_value().max(2 * (end - self.start_time));
+        self.end_time.get().is_some_and(|end| now - self.start_time >= min_age(*end))
+    }
+
     fn count_used_bytes(&self, piece: &Piece) -> usize {
         let ranges = self.used_ranges.iter();
         ranges.map(|range| (range.start.max(piece.start)..range.end.min(piece.end)).len()).sum()
@@ -237,19 +246,23 @@ impl Context {
         entries.remove(key);
         while entries.weight + get_weight(&piece) > limit {
             match entries.by_age.first() {
-                Some(&(time, oldest)) if now - time >= MIN_EVICTION_AGE.get_value() => {
+                Some(&(_, oldest)) if entries.by_key[&oldest].is_evictable(now) => {
                     entries.remove(oldest)
                 }
                 _ => return false,
             }
         }
-        let read = self.fetch_piece(piece, self.compute_deadline()).map(Result::ok);
+        let end_time = Arc::new(OnceLock::new());
+        let (runtime, task_end_time) = (self.runtime.clone(), end_time.clone());
+        let read = self.fetch_piece(piece, self.compute_deadline()).map(move |result| {
+            task_end_time.get_or_init(|| runtime.now());
+            result.ok()
+        });
         let bytes = self.runtime.spawn_scoped(read).shared();
         let used_ranges = span.used_ranges.clone();
         let unread_length = used_ranges.iter().map(Range::len).sum();
-        entries
-            .by_key
-            .insert(key, Entry { piece, bytes, used_ranges, unread_length, start_time: now });
+        let entry = Entry { piece, bytes, used_ranges, unread_length, start_time: now, end_time };
+        entries.by_key.insert(key, entry);
         entries.by_age.insert((now, key));
         entries.weight += get_weight(&piece);
         true

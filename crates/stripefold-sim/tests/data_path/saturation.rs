@@ -2,8 +2,10 @@
 
 use std::time::Duration;
 
-use futures::future::join_all;
-use stripefold_protocol::Errno;
+use futures::future::{join, join_all};
+use stripefold_client::{Client, OpenOptions};
+use stripefold_protocol::{Errno, InodeId, Result};
+use stripefold_sim_platform::Machine;
 
 use crate::fixture::*;
 
@@ -116,6 +118,121 @@ fn queued_uploads_fail_together_in_an_outage() {
             let syncs = join_all(files.iter().map(|(_, handle)| fixture.writer.fsync(*handle)));
             let (results, duration) = fixture.measure_duration(syncs).await;
             assert!(results.into_iter().all(|result| result.unwrap_err().to_errno() == Errno::Io));
+            let timeout = fixture.cluster.get_settings().request_timeout;
+            assert!(duration <= timeout + Duration::from_secs(3), "{duration:?}");
+        },
+    );
+}
+
+/// Runs `load` during a rolling restart, in which each storage node is down for `downtime`.
+async fn run_during_restarts<T>(
+    fixture: &Fixture,
+    downtime: Duration,
+    load: impl Future<Output = T>,
+) -> T {
+    let restart_nodes = async {
+        for node in &fixture.storage_nodes {
+            fixture.sleep_milliseconds(1000).await;
+            node.machine.kill();
+            fixture.world.sleep(downtime).await;
+            node.start();
+        }
+    };
+    join(load, restart_nodes).await.0
+}
+
+#[test]
+fn rolling_restart_fails_no_queued_write() {
+    run_test(
+        2,
+        |_| {},
+        async |fixture| {
+            fixture.world.get_network().set_link_rate(&fixture.writer_machine, 4_000_000);
+            let writes = measure_parallel_files(fixture, 16, 9 * MIB);
+            run_during_restarts(fixture, Duration::from_secs(10), writes).await;
+        },
+    );
+}
+
+/// A mount behind a slow link, and files that it needs several `request_timeout`s to read.
+struct SlowReader {
+    machine: Machine,
+    client: Client,
+    files: Vec<(InodeId, Vec<u8>)>,
+}
+
+impl SlowReader {
+    const FILE_COUNT: usize = 32;
+
+    async fn new(fixture: &Fixture, file_length: usize, link_rate: u64) -> Self {
+        let files = join_all((0..Self::FILE_COUNT).map(|_| fixture.write_file(file_length))).await;
+        let machine = fixture.cluster.add_machine("slow-reader");
+        let client = fixture.cluster.start_mount(&machine).await.unwrap().client;
+        fixture.world.get_network().set_link_rate(&machine, link_rate);
+        Self { machine, client, files }
+    }
+
+    /// Reads all files concurrently, and returns the result of each.
+    async fn read_files(&self) -> Vec<Result<()>> {
+        let read_chunks = async |(inode, data): &(InodeId, Vec<u8>)| {
+            let handle = self.client.open(*inode, OpenOptions::default()).await?.handle;
+            for (index, expected) in data.chunks(MIB).enumerate() {
+                assert!(self.client.read(handle, (index * MIB) as u64, MIB).await? == expected);
+            }
+            self.client.release(handle).await
+        };
+        join_all(self.files.iter().map(read_chunks)).await
+    }
+}
+
+#[test]
+fn saturated_link_fails_no_queued_read_and_carries_few_unused_bytes() {
+    run_test(
+        2,
+        |_| {},
+        async |fixture| {
+            let reader = SlowReader::new(fixture, 9 * MIB, 4_000_000).await;
+            reader.read_files().await.into_iter().for_each(Result::unwrap);
+            let (network, nodes) = (fixture.world.get_network(), fixture.storage_nodes.iter());
+            let sent_bytes: u64 = nodes.map(|node| network.get_sent_bytes(&node.machine)).sum();
+            let ratio = sent_bytes as f64 / (SlowReader::FILE_COUNT * 9 * MIB) as f64;
+            println!("{ratio:.3} times the required bytes");
+            assert!(ratio < 1.2);
+        },
+    );
+}
+
+#[test]
+fn rolling_restart_fails_no_queued_read() {
+    run_test(
+        2,
+        |_| {},
+        async |fixture| {
+            let reader = SlowReader::new(fixture, 4 * MIB, 2_000_000).await;
+            let results =
+                run_during_restarts(fixture, Duration::from_secs(2), reader.read_files()).await;
+            results.into_iter().for_each(Result::unwrap);
+        },
+    );
+}
+
+#[test]
+fn queued_reads_fail_together_in_an_outage() {
+    run_test(
+        2,
+        |_| {},
+        async |fixture| {
+            let reader = SlowReader::new(fixture, 4 * MIB, 2_000_000).await;
+            let block_links = async {
+                fixture.sleep_milliseconds(8000).await;
+                for node in &fixture.storage_nodes {
+                    fixture.world.get_network().block_link(&node.machine, &reader.machine);
+                }
+                fixture.world.now()
+            };
+            let (results, outage_start) = join(reader.read_files(), block_links).await;
+            assert!(results.into_iter().all(|result| result.unwrap_err().to_errno() == Errno::Io));
+            let duration = fixture.world.now() - outage_start;
             let timeout = fixture.cluster.get_settings().request_timeout;
             assert!(duration <= timeout + Duration::from_secs(3), "{duration:?}");
         },

@@ -10,6 +10,9 @@ says to delete those. A mount read many of them completely.
 **Fix.** `fsck` reads the blocks of each extent of an unreadable stripe. A readable file in a lost stripe is named as `unprotected`, because no rebuild
 restores its redundancy.
 
+**Regression.** With three paused nodes, the first version waited for a timeout per file of a lazy tree, and an independent test of the fix saw it not finish in
+240 s. The check of an extent now asks no node whose last request has failed: `check_of_a_range_waits_for_no_node_that_has_failed`.
+
 **Cost.** One more read from each holder per such extent. An extent with some unreadable bytes still counts in full.
 
 **Test.** `fsck_calls_no_readable_part_of_a_lost_stripe_lost` with real processes.

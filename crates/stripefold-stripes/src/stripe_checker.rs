@@ -98,10 +98,11 @@ impl<'a> StripeChecker<'a> {
     pub async fn check_stripe(&self, stripe: &Stripe) -> Result<StripeReport> {
         stripe.validate()?;
         let block_count = if self.is_quick { 1 } else { stripe.get_block_count() };
-        Ok(self.check_blocks(stripe, 0..block_count).await?.0)
+        Ok(self.check_blocks(stripe, 0..block_count, true).await?.0)
     }
 
     /// The health of `range` of the user data. It is readable without k fragments if its own are intact.
+    /// It asks no node whose last request has failed, because a stripe can have thousands of ranges.
     pub async fn check_range(
         &self,
         stripe: &Stripe,
@@ -114,7 +115,7 @@ impl<'a> StripeChecker<'a> {
                 (range.end - range.start).min(fragment_length - range.start % fragment_length);
             let (index, offset) = stripe.locate_range(&(range.start..range.start + length))?;
             let blocks = offset / BLOCK_SIZE..(offset + length).div_ceil(BLOCK_SIZE);
-            let (report, decoder) = self.check_blocks(stripe, blocks).await?;
+            let (report, decoder) = self.check_blocks(stripe, blocks, false).await?;
             worst = worst.max(
                 match (report.get_health(), report.fragments[usize::from(index)].state) {
                     (health, _) if decoder.decode_data(index).is_ok() => {
@@ -133,6 +134,7 @@ impl<'a> StripeChecker<'a> {
         &self,
         stripe: &Stripe,
         blocks: Range<u32>,
+        should_retry_nodes: bool,
     ) -> Result<(StripeReport, Decoder)> {
         let _permit = self.stripe_permits.acquire().await;
         let map = self.cluster.get_map();
@@ -146,7 +148,11 @@ impl<'a> StripeChecker<'a> {
             let mut best =
                 FragmentReport { slot, node: holders.holder, state: FragmentState::Missing };
             for &node in [&holders.holder].into_iter().chain(&holders.previous_holders) {
-                let state = self.check_fragment(node, &request, &decoder).await;
+                let has_failed = self.retry_times.borrow().contains_key(&node);
+                let state = match should_retry_nodes || !has_failed {
+                    true => self.check_fragment(node, &request, &decoder).await,
+                    false => FragmentState::Unreachable,
+                };
                 if state < best.state {
                     best = FragmentReport { slot, node, state };
                 }

@@ -40,6 +40,22 @@ fn stripe_stays_readable_during_a_rolling_restart() {
 }
 
 #[test]
+fn check_of_a_range_waits_for_no_node_that_has_failed() {
+    run_scenario(async |fixture| {
+        let (stripe, nodes) = create_stripe(&fixture).await;
+        let checker = StripeChecker::new(fixture.cluster.get_admin(), true);
+        nodes[..3].iter().for_each(|node| node.machine.pause());
+        let report = checker.check_stripe(&stripe).await.unwrap();
+        assert_eq!(report.get_health(), StripeHealth::Unavailable);
+        // After this time, the check of a stripe would ask the nodes again.
+        fixture.world.sleep(2 * SECOND).await;
+        let check = checker.check_range(&stripe, 0..stripe.length);
+        let health = fixture.world.get_runtime().run_with_timeout(SECOND, check).await;
+        assert_eq!(health.ok(), Some(Ok(StripeHealth::Unavailable)));
+    });
+}
+
+#[test]
 fn stripe_on_unmounted_disks_is_lost_only_once_their_nodes_are_removed() {
     run_scenario(async |fixture| {
         let (stripe, nodes) = create_stripe(&fixture).await;

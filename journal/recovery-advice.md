@@ -48,7 +48,7 @@ Three of 1,002 later states failed. One was a [loss](bugs/accept-rollback-gave-u
 - At seed 1000057 a released backup was restored, but none of its stripes had been deleted. The history took the next backup 8 s after its unlinks, and
   with that seed's constants the purge takes longer. It now waits for the purge.
 
-The check once exempted every file that was unreadable after an accepted loss. It now exempts only those with more than m fragments on the lost nodes,
+The check once exempted every file that was unreadable after an accepted loss. It now exempts only those of them with more than m fragments on the lost nodes,
 which exposed a [bug of the simulated disk](bugs/simulated-disk-reused-file-ids.md).
 
 Four of 700 further states with accepted losses never ended. A stripe had lost all its fragments, and then the new holder of one of its slots was lost, so

@@ -30,7 +30,7 @@ pub struct History {
     files: Vec<(usize, InodeId)>,
     filled_directories: BTreeSet<InodeId>,
     /// The files whose stripes are lost.
-    pub lost_inodes: BTreeSet<InodeId>,
+    lost_inodes: BTreeSet<InodeId>,
 }
 
 impl History {
@@ -102,6 +102,20 @@ impl History {
         mount.write_file(&replaced_location, &content).await.expect("write");
         let location = create_location(directory, epoch.to_string());
         self.files.push((epoch, mount.write_file(&location, &content).await.expect("write")));
+    }
+
+    /// Exempts those of `inodes` that are unreadable. A part of a lost stripe can be readable.
+    pub async fn forget_lost_files(
+        &mut self,
+        cluster: &SimulatedCluster,
+        inodes: BTreeSet<InodeId>,
+    ) {
+        let mount = cluster.add_mount("loss-reader").await;
+        let reads = inodes
+            .iter()
+            .map(async |inode| mount.read_file(*inode).await.is_err().then_some(*inode));
+        self.lost_inodes = futures::future::join_all(reads).await.into_iter().flatten().collect();
+        mount.machine.kill();
     }
 
     /// Each shard must have the files up to its expected epoch, under any name.

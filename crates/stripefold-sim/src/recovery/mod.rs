@@ -57,7 +57,8 @@ pub(crate) async fn check_random_state(world: &World, has_faults: bool) -> Repor
         move_storage_nodes(&cluster, &mut operator).await;
     }
     if has_losses && world.generate_bool(0.4) {
-        history.lost_inodes = accept_storage_loss(&cluster, &mut operator).await;
+        let inodes = accept_storage_loss(&cluster, &mut operator).await;
+        history.forget_lost_files(&cluster, inodes).await;
     }
     let disk_epochs = damage_metadata_nodes(&cluster, &history, &mut operator);
     damage_storage_nodes(&cluster, &mut operator);

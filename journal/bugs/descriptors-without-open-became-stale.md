@@ -24,4 +24,5 @@ kernel's removals pin now.
 
 An independent test of the clients, run by a model, found the same for a file whose former name the kernel still cached. A rename in a
 split directory and a hard link in an image do not mark the inode as relinked. Such files get no pin now:
-`cached_former_name_keeps_no_space_of_a_removed_file`.
+`cached_former_name_keeps_no_space_of_a_removed_file`. Its first version expected the space of an image whose root still existed, and
+passed only while the status had not yet shown that image.

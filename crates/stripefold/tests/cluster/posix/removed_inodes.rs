@@ -97,23 +97,26 @@ fn cached_former_name_keeps_no_space_of_a_removed_file() {
         .with_setting("directory_split_entries=4")
         .start();
     let [a, b] = cluster.get_mounts();
-    let wait_for_space =
-        || wait_until("the space returns", || cluster.get_status().stored_bytes == 0);
+    let get_stored_bytes = || cluster.get_status().stored_bytes;
     run_script(
         &a,
         "mkdir split; cd split; for i in {1..16}; do head -c 1M /dev/urandom > $i; done",
     );
     run_script(&b, "cd split; for i in {1..16}; do mv $i new-$i; done");
+    // The status lags, so it would show free space before it has shown the files.
+    wait_until("the status shows the files", || get_stored_bytes() >= 16 << 20);
     run_script(&a, "cd split; rm new-{1..16}");
-    wait_for_space();
+    wait_until("the space of the renamed files returns", || get_stored_bytes() == 0);
 
     let local = create_directory();
-    run_script(local.path(), "head -c 4M /dev/urandom > first; ln first second");
+    run_script(local.path(), "touch first; ln first second");
     run_command(
         Command::new(EXECUTABLE).args(["tree", "import"]).arg(local.path()).arg(a.join("tree")),
     );
-    a.join("tree/first").metadata().unwrap();
+    // The directory keeps the data of its image, so the file gets data of its own.
+    run_script(&a, "head -c 4M /dev/urandom >> tree/first");
+    wait_until("the status shows the file", || get_stored_bytes() >= 4 << 20);
     fs::remove_file(b.join("tree/first")).unwrap();
     fs::remove_file(a.join("tree/second")).unwrap();
-    wait_for_space();
+    wait_until("the space of the linked file returns", || get_stored_bytes() < 1 << 20);
 }

@@ -12,7 +12,7 @@ the last attributes would not let a program reopen the file.
 **Not fixed.** The kernel does not tell a descriptor from a cached name, and a pin for a cached name would keep a removed file's
 space without a limit. So these still become stale:
 
-- an `O_PATH` descriptor or working directory whose inode another mount has removed, a rename has replaced, or can have had another name;
+- an `O_PATH` descriptor or working directory whose inode another mount has removed, a rename has replaced, or has had another name;
 - a directory on a restricted mount, and an unchanged directory or FIFO of a clone that another mount removes.
 
 **Tests.** `fifos_directories_and_path_descriptors_outlast_their_removal`,
@@ -23,6 +23,9 @@ removal, so one by a command kept its space while the kernel cached the name. Th
 kernel's removals pin now.
 
 An independent test of the clients, run by a model, found the same for a file whose former name the kernel still cached. A rename in a
-split directory and a hard link in an image do not mark the inode as relinked. Such files get no pin now:
-`cached_former_name_keeps_no_space_of_a_removed_file`. Its first version expected the space of an image whose root still existed, and
-passed only while the status had not yet shown that image.
+split directory and a hard link in an image do not mark the inode as relinked. **That is open:**
+`known_issue_cached_former_name_keeps_no_space_of_a_removed_file`.
+
+An attempt pinned no file of a split directory or an image. It was undone, because an independent test then got `ESTALE` after its own
+mount's `unlink`: `path_descriptor_outlasts_its_removal_from_a_split_directory_or_a_clone`. Left to try: record for each inode of the
+kernel whether a reply has given it a second name.

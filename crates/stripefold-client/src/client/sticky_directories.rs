@@ -37,7 +37,7 @@ impl Client {
         let (deadline, mut is_retry) = (self.0.metadata.create_mutation_deadline(), false);
         // Only after its own removal does the kernel forget an inode that nothing uses.
         let pin_inodes = |inodes: Vec<Inode>| {
-            inodes.iter().for_each(|inode| self.0.metadata.pin_removed_inode(directory, inode));
+            inodes.iter().for_each(|inode| self.0.metadata.pin_removed_inode(inode));
         };
         loop {
             let entry = match self.check_sticky_rule(location, remover, is_retry).await? {

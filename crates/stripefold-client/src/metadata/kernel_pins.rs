@@ -62,13 +62,11 @@ impl Metadata {
     }
 
     /// The kernel forgets a removed inode at its last use, unless it still caches an earlier name.
-    pub fn pin_removed_inode(self: &Arc<Self>, directory: InodeId, inode: &Inode) {
-        let can_pin = match inode.kind {
-            FileKind::Directory => self.can_pin_directories(),
-            // Neither a hard link in an image nor a rename in a split directory sets `is_relinked`.
-            _ => !is_image_id(inode.id) && self.get_partitions(directory).is_none(),
-        };
-        if can_pin && inode.link_count == 0 && !inode.is_relinked {
+    pub fn pin_removed_inode(&self, inode: &Inode) {
+        if inode.link_count == 0
+            && !inode.is_relinked
+            && (inode.kind != FileKind::Directory || self.can_pin_directories())
+        {
             self.add_kernel_pin(inode.id);
         }
     }

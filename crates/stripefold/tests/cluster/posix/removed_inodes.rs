@@ -9,7 +9,7 @@ use std::process::Command;
 use stripefold_protocol::InodeId;
 
 use super::support::*;
-use crate::harness::{EXECUTABLE, TestCluster, create_directory, run_command, wait_until};
+use crate::harness::{EXECUTABLE, TestCluster, run_command, wait_until};
 
 fn open_with_flags(path: &Path, flags: i32) -> File {
     File::options().read(true).custom_flags(flags).open(path).unwrap()
@@ -90,12 +90,30 @@ fn known_issue_path_descriptor_outlasts_a_removal_by_another_mount() {
     assert_eq!(result.unwrap().nlink(), 0);
 }
 
+fn start_cluster_with_early_splits() -> TestCluster {
+    let options = TestCluster::configure().with_setting("garbage_retention=2s");
+    options.with_setting("directory_split_entries=4").start()
+}
+
 #[test]
-fn cached_former_name_keeps_no_space_of_a_removed_file() {
-    let cluster = TestCluster::configure()
-        .with_setting("garbage_retention=2s")
-        .with_setting("directory_split_entries=4")
-        .start();
+fn path_descriptor_outlasts_its_removal_from_a_split_directory_or_a_clone() {
+    let cluster = start_cluster_with_early_splits();
+    let [a, b] = cluster.get_mounts();
+    run_script(&b, "mkdir split; touch split/{file,{1..16}}");
+    run_command(Command::new(EXECUTABLE).args(["tree", "clone", "split", "clone"]).current_dir(&b));
+    let files =
+        ["split/file", "clone/file"].map(|path| open_with_flags(&a.join(path), libc::O_PATH));
+    run_script(&a, "rm split/file clone/file");
+    (0..3).for_each(|_| wait_for_purge(&a, &b));
+    for file in &files {
+        assert_eq!(file.metadata().unwrap().nlink(), 0, "{file:?}");
+    }
+}
+
+#[test]
+#[should_panic(expected = "the removed files keep their space")]
+fn known_issue_cached_former_name_keeps_no_space_of_a_removed_file() {
+    let cluster = start_cluster_with_early_splits();
     let [a, b] = cluster.get_mounts();
     let get_stored_bytes = || cluster.get_status().stored_bytes;
     run_script(
@@ -106,17 +124,9 @@ fn cached_former_name_keeps_no_space_of_a_removed_file() {
     // The status lags, so it would show free space before it has shown the files.
     wait_until("the status shows the files", || get_stored_bytes() >= 16 << 20);
     run_script(&a, "cd split; rm new-{1..16}");
-    wait_until("the space of the renamed files returns", || get_stored_bytes() == 0);
-
-    let local = create_directory();
-    run_script(local.path(), "touch first; ln first second");
-    run_command(
-        Command::new(EXECUTABLE).args(["tree", "import"]).arg(local.path()).arg(a.join("tree")),
-    );
-    // The directory keeps the data of its image, so the file gets data of its own.
-    run_script(&a, "head -c 4M /dev/urandom >> tree/first");
-    wait_until("the status shows the file", || get_stored_bytes() >= 4 << 20);
-    fs::remove_file(b.join("tree/first")).unwrap();
-    fs::remove_file(a.join("tree/second")).unwrap();
-    wait_until("the space of the linked file returns", || get_stored_bytes() < 1 << 20);
+    let is_freed = (0..30).any(|_| {
+        std::thread::sleep(std::time::Duration::from_secs(1));
+        get_stored_bytes() == 0
+    });
+    assert!(is_freed, "the removed files keep their space");
 }

@@ -10,7 +10,8 @@ fix the reported case, because an open file commits in a task of its own. So tha
 At first those failed with `EBUSY`, as in 0.3.0. Now the call itself repeats them.
 
 An independent test of the clients, run by a model, found that the refusal also discarded the buffered writes in the same commit.
-Those are now committed first.
+Those are now committed before each attempt: `write_during_the_wait_of_a_hole_for_a_dead_owner_is_saved`. A write that arrives within the
+round trip of a refused attempt is still discarded, and `close` reports that.
 
 **Cost.** A truncation or hole after buffered writes takes two commits instead of one.
 

@@ -126,9 +126,11 @@ impl Client {
         let id = inode.id;
         let file = self.0.files.open(inode);
         if options.should_truncate {
-            Box::pin(self.commit_before_erasure(id)).await?;
-            let truncate = || file.set_attributes(Some(0), AttributeChanges::default());
-            self.0.metadata.wait_for_silent_owner(truncate).await?;
+            let truncate = || async {
+                self.commit_before_erasure(id).await?;
+                file.set_attributes(Some(0), AttributeChanges::default()).await
+            };
+            Box::pin(self.0.metadata.wait_for_silent_owner(truncate)).await?;
         }
         self.verify_open(self.add_handle(file, options), link_time).await
     }
@@ -291,13 +293,13 @@ impl Client {
         mode: AllocateMode,
     ) -> Result<()> {
         let handle = self.get_writable_handle(handle)?;
-        if matches!(mode, AllocateMode::PunchHole | AllocateMode::ZeroRange) {
-            self.commit_before_erasure(handle.inode.id).await?;
-        }
-        self.0
-            .metadata
-            .wait_for_silent_owner(|| handle.file.allocate(offset, length, mode))
-            .await?;
+        let allocate = || async {
+            if matches!(mode, AllocateMode::PunchHole | AllocateMode::ZeroRange) {
+                self.commit_before_erasure(handle.inode.id).await?;
+            }
+            handle.file.allocate(offset, length, mode).await
+        };
+        self.0.metadata.wait_for_silent_owner(allocate).await?;
         if matches!(mode, AllocateMode::Extend | AllocateMode::ZeroRange) {
             handle.inode.padding.record_min_size(offset + length);
         }

@@ -209,6 +209,21 @@ fn write_before_a_truncation_or_hole_in_the_tree_of_a_dead_owner_is_saved() {
 }
 
 #[test]
+fn write_during_the_wait_of_a_hole_for_a_dead_owner_is_saved() {
+    run_default_scenario(async |scenario @ Scenario { b, .. }| {
+        let (inode, file) = open_file_of_dead_owner(scenario).await;
+        let write = async {
+            scenario.sleep(Duration::from_millis(2200)).await;
+            b.client.write(file.handle, 0, b"w").await
+        };
+        let hole = b.client.allocate(file.handle, 2, 2, AllocateMode::PunchHole);
+        assert_eq!(futures::join!(hole, write), (Ok(()), Ok(())));
+        file.close().await.unwrap();
+        assert_eq!(b.read_file(inode).await.unwrap(), "wa\0\0d");
+    });
+}
+
+#[test]
 fn killed_truncation_behind_a_write_in_the_tree_of_a_dead_owner_erases_nothing() {
     run_default_scenario(async |scenario @ Scenario { b, .. }| {
         let (inode, file) = open_file_of_dead_owner(scenario).await;

@@ -244,7 +244,8 @@ impl Call {
                 }
                 None => {
                     let client = &self.adapter.client;
-                    let _change = self.opcode.can_change().then(|| client.begin_abandoned_change());
+                    let _change =
+                        self.opcode.can_change().then(|| client.begin_abandoned_change(false));
                     reply.send_error(Errno::Interrupted);
                     if let (Ok(response), _permit) =
                         stripefold_client::finish_abandoned_call(operation).await

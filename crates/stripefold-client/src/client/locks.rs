@@ -29,9 +29,10 @@ impl Client {
         self.0.locks.grant_count.load(SeqCst)
     }
 
-    /// Call before a killed caller is answered, because its exit releases its locks.
-    pub fn begin_abandoned_change(&self) -> AbandonedChange {
-        self.0.metadata.begin_abandoned_change()
+    /// Call before a killed caller is answered, because its exit releases its locks. With `has_exited`
+    /// it can have released them already.
+    pub fn begin_abandoned_change(&self, has_exited: bool) -> AbandonedChange {
+        self.0.metadata.begin_abandoned_change((!has_exited).then(|| self.get_runtime().now()))
     }
 
     /// Fails with `WouldBlock` on a conflict.

@@ -99,8 +99,11 @@ impl InodeLocks {
             let request = QueuedRequest { inode: self, id, lock, kind, stage_changed };
             request.wait_for_reservation(arrival_time).await?;
             // The previous owner is on this client, so no return has waited for its changes.
-            if self.state.lock().dependency.is_some() {
-                self.locks.metadata.wait_for_abandoned_changes().await;
+            let hold_period = self.update(|state| {
+                state.dependency.is_some().then_some(state.hold_start..=state.hold_time)
+            });
+            if let Some(period) = hold_period {
+                self.locks.metadata.wait_for_abandoned_changes(period).await;
             }
             let session = self.revalidate_file(file).await?;
             self.update(|state| {
@@ -114,6 +117,9 @@ impl InodeLocks {
                 }
                 let metadata = &self.locks.metadata;
                 state.dependency.get_or_insert_with(|| metadata.add_lock_dependency(session));
+                if state.held.is_empty() {
+                    state.hold_start = metadata.get_runtime().now();
+                }
                 replace_range(&mut state.held, HeldLock { lock, handle, is_flushed: false });
                 Ok(())
             })

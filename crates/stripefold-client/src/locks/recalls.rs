@@ -56,7 +56,7 @@ impl Locks {
             return Ok(());
         }
         let number = self.started_save_count.fetch_add(1, SeqCst) + 1;
-        self.metadata.wait_for_abandoned_changes().await;
+        self.metadata.wait_for_abandoned_changes(..).await;
         if let Some(kernel) = self.kernel.get().filter(|_| includes_mappings) {
             // It fails only after the unmount.
             drop(kernel.write_back_pages().await);

@@ -35,7 +35,7 @@ impl Locks {
     async fn can_have_unsaved_changes(&self) -> bool {
         let write_back_count = self.write_back_count.load(SeqCst);
         let has_buffered_changes = || {
-            self.metadata.wait_for_abandoned_changes().now_or_never().is_none()
+            self.metadata.wait_for_abandoned_changes(..).now_or_never().is_none()
                 || self.files.flush_all().now_or_never().is_none()
                 || !self.metadata.list_end_marks().is_empty()
         };

@@ -54,6 +54,8 @@ pub(super) struct LockState {
     pub return_count: usize,
     /// Lasts from a lock until the changes before the last unlock are saved.
     pub dependency: Option<LockDependency>,
+    /// The last time at which `held` has ceased to be empty.
+    pub hold_start: Instant,
     /// The last time at which an owner has held a lock.
     pub hold_time: Instant,
 }

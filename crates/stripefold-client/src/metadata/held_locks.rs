@@ -2,6 +2,7 @@
 //! none while one of its locks can have passed to another client.
 
 use std::collections::BTreeMap;
+use std::ops::RangeBounds;
 use std::pin::pin;
 use std::sync::Arc;
 use std::task::Poll;
@@ -27,8 +28,15 @@ pub(super) struct LockSessions {
     sessions: RwLock<BTreeMap<SessionHandle, (Arc<Session>, usize)>>,
     /// Signals that one of them has expired or was removed, and a fence.
     pub changed: Notify,
-    /// Each completes when its [`AbandonedChange`] is dropped.
-    abandoned_changes: Mutex<Vec<Shared<oneshot::Receiver<()>>>>,
+    abandoned_changes: Mutex<Vec<ChangeRecord>>,
+}
+
+#[derive(Clone)]
+struct ChangeRecord {
+    /// A time at which the caller still had all its locks, if one is known.
+    lock_time: Option<Instant>,
+    /// Completes when the [`AbandonedChange`] is dropped.
+    end: Shared<oneshot::Receiver<()>>,
 }
 
 /// A change that can still take effect although its call has ended. Until this is dropped, no lock
@@ -66,21 +74,27 @@ impl Metadata {
         LockDependency { metadata: self.clone(), session }
     }
 
-    pub fn begin_abandoned_change(&self) -> AbandonedChange {
+    /// With `lock_time`, the change depends only on the locks that were held at that time.
+    pub fn begin_abandoned_change(&self, lock_time: Option<Instant>) -> AbandonedChange {
         let (sender, receiver) = oneshot::channel();
-        self.lock_abandoned_changes().push(receiver.shared());
+        self.lock_abandoned_changes().push(ChangeRecord { lock_time, end: receiver.shared() });
         AbandonedChange { _sender: sender }
     }
 
-    /// Does not wait for the changes that are abandoned after its first poll.
-    pub async fn wait_for_abandoned_changes(&self) {
-        let changes = self.lock_abandoned_changes().clone();
-        join_all(changes).await;
+    /// Waits for the changes so far that can depend on a lock which was held during `hold_period`.
+    pub async fn wait_for_abandoned_changes(&self, hold_period: impl RangeBounds<Instant>) {
+        // A killed caller's call can end with an unknown outcome, which abandons its mutation.
+        for _ in 0..2 {
+            let mut changes = self.lock_abandoned_changes().clone();
+            changes
+                .retain(|change| change.lock_time.is_none_or(|time| hold_period.contains(&time)));
+            join_all(changes.into_iter().map(|change| change.end)).await;
+        }
     }
 
-    fn lock_abandoned_changes(&self) -> MutexGuard<'_, Vec<Shared<oneshot::Receiver<()>>>> {
+    fn lock_abandoned_changes(&self) -> MutexGuard<'_, Vec<ChangeRecord>> {
         let mut changes = self.lock_sessions.abandoned_changes.lock();
-        changes.retain(|change| change.clone().now_or_never().is_none());
+        changes.retain(|change| change.end.clone().now_or_never().is_none());
         changes
     }
 

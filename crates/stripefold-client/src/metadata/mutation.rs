@@ -271,7 +271,7 @@ impl Metadata {
         if can_take_effect_late(shard, operation) {
             // It can wait in its leader, for the other shard, and in that shard's leader.
             let delay = 3 * self.cluster.get_settings().get_max_mutation_delay();
-            let (change, runtime) = (self.begin_abandoned_change(), self.get_runtime().clone());
+            let (change, runtime) = (self.begin_abandoned_change(None), self.get_runtime().clone());
             self.spawn_background(async move {
                 runtime.sleep(delay).await;
                 drop(change);

@@ -82,6 +82,24 @@ impl CommandContext {
         }
     }
 
+    /// Runs a mutating command to its end. If its caller dies, the rest is an abandoned call, for
+    /// which the mount's locks wait for at most the timeout of one mutation.
+    pub(super) async fn finish_command<T>(&self, command: impl Future<Output = T>) -> T {
+        let mut command = pin!(command);
+        if let Ok(output) = self.run_until_cancelled(&mut command).await {
+            return output;
+        }
+        let change = self.client.begin_abandoned_change(true);
+        let timeout = self.client.get_cluster().get_settings().get_mutation_timeout();
+        let mut command = pin!(stripefold_client::finish_abandoned_call(command));
+        let result = self.client.get_runtime().run_with_timeout(timeout, &mut command).await;
+        drop(change);
+        match result {
+            Ok(output) => output,
+            Err(_) => command.await,
+        }
+    }
+
     /// The next chunk of the caller's input. Fails with `EINTR` if the caller is gone before its end.
     pub async fn read_input(&self) -> Result<Option<Bytes>> {
         self.input.lock().await.recv().await.ok_or(Errno::Interrupted.into())

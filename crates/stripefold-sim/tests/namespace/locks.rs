@@ -528,3 +528,46 @@ fn commit_that_waits_for_the_disk_of_its_leader_ends_before_its_lock() {
         assert_eq!(b.read_file(inode).await.unwrap(), "");
     });
 }
+
+#[test]
+fn rename_of_a_killed_caller_that_times_out_takes_no_effect_after_its_lock_has_passed() {
+    run_with_failure_domains(Duration::from_secs(120), async |scenario, [live, failing]| {
+        let Scenario { a, b, .. } = scenario;
+        let [source, target] = [&live, &failing].map(|d| create_location(d.directory, "file"));
+        let (holder, successor) = open_on_both(scenario).await;
+        set_lock(a, &holder, LockClass::Flock, LockMode::Exclusive).await.unwrap();
+        let inode = a.write_file(&source, b"").await.unwrap();
+        a.write_file(&target, b"").await.unwrap();
+        failing.kill_nodes();
+        let change = a.client.begin_abandoned_change(false);
+        let rename = a.rename(&source, &target, RenameMode::Replace).map(|_| drop(change));
+        futures::join!(rename, async {
+            set_lock(a, &holder, LockClass::Flock, LockMode::Unlocked).await.unwrap();
+            set_lock(b, &successor, LockClass::Flock, LockMode::Exclusive).await.unwrap();
+        });
+        failing.start_nodes();
+        scenario.sleep(AFTER_SESSION_TIMEOUT).await;
+        assert_eq!(b.lookup(&source).await, Ok(Some(inode)));
+    });
+}
+
+#[test]
+fn killed_caller_delays_only_the_local_locks_that_were_held_at_its_death() {
+    run_default_scenario(async |scenario @ Scenario { a, .. }| {
+        let file = open_on_both(scenario).await.0;
+        let set_mode = |mode| set_lock(a, &file, LockClass::Flock, mode);
+        set_mode(LockMode::Exclusive).await.unwrap();
+        set_mode(LockMode::Unlocked).await.unwrap();
+        scenario.sleep(Duration::from_millis(1)).await;
+        let _unrelated_change = a.client.begin_abandoned_change(false);
+        scenario.sleep(Duration::from_millis(1)).await;
+        let runtime = a.client.get_runtime();
+        let result = runtime.run_with_timeout(LEASE_TERM, set_mode(LockMode::Exclusive)).await;
+        assert_eq!(result.ok(), Some(Ok(())));
+        let change = a.client.begin_abandoned_change(false);
+        set_mode(LockMode::Unlocked).await.unwrap();
+        start_blocked_call(a, set_mode(LockMode::Exclusive)).await;
+        drop(change);
+        set_mode(LockMode::Exclusive).await.unwrap();
+    });
+}

@@ -79,6 +79,29 @@ fn calls_in_the_tree_of_a_silent_owner_wait_until_a_takeover() {
 }
 
 #[test]
+fn killed_removal_that_waits_for_a_silent_owner_removes_no_later_file() {
+    let cluster = TestCluster::configure()
+        .with_setting("lease_term=1s")
+        .with_setting("session_timeout=10min")
+        .start();
+    let [a, b] = cluster.get_mounts().map(|mount| mount.join("workspace"));
+    fs::create_dir(&a).unwrap();
+    run_command(&mut build_tree_command("own", &a));
+    save_file(a.join("saved"), "saved").unwrap();
+    cluster.pause_process("mount-0");
+    let mut removal = build_tree_command("remove", &b).spawn().unwrap();
+    std::thread::sleep(std::time::Duration::from_secs(4));
+    super::signals::kill_blocked_process(&mut removal);
+    // An attempt can be in flight at the kill.
+    std::thread::sleep(std::time::Duration::from_secs(2));
+    run_command(&mut build_tree_command("take-over", &b));
+    save_file(b.join("new"), "new").unwrap();
+    std::thread::sleep(std::time::Duration::from_secs(2));
+    assert_eq!(fs::read_to_string(b.join("new")).unwrap(), "new");
+    cluster.resume_process("mount-0");
+}
+
+#[test]
 fn other_file_systems_are_refused() {
     let directory = create_directory();
     let error = run_failing_command(&mut build_tree_command("own", directory.path()));

@@ -59,6 +59,8 @@ fn calls_in_the_tree_of_a_silent_owner_wait_until_a_takeover() {
     save_file(a.join("saved"), "saved").unwrap();
     save_file(a.join("output"), "output").unwrap();
     fs::rename(a.join("output"), a.with_file_name("published")).unwrap();
+    // With this short term the write lease can have lapsed, and calls wait only for its holder.
+    run_command(&mut build_tree_command("own", &a));
     cluster.pause_process("mount-0");
     // These calls hold the kernel's locks of the tree and of its parent.
     let (lock, published) = (b.join("lock"), b.with_file_name("published"));
@@ -88,6 +90,7 @@ fn killed_removal_that_waits_for_a_silent_owner_removes_no_later_file() {
     fs::create_dir(&a).unwrap();
     run_command(&mut build_tree_command("own", &a));
     save_file(a.join("saved"), "saved").unwrap();
+    run_command(&mut build_tree_command("own", &a));
     cluster.pause_process("mount-0");
     let mut removal = build_tree_command("remove", &b).spawn().unwrap();
     std::thread::sleep(std::time::Duration::from_secs(4));

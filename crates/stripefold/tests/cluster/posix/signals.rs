@@ -145,8 +145,8 @@ fn known_issue_fatal_signal_ends_a_call_from_another_pid_namespace_needs_root() 
 }
 
 #[test]
-#[should_panic(expected = "the lazy unmount waits for the paused mount")]
-fn known_issue_lazy_unmount_of_a_paused_mount_returns_needs_root_needs_host_needs_linux_6_18() {
+fn known_issue_sometimes_lazy_unmount_of_a_paused_mount_returns_needs_root_needs_host_needs_linux_6_18()
+ {
     require_root();
     let cluster = TestCluster::start();
     let mountpoint = cluster.get_mountpoint(0);
@@ -159,5 +159,7 @@ fn known_issue_lazy_unmount_of_a_paused_mount_returns_needs_root_needs_host_need
     });
     cluster.resume_process("mount-0");
     assert!(unmount.wait().unwrap().success());
-    assert!(has_returned, "the lazy unmount waits for the paused mount");
+    // It does not wait if another mount namespace has a copy of the mount.
+    let symptom = "the lazy unmount waits for the paused mount";
+    run_known_issue(symptom, || assert!(has_returned, "{symptom}"));
 }

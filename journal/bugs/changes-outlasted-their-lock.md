@@ -14,17 +14,19 @@
 
 The cancellation uses an existing step, so no format changes. Nodes of earlier releases execute it, but do not send it.
 
-An independent test of this fix, run by a model, found three faults in it:
+An independent test of this fix, run by a model, found these faults in it:
 
 | Fault | Fix | Test |
 |---|---|---|
 | A killed `tree remove` kept waiting for a dead owner, and then removed the next holder's files | The rest of a killed command counts as a killed call | `killed_removal_that_waits_for_a_silent_owner_removes_no_later_file` |
 | A lock passed on when a killed caller's rename timed out, although the rename continued | The wait includes the changes that the first ones abandon | `rename_of_a_killed_caller_that_times_out_takes_no_effect_after_its_lock_has_passed` |
+| A mount's shutdown freed its locks during its rename | It then leaves the sessions with locks to expire | `rename_takes_no_effect_after_the_shutdown_of_its_mount_has_freed_its_lock` |
+| `restart-mount` forgot a failed rename | It waits for it | None. One in the simulator also passed without the fix, because the next process waited for the shard that was down |
 | An unrelated killed writer delayed a free, cached lock by 19 s | Within a mount, a lock waits only if it was held at the kill | `killed_caller_delays_only_the_local_locks_that_were_held_at_its_death` |
 
-**What remains.** Locks wait for a killed command only from the close of its directory, and for at most `request_timeout`. They do not wait for a
-failed rename across `restart-mount`. A command that waits in the executor's queue has no deadline. It precedes the next holder's changes in that shard, but
-not its reads. The margin is `session_timeout` minus `lease_term`, so it is missing if those are close, and after an eviction.
+**What remains.** Locks wait for a killed command only from the close of its directory, and for at most `request_timeout`. A command that waits in the executor's queue has no deadline. It precedes the next holder's changes in that shard, but
+not its reads. The margin is `session_timeout` minus `lease_term`, so it is missing if those are close, and after an eviction:
+`known_issue_rename_takes_no_effect_after_an_eviction_has_freed_its_lock`. Left to try: keep an evicted session's locks for that delay.
 
 **Cost.** After a rename or copy with an unknown outcome, a mount's locks wait 22.5 s. The return of a lock waits for the calls of all killed processes of its mount.
 

@@ -68,6 +68,10 @@ impl Client {
 
     /// Waits for the running returns of lock grants, and delays others until the result is dropped.
     pub async fn pause_lock_returns(&self) -> impl Send + use<> {
+        // The next process would not know them.
+        if self.0.metadata.find_lock_session(|_| true).is_some() {
+            self.0.metadata.wait_for_abandoned_changes(..).await;
+        }
         self.0.locks.return_gate.clone().write_owned().await
     }
 

@@ -29,6 +29,8 @@ pub(super) struct LockSessions {
     /// Signals that one of them has expired or was removed, and a fence.
     pub changed: Notify,
     abandoned_changes: Mutex<Vec<ChangeRecord>>,
+    /// Each running mutation that can wait for another shard has a clone.
+    pub transaction_token: Arc<()>,
 }
 
 #[derive(Clone)]
@@ -98,7 +100,7 @@ impl Metadata {
         changes
     }
 
-    pub(super) fn find_lock_session(
+    pub fn find_lock_session(
         &self,
         is_selected: impl Fn(&Session) -> bool,
     ) -> Option<Arc<Session>> {

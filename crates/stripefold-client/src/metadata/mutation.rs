@@ -107,6 +107,8 @@ impl Metadata {
                 self.access_cache(shard, |cache| cache.record_mutation(id, name, is_in_flight));
             }
         };
+        let _token = can_take_effect_late(shard, operation)
+            .then(|| self.lock_sessions.transaction_token.clone());
         let _removal = names[0].map(|_| self.begin_removal());
         // No change of these names and inodes is logged from here on.
         record_mutation(true);

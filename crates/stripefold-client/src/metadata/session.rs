@@ -7,6 +7,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::time::Duration;
 
+use futures::FutureExt;
 use futures::future::join_all;
 use parking_lot::Mutex;
 use stripefold_platform::Instant;
@@ -433,8 +434,15 @@ impl Metadata {
     pub async fn close_sessions(self: &Arc<Self>) {
         /// A session that cannot be closed in this time is left to expire.
         const CLOSE_TIMEOUT: Tunable = Tunable::from_secs(3);
+        // A change can continue in its shard, so its locks have to last until their session expires.
+        let has_running_change = self.wait_for_abandoned_changes(..).now_or_never().is_none()
+            || Arc::strong_count(&self.lock_sessions.transaction_token) > 1;
         self.stop();
         let closures = self.iterate_shards().map(|shard| async {
+            let has_lock = |session: &Session| session.get_handle().shard == shard.id;
+            if has_running_change && self.find_lock_session(has_lock).is_some() {
+                return None;
+            }
             let session = self.end_session(shard.id, |_, _| true)?;
             self.close_session(session, self.get_runtime().now() + CLOSE_TIMEOUT.get_value()).await;
             Some(())

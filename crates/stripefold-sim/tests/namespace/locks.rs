@@ -571,3 +571,42 @@ fn killed_caller_delays_only_the_local_locks_that_were_held_at_its_death() {
         set_mode(LockMode::Exclusive).await.unwrap();
     });
 }
+
+/// Runs `end_holder` while a rename of the holder `a` waits for another shard. Returns true if it
+/// takes effect after `b` has got the lock.
+fn is_rename_late(end_holder: impl AsyncFnOnce(&Scenario)) -> bool {
+    let mut is_late = false;
+    run_with_failure_domains(Duration::from_secs(120), async |scenario, [live, failing]| {
+        let Scenario { a, b, .. } = scenario;
+        let [source, target] = [&live, &failing].map(|d| create_location(d.directory, "file"));
+        let (holder, successor) = open_on_both(scenario).await;
+        set_lock(a, &holder, LockClass::Flock, LockMode::Exclusive).await.unwrap();
+        a.write_file(&source, b"").await.unwrap();
+        a.write_file(&target, b"").await.unwrap();
+        failing.kill_nodes();
+        start_blocked_call(a, a.rename(&source, &target, RenameMode::Replace)).await;
+        end_holder(scenario).await;
+        set_lock(b, &successor, LockClass::Flock, LockMode::Exclusive).await.unwrap();
+        failing.start_nodes();
+        scenario.sleep(AFTER_SESSION_TIMEOUT).await;
+        is_late = b.lookup(&source).await.unwrap().is_none();
+    });
+    is_late
+}
+
+#[test]
+fn rename_takes_no_effect_after_the_shutdown_of_its_mount_has_freed_its_lock() {
+    assert!(!is_rename_late(async |scenario| drop(scenario.a.client.shut_down().await)));
+}
+
+#[test]
+#[should_panic(expected = "the rename has outlasted the eviction")]
+fn known_issue_rename_takes_no_effect_after_an_eviction_has_freed_its_lock() {
+    let is_late = is_rename_late(async |Scenario { cluster, a, .. }| {
+        let inspector = evictions::create_inspector(cluster);
+        let eviction = inspector.evict_client(a.client.get_id());
+        // The shard of the target does not answer.
+        drop(a.client.get_runtime().run_with_timeout(PROPAGATION_DELAY, eviction).await);
+    });
+    assert!(!is_late, "the rename has outlasted the eviction");
+}

@@ -29,3 +29,5 @@ split directory and a hard link in an image do not mark the inode as relinked. *
 An attempt pinned no file of a split directory or an image. It was undone, because an independent test then got `ESTALE` after its own
 mount's `unlink`: `path_descriptor_outlasts_its_removal_from_a_split_directory_or_a_clone`. Left to try: record for each inode of the
 kernel whether a reply has given it a second name.
+
+A file that its own mount replaces by `rename` has `known_issue_path_descriptor_outlasts_its_replacement_by_rename`.

@@ -343,3 +343,28 @@ fn wrong_clock_of_one_metadata_node_does_not_prolong_a_maintenance() {
         });
     }
 }
+
+#[test]
+#[should_panic(expected = "the mtime of the split directory has gone back")]
+fn known_issue_older_change_that_completes_last_does_not_lower_the_mtime() {
+    run_default_scenario(async |Scenario { a, .. }| {
+        let root = a.get_attributes(ROOT).await.unwrap();
+        let start = (root.ctime.0 / 1024 + 1) * 1024;
+        let merge_times = |older_offset| {
+            let partitions = [older_offset, 4096].map(|offset| {
+                let change_time = stripefold_protocol::Timestamp(start + offset);
+                stripefold_protocol::metadata::PartitionAttributes {
+                    change_time,
+                    subdirectory_count: 0,
+                }
+            });
+            let mut inode = (*root).clone();
+            inode.merge_partitions(&partitions);
+            inode.mtime
+        };
+        assert!(
+            merge_times(1025) > merge_times(1000),
+            "the mtime of the split directory has gone back"
+        );
+    });
+}

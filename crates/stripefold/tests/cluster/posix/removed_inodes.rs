@@ -90,6 +90,20 @@ fn known_issue_path_descriptor_outlasts_a_removal_by_another_mount() {
     assert_eq!(result.unwrap().nlink(), 0);
 }
 
+#[test]
+#[should_panic(expected = "the descriptor is stale")]
+fn known_issue_path_descriptor_outlasts_its_replacement_by_rename() {
+    let cluster = start_cluster();
+    let [a, b] = cluster.get_mounts();
+    run_script(&a, "touch file new");
+    let file = open_with_flags(&a.join("file"), libc::O_PATH);
+    fs::rename(a.join("new"), a.join("file")).unwrap();
+    (0..2).for_each(|_| wait_for_purge(&a, &b));
+    let result = file.metadata().map_err(|error| error.raw_os_error());
+    assert!(!matches!(result, Err(Some(libc::ESTALE))), "the descriptor is stale");
+    assert_eq!(result.unwrap().nlink(), 0);
+}
+
 fn start_cluster_with_early_splits() -> TestCluster {
     let options = TestCluster::configure().with_setting("garbage_retention=2s");
     options.with_setting("directory_split_entries=4").start()

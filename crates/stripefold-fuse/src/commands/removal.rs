@@ -15,8 +15,7 @@ impl MountCommand for RemoveTree {
     const IS_MUTATING: bool = true;
 
     async fn execute(self, context: &CommandContext) -> Result<()> {
-        let removal = context.client.remove_tree(context.directory, &self.0, &context.credentials);
-        match context.finish_command(removal).await {
+        match context.client.remove_tree(context.directory, &self.0, &context.credentials).await {
             result @ Err(Error::Posix(Errno::AccessDenied)) => {
                 result.context(Refusal::InaccessibleDirectory)
             }

@@ -325,10 +325,11 @@ impl Adapter {
             if !is_restart && name != ListArguments::NAME {
                 context.check_openable(context.directory).await?;
             }
-            let result = handler(arguments, &context).await;
-            if is_mutating {
-                coherence.invalidate_directory(kernel_id);
+            if !is_mutating {
+                return handler(arguments, &context).await;
             }
+            let result = context.finish_command(handler(arguments, &context)).await;
+            coherence.invalidate_directory(kernel_id);
             result
         };
         let refusal = Arc::new(OnceLock::new());

@@ -231,7 +231,10 @@ fn queued_reads_fail_together_in_an_outage() {
                 fixture.world.now()
             };
             let (results, outage_start) = join(reader.read_files(), block_links).await;
-            assert!(results.into_iter().all(|result| result.unwrap_err().to_errno() == Errno::Io));
+            let errors: Vec<_> = results.into_iter().filter_map(Result::err).collect();
+            // The link carries 16 MB before the outage, which completes at most 3 files.
+            assert!(errors.len() >= SlowReader::FILE_COUNT - 3, "{} errors", errors.len());
+            assert!(errors.iter().all(|error| error.to_errno() == Errno::Io));
             let duration = fixture.world.now() - outage_start;
             let timeout = fixture.cluster.get_settings().request_timeout;
             assert!(duration <= timeout + Duration::from_secs(3), "{duration:?}");

@@ -8,8 +8,9 @@ No fault was needed, and 0.3.0 does the same.
 The reported size was the larger of that end and the newer inode's size, which is right only if no other mount has changed the size.
 
 **Fix.** If the data version differs from the one that gave the expected end, a request for attributes waits for that commit.
+The first version covered only `stat`. A `read`, which the kernel ends at the size, still missed the append in 651 of 1,029 tries.
 
-**Cost.** Such a `stat` takes as long as the rest of the commit.
+**Cost.** Such a `stat` or `read` takes as long as the rest of the commit.
 
 **Tests.** `size_during_the_commit_of_an_append_includes_it_and_the_resize_of_another_mount` gets 5000 instead of 5100 without the fix.
-On real mounts with the fix, 0 of 1,660 sizes were wrong after growth, and 0 of 965 after a truncation.
+On real mounts with the fix, 0 of 1,660 sizes were wrong after growth, and 0 of 965 after a truncation; 0 of 496 reads were short.

@@ -58,6 +58,17 @@ impl Revalidation {
 impl Client {
     /// Later reads of the open file `id` see the commits that were complete at the call.
     pub async fn revalidate_data(&self, id: InodeId, cause: RevalidationCause) -> Result<()> {
+        self.revalidate_open_inode(id, cause).await?;
+        // The kernel ends a read at the size.
+        if cause == RevalidationCause::Read
+            && let Some(file) = self.0.files.reopen(id)
+        {
+            file.wait_for_exact_size().await;
+        }
+        Ok(())
+    }
+
+    async fn revalidate_open_inode(&self, id: InodeId, cause: RevalidationCause) -> Result<()> {
         let Some((open, file)) = self.0.open_inodes.find(id).zip(self.0.files.reopen(id)) else {
             return Ok(());
         };

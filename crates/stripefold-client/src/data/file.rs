@@ -9,7 +9,7 @@ use parking_lot::Mutex;
 use stripefold_platform::Instant;
 use stripefold_protocol::metadata::AttributeChanges;
 use stripefold_protocol::{Error, Inode, InodeId, Result};
-use tokio::sync::{Notify, Semaphore, oneshot};
+use tokio::sync::{Notify, Semaphore};
 
 use super::Context;
 use super::batch::Batch;
@@ -164,12 +164,7 @@ impl File {
         state: &mut FileState,
     ) -> impl Future<Output = Result<()>> + Send + use<> {
         self.seal_batch(state);
-        let receiver = state.batches.back_mut().map(|batch| {
-            let (sender, receiver) = oneshot::channel();
-            batch.waiters.retain(|waiter| !waiter.is_closed());
-            batch.waiters.push(sender);
-            receiver
-        });
+        let receiver = state.batches.back_mut().map(Batch::add_waiter);
         async move {
             let Some(receiver) = receiver else { return Ok(()) };
             receiver.await.unwrap_or_else(|_| Err(Error::Unavailable("client stopped".to_owned())))

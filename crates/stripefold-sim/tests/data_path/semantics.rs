@@ -237,13 +237,17 @@ fn size_during_the_commit_of_an_append_includes_it_and_the_resize_of_another_mou
             let (writer, other) = (&fixture.writer, &fixture.reader);
             let (inode, handle) = fixture.create_file().await;
             writer.fsync(handle).await.unwrap();
-            for round in 0..40 {
+            for round in 0..80 {
                 let size = [5000, 10][round as usize % 2];
                 other.set_attributes(inode, Some(size), Default::default()).await.unwrap();
                 writer.append(handle, &[1; 100]).await.unwrap();
                 let get_size = async {
-                    fixture.world.sleep(Duration::from_micros(round / 2 * 50)).await;
-                    writer.get_attributes(inode).await.unwrap().inode.size
+                    fixture.world.sleep(Duration::from_micros(round / 4 * 50)).await;
+                    if round % 4 < 2 {
+                        return writer.get_attributes(inode).await.unwrap().inode.size;
+                    }
+                    writer.revalidate_data(inode, RevalidationCause::Read).await.unwrap();
+                    writer.get_read_attributes(handle).unwrap().inode.size
                 };
                 let (result, actual_size) = join(writer.fsync(handle), get_size).await;
                 result.unwrap();

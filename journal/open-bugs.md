@@ -20,13 +20,13 @@ The [README](../README.md#known-issues) lists the open bugs with their tests. Th
 
 | Test | Failures |
 |---|---|
-| The simulator's slow-link test | 1 of about 58 other seeds; none of 30 with the window for short uploads |
+| The simulator's slow-link test | 1 of about 58 other seeds; none of 90 with the window for short uploads |
 
 ## Checks that are weaker than they should be
 
 | Check | Repair |
 |---|---|
-| Nearly all simulator scenarios set `unowned_write_back`, and the procedure seeds mostly do not | Run both settings |
+| The healthy test of the kernel model does not require a repeated change, which only 1 of 12 seeds has | [Two other tests](bugs/weakened-checks.md) require one |
 
 ## Without a known fix
 

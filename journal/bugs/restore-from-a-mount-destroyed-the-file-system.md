@@ -7,10 +7,11 @@ and restored it from there, without any fault. The restore failed with `EIO`, an
 ended, and the only copy of the backup had been in the cleared shards. A small backup passed from the cache. A `--scratch-dir` on a
 mount has the same dependency, also for `repair`.
 
-**Fix.** `backup restore` and `repair` refuse such a file or directory before they change anything, and `backup create` warns. Copying
-the file to the scratch directory first was considered and rejected: after an interruption, the restore could not be repeated.
+**Fix.** `backup restore` and `repair` refuse such a file or directory before they change anything, and `backup create` warns. That was
+not enough: a second independent test read the file through an overlay of a mount, and lost it again. So a restore also copies the file
+to the scratch directory first. The refusal stays, because an interrupted restore can be repeated only if its file still exists.
 
-**Cost.** The mounts of other clusters are refused too, since the source of a mount need not name its cluster. A file system on top
-of a mount, such as an overlay or a loop device, is not recognized.
+**Cost.** The scratch directory needs room for the copy. The mounts of other clusters are refused too, since the source of a mount need
+not name its cluster. A restore through an overlay or a loop device completes, but cannot be repeated if it is interrupted.
 
-**Test.** `restore_and_repair_refuse_paths_on_a_mount`.
+**Tests.** `restore_and_repair_refuse_paths_on_a_mount`, `restore_reads_its_file_only_once`.

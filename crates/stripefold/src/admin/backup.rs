@@ -1,7 +1,7 @@
 //! `stripefold admin backup`.
 
 use std::fs::File;
-use std::io::{self, Write};
+use std::io::{self, Seek, Write};
 use std::path::{Path, PathBuf};
 use std::time::{Duration, SystemTime};
 
@@ -89,9 +89,10 @@ impl BackupCommand {
             }
             Self::Restore { file, losses, scratch, .. } => {
                 let describe_failure = || format!("cannot restore {}", file.display());
-                let input = File::open(&file).with_context(describe_failure)?;
                 check_recovery_path(&file).with_context(describe_failure)?;
+                let copy_directory = &scratch.scratch_directory;
                 let scratch = scratch.open_recovery_directory()?;
+                let input = copy_backup(&file, copy_directory).with_context(describe_failure)?;
                 let RestoreResult { manifest, released_ids } =
                     restore_backup(cluster, &scratch, input, losses.into())
                         .await
@@ -109,6 +110,15 @@ impl BackupCommand {
         }
         Ok(())
     }
+}
+
+/// A restore reads its input again after it has cleared the shards. `path` can depend on them
+/// without being on a mount, as through an overlay.
+fn copy_backup(path: &Path, directory: &Path) -> Result<File> {
+    let (mut input, mut copy) = (File::open(path)?, tempfile::tempfile_in(directory)?);
+    io::copy(&mut input, &mut copy).context("cannot copy it to --scratch-dir")?;
+    copy.rewind()?;
+    Ok(copy)
 }
 
 /// Fails after a signal, so that the backup is released and its temporary file is removed.

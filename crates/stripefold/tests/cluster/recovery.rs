@@ -100,6 +100,26 @@ fn restore_and_repair_refuse_paths_on_a_mount() {
     assert_eq!(fs::read_to_string(format!("{mount}/renamed")).unwrap(), "text");
 }
 
+/// A FIFO stands for any file that becomes unreadable when the shards are cleared.
+#[test]
+fn restore_reads_its_file_only_once() {
+    let cluster = TestCluster::configure().with_storage_nodes(6).with_mounts(1).start();
+    let (mount, directory) = (cluster.get_mountpoint(0), cluster.get_state_directory());
+    let (file, fifo) = (directory.join("backup"), directory.join("fifo"));
+    fs::write(mount.join("file"), "saved").unwrap();
+    run_stripefold(&cluster, &["admin", "backup", "create", file.to_str().unwrap()]);
+    fs::remove_file(mount.join("file")).unwrap();
+    terminate_process(&cluster, "mount-0");
+
+    rustix::fs::mkfifoat(rustix::fs::CWD, &fifo, rustix::fs::Mode::RWXU).unwrap();
+    let (bytes, path) = (fs::read(file).unwrap(), fifo.clone());
+    std::thread::spawn(|| fs::write(path, bytes));
+    let fifo = fifo.to_str().unwrap();
+    run_stripefold(&cluster, &["admin", "backup", "restore", fifo, "--discard-later-changes"]);
+    repair_cluster(&cluster);
+    assert_eq!(fs::read_to_string(mount.join("file")).unwrap(), "saved");
+}
+
 #[test]
 fn backup_is_restored_onto_empty_disks_after_storage_nodes_were_replaced() {
     check_restore(|cluster| {

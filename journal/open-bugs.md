@@ -6,10 +6,12 @@ The [README](../README.md#known-issues) lists the open bugs with their tests. Th
 
 | Bug | Next attempt |
 |---|---|
-| Concurrent appends into a dirty mapped page lose records | Two causes are fixed. The test still fails in 2 of 5 runs, which is not traced |
+| A [cached write](bugs/smaller-size-zeroed-cached-write.md) stalls beside a read and a remote truncation; a read shows a cached append at a wrong offset | Keep the extents of own commits for a blocked READ, or use direct I/O for `O_RDWR`, which removes cached writes |
+| Two mounts mix the bytes of one mapped page | Let the other mount win the bytes that its extents show. Analysed, not built |
+| A rename takes effect after its mount's eviction | Keep the locks of an evicted session for `max_mutation_delay` |
+| A restore lists a released backup again | It needs a record of the release outside the metadata disks. Inferring it from missing fragments deleted retained backups twice |
 | A [needless fence](bugs/needless-lock-fences.md) for an unused range of a widened grant | Split expired grants, under a new protocol version |
 | The health after an [accepted loss](bugs/accepted-loss-never-ended.md) with a bad sector | `AbandonNode` could mark the node's slots as the record of the acceptance. Abandon only on a checksum mismatch, never on a read error |
-| Two mounts that store to and resize one mapped file stall | The limit of 50 ms covers only a running truncation; the remaining cycle is not traced |
 | [Quotas](bugs/uncharged-space.md): another mount's files without a name, the last file of a clone | Both need the shard to charge them |
 | [`--squash-root`](bugs/squashed-root-in-private-directories.md) | An attempt to refuse root's `stat` failed. Other users' `exec` needs the bytes on a machine whose root is not trusted |
 | A restricted mount loses an open file that it replaces, if that has an outer link | The shard cannot tell that from a move out of the subtree without a record of who removed the name |
@@ -27,6 +29,9 @@ The [README](../README.md#known-issues) lists the open bugs with their tests. Th
 | Check | Repair |
 |---|---|
 | The healthy test of the kernel model does not require a repeated change, which only 1 of 12 seeds has | [Two other tests](bugs/weakened-checks.md) require one |
+| `link_count_is_exact_if_a_moved_name_is_counted_…` also passes with `ReceiveEntry` disabled | Not traced |
+| `scripts/check-mutants` and the deliberate bugs of the kernel model run without `unowned_write_back`, unless a seed or test sets it | Run them with `STRIPEFOLD_UNOWNED_WRITE_BACK=1` too |
+| No test checks the cleanup after `SIGTERM` with callers in another PID namespace | A test beside the one with `SIGKILL` |
 
 ## Without a known fix
 
@@ -47,3 +52,5 @@ history without those commits.
 | After a restart with one metadata node down, the median can be a clock that is behind | Known only by reading |
 | A killed process's `write` or `fchmod` takes effect after a silent owner's session has ended | Seen once; the manual allows it |
 | `--publish` fills the holes of a sparse file on a restricted mount and from an overlay | Seen once, and not traced |
+| A cached write is zeroed within microseconds of a reply that lowers the size | Known only by reading; it needs an inode lock that is busy for 250 ms, `SEEK_END` or a direct write |
+| A write within the round trip of a refused `O_TRUNC` open or hole is discarded | Known only by reading; `close` reports it |

@@ -174,6 +174,11 @@ enum OnlineCommand {
 
 impl AdminArguments {
     pub fn run(self) -> Result<()> {
+        // A restore and a repair report their waits and incomplete backups as warnings.
+        let logger =
+            tracing_subscriber::fmt().with_env_filter("stripefold_metadata::recovery=warn");
+        let logger = logger.with_writer(std::io::stderr).log_internal_errors(false);
+        drop(logger.with_ansi(false).without_time().with_target(false).try_init());
         match self.command {
             AdminCommand::Certificate(command) => command.run(&self.cluster),
             // The disputed group can be the controller, so this does not ask for the status.

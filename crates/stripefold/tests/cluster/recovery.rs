@@ -100,6 +100,37 @@ fn restore_and_repair_refuse_paths_on_a_mount() {
     assert_eq!(fs::read_to_string(format!("{mount}/renamed")).unwrap(), "text");
 }
 
+#[test]
+fn restore_names_a_backup_without_its_file_data() {
+    let builder = TestCluster::configure().with_storage_nodes(6).with_mounts(1);
+    let cluster = builder.with_setting("garbage_retention=1s").start();
+    let paths = ["older", "newer"].map(|name| cluster.get_state_directory().join(name));
+    let [older, newer] = paths.each_ref().map(|path| path.to_str().unwrap());
+    let mount = cluster.get_mountpoint(0);
+    run_script(&mount, "head -c 300k /dev/urandom > file");
+    let output = run_stripefold(&cluster, &["admin", "backup", "create", older]);
+    let id = output.split(' ').nth(2).unwrap();
+    fs::remove_file(mount.join("file")).unwrap();
+    let sum_metric = |kind, count, metric| -> f64 {
+        (0..count).map(|index| cluster.read_metric(&format!("{kind}-{index}"), metric)).sum()
+    };
+    wait_until("the purge", || sum_metric("metadata", 3, "stripefold_metadata_inodes") == 3.0);
+    run_stripefold(&cluster, &["admin", "backup", "create", newer]);
+    run_stripefold(&cluster, &["admin", "backup", "release", id]);
+    wait_until("the deletion", || sum_metric("storage", 6, "stripefold_storage_fragments") == 0.0);
+    terminate_process(&cluster, "mount-0");
+    let names = ["metadata-0", "metadata-1", "metadata-2"];
+    cluster.local.kill_processes(&names).unwrap();
+    names.iter().for_each(|name| cluster.destroy_disk(name));
+    start_nodes(&cluster, &names);
+
+    let restore = ["admin", "backup", "restore", newer, "--discard-later-changes"];
+    let output = cluster.create_command(&restore).output().unwrap();
+    let stderr = String::from_utf8_lossy(&output.stderr);
+    assert!(output.status.success(), "{stderr}");
+    assert!(stderr.contains(&format!("backup {id} can lack file data")), "{stderr}");
+}
+
 /// A FIFO stands for any file that becomes unreadable when the shards are cleared.
 #[test]
 fn restore_reads_its_file_only_once() {

@@ -114,7 +114,7 @@ fn restore_names_a_backup_without_its_file_data() {
     let sum_metric = |kind, count, metric| -> f64 {
         (0..count).map(|index| cluster.read_metric(&format!("{kind}-{index}"), metric)).sum()
     };
-    wait_until("the purge", || sum_metric("metadata", 3, "stripefold_metadata_inodes") == 3.0);
+    wait_until("the purge", || sum_metric("metadata", 3, "stripefold_metadata_inodes") == 1.0);
     run_stripefold(&cluster, &["admin", "backup", "create", newer]);
     run_stripefold(&cluster, &["admin", "backup", "release", id]);
     wait_until("the deletion", || sum_metric("storage", 6, "stripefold_storage_fragments") == 0.0);

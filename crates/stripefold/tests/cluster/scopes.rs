@@ -647,7 +647,7 @@ fn known_issue_sometimes_replaced_open_file_with_an_outer_link_stays_usable() {
 }
 
 #[test]
-#[should_panic(expected = "flock: 3: Permission denied")]
+#[should_panic(expected = "./program: Permission denied")]
 fn known_issue_squashing_keeps_the_rights_of_other_users_needs_root() {
     crate::posix::support::require_root();
     let cluster = start_cluster();

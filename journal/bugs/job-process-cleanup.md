@@ -10,20 +10,19 @@ The first fix gave a job without a terminal its own group, and caused two regres
 reached only `COMMAND`, so an interrupted bash job ran on and published.
 
 Independent tests by a model showed the second. After `SIGKILL` of the supervisor, only its direct child died. The caller's process is
-now a subreaper too, and kills the rest. If both were killed at once, as by name, the children of `COMMAND` survived. A shell now waits for the
-end of a pipe from the supervisor, and then kills each process in the job's mount namespace. That costs one process per job.
+now a subreaper too, and kills the rest. If both are killed at once, the children of `COMMAND` survive, as in 0.3.0. A pipe with
+`F_SETSIG` ended them for a while, but it needed the job's own group. A PID namespace would end
+those too, but jobs would then have equal process ids, which tools use for unique names in shared directories.
 
-| Rejected option | Why |
-|---|---|
-| A pipe with `F_SETSIG` | It needs the job's own group |
-| A PID namespace | Jobs would have equal process ids, which tools use for unique names in shared directories |
-| The mount kills the job when its channel closes | A kill by name ends the mount too, and it would send signals with root's rights for any user |
-
-**Open:** a process survives such a kill if it has left the job's mount namespace, or if the shell is killed too.
+A watchdog was built and reverted: a shell that waited for the end of a pipe from the supervisor, and then killed each process in the job's
+mount namespace. An independent test, run by a model, showed that it killed an unrelated process that had used `nsenter --mount`, and missed
+a process whose main thread had exited. Waiting for the end of both processes would only make the first rarer, since a namespace does not
+identify a job's processes. The mount cannot kill the job either: a kill by name ends it too, and it would send signals with root's rights for any user.
 
 Such a survivor, or any process with a descriptor of a finished `--local-writes` job, read the next snapshot's bytes once the mount had
 updated the view. The mount now counts a view's overlays, and `workspace run` releases one only after inotify has reported its end.
 
 Tests: `command_keeps_its_contract_for_root_and_another_user_needs_root`, `open_directory_of_a_finished_job_shows_no_later_snapshot_needs_root`,
-`job_is_a_member_of_the_process_group_of_its_caller`, the three `kill_of_both_processes_ends_…`, and for the open part
-`known_issue_daemon_in_its_own_mount_namespace_survives_a_kill_of_both_processes_needs_root`.
+`killed_supervisor_spares_an_unrelated_process_in_the_namespace_of_its_job_needs_root`,
+`job_is_a_member_of_the_process_group_of_its_caller`, and for the open part `known_issue_daemon_survives_a_kill_of_both_processes` and
+`known_issue_child_of_a_job_survives_a_kill_of_both_processes`.

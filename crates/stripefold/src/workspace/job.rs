@@ -22,7 +22,7 @@ use rustix::thread::CapabilitySet;
 use stripefold_fuse::commands::{CommandChannel, EndJobGuard, StartJobGuard};
 use stripefold_protocol::Name;
 
-use super::processes::{Supervisor, execute_command, print_message, start_watchdog};
+use super::processes::{Supervisor, execute_command};
 use super::{Workspace, get_descriptor_path};
 
 const READY_MESSAGE: &str = "ready";
@@ -31,7 +31,7 @@ const MAX_OPEN_ATTEMPTS: usize = 100;
 
 /// The files as the job sees them. It stays valid after the job's end.
 pub struct JobView {
-    namespace: File,
+    _namespace: File,
     mount_table: File,
     root: OwnedFd,
     workspace: OwnedFd,
@@ -48,7 +48,7 @@ impl JobView {
         };
         let workspace = open_directory("cwd")?;
         Ok(Self {
-            namespace: File::open(process.join("ns/mnt"))?,
+            _namespace: File::open(process.join("ns/mnt"))?,
             mount_table: File::open(process.join("mountinfo"))?,
             root: open_directory("root")?,
             initial_link: get_descriptor_path(&workspace).read_link()?,
@@ -198,19 +198,11 @@ pub fn run_job(
         socket.read_exact(&mut [0])?;
         Ok(execute_command(Command::new(&command[0]).args(&command[1..]).env("PWD", mountpoint)))
     })?;
-    // `wait_for_child` kills the watchdog before this is closed.
-    let mut _watchdog_input = None;
     let mut start_command = || {
         let message = std::io::read_to_string(&socket)?;
         ensure!(!message.is_empty(), "a signal has ended the job before its start");
         ensure!(message == READY_MESSAGE, message);
         let view = JobView::open(job, mountpoint).context("cannot find the job in /proc")?;
-        match view.namespace.try_clone().and_then(start_watchdog) {
-            Ok(input) => _watchdog_input = Some(input),
-            Err(error) => print_message(format_args!(
-                "warning: cannot start /bin/sh, so the job's processes can outlive a SIGKILL: {error}"
-            )),
-        }
         socket.write_all(&[0])?;
         Ok(view)
     };

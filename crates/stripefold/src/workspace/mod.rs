@@ -1,7 +1,7 @@
 //! `stripefold workspace run`.
 //!
 //! The caller's process only forwards signals. Its child, the supervisor, creates and removes the
-//! workspace, and so can do that after a SIGKILL. The job, its watchdog and the publisher are children of that.
+//! workspace, and so can do that after a SIGKILL. The job and the publisher are children of that.
 
 mod copy;
 mod durable;

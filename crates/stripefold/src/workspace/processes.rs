@@ -1,10 +1,9 @@
 //! The supervisor process, its children, and the signals that they get.
 
 use std::cell::Cell;
-use std::fs::File;
-use std::io::{PipeWriter, Write};
+use std::io::Write;
 use std::os::unix::process::CommandExt;
-use std::process::{Command, Stdio};
+use std::process::Command;
 
 use anyhow::{Context, Result};
 use nix::errno::Errno;
@@ -23,18 +22,6 @@ const NOT_EXECUTABLE_STATUS: i32 = 126;
 const NOT_FOUND_STATUS: i32 = 127;
 const FORWARDED_SIGNALS: [Signal; 6] = [SIGHUP, SIGINT, SIGQUIT, SIGTERM, SIGUSR1, SIGUSR2];
 const CHECK_INTERVAL: Timespec = Timespec { tv_sec: 1, tv_nsec: 0 };
-/// Waits for the end of its input, and then kills the processes in the mount namespace that is its
-/// output. It repeats the scan, because a process can fork before it gets the signal.
-const WATCHDOG_SCRIPT: &str = r#"read -r line
-killed=' ' previous=
-while [ "$killed" != "$previous" ]; do
-    previous=$killed
-    for process in /proc/[0-9]*; do
-        id=${process#/proc/}
-        case $killed in *" $id "*) continue; esac
-        [ "$process/ns/mnt" -ef /proc/$$/fd/1 ] && kill -KILL "$id" && killed="$killed$id "
-    done
-done"#;
 
 /// It has its own process group, so that it outlives a SIGKILL of the caller's.
 pub struct Supervisor {
@@ -75,16 +62,6 @@ pub fn execute_command(command: &mut Command) -> i32 {
         std::io::ErrorKind::NotFound => NOT_FOUND_STATUS,
         _ => NOT_EXECUTABLE_STATUS,
     }
-}
-
-/// Starts a child that kills the processes in the mount `namespace` once the result is closed, as by a
-/// SIGKILL of this process. It is a shell, so that killing this program by its name spares it.
-pub fn start_watchdog(namespace: File) -> std::io::Result<PipeWriter> {
-    let (reader, writer) = std::io::pipe()?;
-    let mut command = Command::new("/bin/sh");
-    command.args(["-c", WATCHDOG_SCRIPT, "job-watchdog"]).env_clear().current_dir("/");
-    command.process_group(0).stdin(reader).stdout(namespace).stderr(Stdio::null());
-    command.spawn().map(|_| writer)
 }
 
 /// Returns the status of `child`, as a shell reports it, if that has ended.

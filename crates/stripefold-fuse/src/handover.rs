@@ -281,11 +281,16 @@ impl Resumption {
     }
 }
 
-/// The processes whose working directory is on the file system `device`. Sends no FUSE request.
+/// The processes with a thread whose working directory is on the file system `device`. Sends no FUSE request.
 fn list_processes_on_device(device: (u32, u32)) -> Vec<u32> {
     let find_process = |entry: std::fs::DirEntry| {
         let id = entry.file_name().to_str()?.parse().ok()?;
-        (read_device(&entry.path().join("cwd")).ok()? == device).then_some(id)
+        // The process's own `cwd` is absent once its main thread has exited.
+        let mut threads = std::fs::read_dir(entry.path().join("task")).ok()?.flatten();
+        let is_on_device = |thread: std::fs::DirEntry| {
+            read_device(&thread.path().join("cwd")).is_ok_and(|found| found == device)
+        };
+        threads.any(is_on_device).then_some(id)
     };
     std::fs::read_dir("/proc").into_iter().flatten().flatten().filter_map(find_process).collect()
 }

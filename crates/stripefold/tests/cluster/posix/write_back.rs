@@ -8,7 +8,7 @@ use std::path::PathBuf;
 use std::process::{Output, Stdio};
 
 use super::support::*;
-use crate::harness::{TestCluster, run_command, wait_until};
+use crate::harness::{TestCluster, create_directory, run_command, wait_until};
 
 const METADATA_NODES: [&str; 3] = ["metadata-0", "metadata-1", "metadata-2"];
 
@@ -127,4 +127,35 @@ fn restart_ends_no_fence_under_a_plain_script_needs_linux_6_9() {
 fn known_issue_restart_ends_no_fence_under_a_script_outside_the_mount_needs_linux_6_9() {
     let cluster = &TestCluster::configure().with_setting("session_timeout=10s").start();
     restart_under_script(cluster, "cd /");
+}
+
+#[test]
+fn restart_ends_no_fence_under_a_process_whose_main_thread_has_exited_needs_linux_6_9() {
+    let cluster = &TestCluster::configure().with_setting("session_timeout=10s").start();
+    let prefix = r#"exec python3 -c '
+import ctypes, os, threading, time
+def run_job():
+    while os.path.exists("/proc/self/cwd"): time.sleep(0.01)
+    os.system("echo; read line; cp job/stale result")
+    os._exit(0)
+threading.Thread(target=run_job).start()
+ctypes.CDLL(None).pthread_exit(0)'"#;
+    let message = String::from_utf8(restart_under_script(cluster, prefix).stderr).unwrap();
+    assert!(message.contains("have their working directory on the mount"), "{message}");
+}
+
+#[test]
+#[should_panic(expected = "the job has published without its unlink")]
+fn known_issue_restart_ends_no_fence_under_a_script_in_an_overlay_needs_root_needs_linux_6_9() {
+    require_root();
+    let cluster = &TestCluster::configure().with_setting("session_timeout=10s").start();
+    let layers = create_directory();
+    // The private namespace ends the overlay with the script.
+    let prefix = format!(
+        r#"mkdir lower; cd {:?}; mkdir upper work merged; export root; exec unshare --mount sh -ec '
+        mount -t overlay overlay -o lowerdir=$root/lower,upperdir=upper,workdir=work merged
+        cd merged; echo; read line || true; cp $root/job/stale $root/result'"#,
+        layers.path()
+    );
+    restart_under_script(cluster, &prefix);
 }

@@ -12,7 +12,11 @@ A mount now sums the committed bytes of the open files that it has written witho
 sum. `df` there subtracts it. Links, renames and clones ignore it, since a link of such a file would count it twice. The cost is that
 a refusal waits 2 s while the sum is not zero, because the kernel reports a last `close` late.
 
-**Open:** other mounts do not see the sum, and a file that is not written after it has lost its name is not in it.
+An independent test, run by a model, then fitted 30 MiB under a quota of 8 MiB with `open`, `unlink` and one `write` per file. An open file
+learned its link count only from its next commit. A write below a quota now looks it up in the mount's cache.
+
+**Open:** other mounts do not see the sum. A file is not in it until a write after the mount has learned that it has no name, which takes a
+commit or a `stat` if another mount has removed the name.
 
 | Option | Why it was not built |
 |---|---|
@@ -21,7 +25,8 @@ a refusal waits 2 s while the sum is not zero, because the kernel reports a last
 | Let the mount hold credit for it | Other mounts would get `EDQUOT` after `request_timeout`, while `df` and `quota show` report room |
 
 Tests: `open_file_without_a_name_stays_within_its_quota`, `open_file_without_a_name_leaves_no_room_for_another_file_until_its_close`,
-`holes_of_an_open_file_without_a_name_are_filled_only_up_to_its_quota`, and for the open part
+`holes_of_an_open_file_without_a_name_are_filled_only_up_to_its_quota`, `single_write_after_an_unlink_leaves_no_room_for_another_file`, and for the open part
+`known_issue_single_write_after_an_unlink_by_another_mount_leaves_no_room_for_another_file` and
 `known_issue_open_file_without_a_name_leaves_no_room_for_another_mount`.
 
 ## The last file of a clone

@@ -65,7 +65,13 @@ impl File {
         if quotas.is_empty() {
             return Ok(QuotaCharge::default());
         }
-        let (inode, metadata) = (self.get_overlaid_inode().0, &self.context.metadata);
+        let metadata = &self.context.metadata;
+        // The removal of the last name updates only the cache, and this can be the last write.
+        let has_name = self.state.lock().inode.link_count > 0;
+        if has_name && let Some(inode) = metadata.find_unnamed_inode(self.id) {
+            self.state.lock().adopt_inode(&inode);
+        }
+        let inode = self.get_overlaid_inode().0;
         let start = offset.unwrap_or(inode.size);
         let overlap = inode.size.saturating_sub(start).min(length);
         let compute_growth = |hole_bytes| Usage::from_bytes(length - overlap + hole_bytes);

@@ -171,6 +171,14 @@ impl Metadata {
         Ok(stale_inode)
     }
 
+    /// The last known state of `id`, even without a valid lease, if its link count is 0.
+    pub fn find_unnamed_inode(self: &Arc<Self>, id: InodeId) -> Option<Arc<Inode>> {
+        let inode = self.access_cache(id.get_shard(), |cache| {
+            cache.find_inode(id).or_else(|| cache.find_stale_inode(id))
+        });
+        inode.filter(|inode| inode.link_count == 0)
+    }
+
     /// The quotas above all names of `inode`.
     pub async fn list_inode_quotas(self: &Arc<Self>, inode: &Inode) -> Result<QuotaList> {
         if inode.kind == FileKind::Directory {

@@ -1,7 +1,7 @@
 //! Quotas under concurrent writers, write leases, renames and failovers.
 
 use stripefold_client::FileHandle;
-use stripefold_protocol::metadata::{AttributeChanges, NewInode, RenameMode};
+use stripefold_protocol::metadata::{AttributeChanges, NewInode, OwnershipChange, RenameMode};
 use stripefold_protocol::timing::MAX_USAGE_DELAY;
 use stripefold_protocol::usage::Usage;
 use stripefold_protocol::{Errno, Error, Result, UserCredentials};
@@ -429,6 +429,45 @@ fn known_issue_open_file_without_a_name_leaves_no_room_for_another_mount() {
         let (directory, ..) = fill_quota_without_a_name(scenario).await;
         let result = b.write_file(&create_location(directory, "named"), &BLOCK).await;
         assert_eq!(result, Err(EXCEEDED), "the files exceed the quota");
+    });
+}
+
+/// Fills a quota with one write to an open file whose name `remover` has removed, and writes another file.
+async fn check_single_write_after_unlink(
+    scenario: &Scenario,
+    remover: &SimulatedMount,
+    is_owned: bool,
+) {
+    let a = &scenario.a;
+    let directory = make_limited_directory(a, ROOT, build_block_limit(1)).await;
+    if is_owned {
+        a.client.change_ownership(directory, OwnershipChange::Own).await.unwrap();
+    }
+    let location = create_location(directory, "temporary");
+    let file = a.create_file(&location).await.unwrap();
+    a.client.fsync(file.handle).await.unwrap();
+    remover.client.unlink(directory, &location.1).await.unwrap();
+    a.client.append(file.handle, &BLOCK).await.unwrap();
+    a.client.fsync(file.handle).await.unwrap();
+    scenario.sleep(3 * MAX_USAGE_DELAY).await;
+    let result = a.write_file(&create_location(directory, "named"), &BLOCK).await;
+    assert_eq!(result, Err(EXCEEDED), "the files exceed the quota");
+}
+
+#[test]
+fn single_write_after_an_unlink_leaves_no_room_for_another_file() {
+    for is_owned in [false, true] {
+        run_default_scenario(async |scenario @ Scenario { a, .. }| {
+            check_single_write_after_unlink(scenario, a, is_owned).await;
+        });
+    }
+}
+
+#[test]
+#[should_panic(expected = "the files exceed the quota")]
+fn known_issue_single_write_after_an_unlink_by_another_mount_leaves_no_room_for_another_file() {
+    run_default_scenario(async |scenario @ Scenario { b, .. }| {
+        check_single_write_after_unlink(scenario, b, false).await;
     });
 }
 

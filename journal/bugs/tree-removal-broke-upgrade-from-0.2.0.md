@@ -7,6 +7,7 @@
 needed no check of the version while only the marks of version 3 caused it. Then each directory from before the marks caused it too.
 
 **Fix.** The variant is sent only once version 3 is active. Until then a mount waits for the deletion of each removed tree, so link counts
-stay exact. That wait is the cost.
+stay exact. That wait is the cost. The shards cannot tell one tree's deletion from another's then, so even the removal of an empty directory
+waits until no shard has any deletion pending. An independent test, run by a model, showed that beside jobs that kept removing clones.
 
 **Tests.** `removal_before_version_3_logs_no_finding_and_gives_exact_link_counts`. The test of the upgrade from a previous binary now removes trees.

@@ -214,7 +214,7 @@ impl Clones {
                     self.permit_state(&tree);
                     let location = locate_path(mount, tree.root, path).await?;
                     mount.remove_tree(&location, &UserCredentials::ROOT).await?;
-                    // The removal itself does not wait before version 3.
+                    // The removal itself can return before the deletion, and ignores other trees.
                     wait_for_removals(mount.client.get_cluster()).await?
                 }
                 _ => self.move_to_other_tree(mount, &mut tree, path).await?,

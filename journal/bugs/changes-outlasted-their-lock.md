@@ -25,8 +25,8 @@ An independent test of this fix, run by a model, found these faults in it:
 | An unrelated killed writer delayed a free, cached lock by 19 s | Within a mount, a lock waits only if it was held at the kill | `killed_caller_delays_only_the_local_locks_that_were_held_at_its_death` |
 
 **What remains.** Locks wait for a killed command only from the close of its directory, and for at most `request_timeout`. A command that waits in the executor's queue has no deadline. It precedes the next holder's changes in that shard, but
-not its reads. The margin is `session_timeout` minus `lease_term`, so it is missing if those are close, and after an eviction:
-`known_issue_rename_takes_no_effect_after_an_eviction_has_freed_its_lock`. Left to try: keep an evicted session's locks for that delay.
+not its reads. The margin is `session_timeout` minus `lease_term`, so it is missing if those are close. An eviction has
+[its own fix](eviction-freed-locks-too-early.md).
 
 **Cost.** After a rename or copy with an unknown outcome, a mount's locks wait 22.5 s. The return of a lock waits for the calls of all killed processes of its mount.
 

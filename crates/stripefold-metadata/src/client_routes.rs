@@ -1,11 +1,9 @@
 //! The request handlers that list and evict clients.
 
-use futures::TryFutureExt;
 use stripefold_protocol::InodeId;
 use stripefold_protocol::clients::*;
 
 use crate::routes::Routes;
-use crate::state::Command;
 
 pub fn add_client_routes(routes: &mut Routes<'_>) {
     routes.add(
@@ -16,7 +14,14 @@ pub fn add_client_routes(routes: &mut Routes<'_>) {
         |request: &EvictClient| request.shard,
         |leader, peer, EvictClient { shard, client }| {
             tracing::info!(%shard, %client, ?peer, "evicting a client");
-            leader.propose(Command::EvictClient(client)).map_ok(drop)
+            leader.evict_client(client)
+        },
+    );
+    routes.add(
+        |request: &PrepareEviction| request.shard,
+        |leader, peer, PrepareEviction { shard, client }| {
+            tracing::info!(%shard, %client, ?peer, "fencing a client");
+            leader.prepare_eviction(client)
         },
     );
     routes.add(

@@ -102,6 +102,15 @@ pub struct EvictClient {
 }
 define_request!(681, EvictClient => (), Role::ADMIN);
 
+/// Like [`EvictClient`], but the locks last until `session_timeout`. Returns once no change that
+/// `shard` has accepted from the client can still take effect. Needs version 4.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct PrepareEviction {
+    pub shard: ShardId,
+    pub client: ClientId,
+}
+define_request!(3101, PrepareEviction => (), Role::ADMIN);
+
 /// Why a mount refuses all calls.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
 pub enum FenceReason {

@@ -15,7 +15,7 @@ use stripefold_protocol::timing::Tunable;
 use stripefold_protocol::{ClientId, Error, InodeId, Name, Result, SessionId};
 
 use super::Leader;
-use crate::state::find_covering_directory;
+use crate::state::{Command, find_covering_directory};
 
 const MAX_CONCURRENT_SAMPLE_COUNT: usize = 8;
 const MAX_SAMPLED_DIRECTORY_COUNT: usize = 65_536;
@@ -61,6 +61,25 @@ impl LoadSamples {
 pub type FenceReports = BTreeMap<ClientId, (Instant, ReportFence)>;
 
 impl Leader {
+    pub async fn prepare_eviction(self: Arc<Self>, client: ClientId) -> Result<()> {
+        self.propose(Command::PrepareEviction(client)).await?;
+        // An expired session has no record of its client.
+        for number in self.read(|reader| reader.state.list_orphaned_transactions()) {
+            drop(self.drive_transaction(number).await);
+        }
+        if self.is_current() { Ok(()) } else { Err(self.create_not_leader_error()) }
+    }
+
+    pub async fn evict_client(self: Arc<Self>, client: ClientId) -> Result<()> {
+        // One log entry releases a limited number of locks.
+        loop {
+            self.propose(Command::EvictClient(client)).await?;
+            if !self.read(|reader| reader.state.has_client_locks(client)) {
+                return Ok(());
+            }
+        }
+    }
+
     pub fn record_fence(&self, report: ReportFence) -> Result<()> {
         report.client.check_lengths()?;
         let term = self.cluster.get_settings().get_effective_lease_term();

@@ -154,7 +154,7 @@ impl Pass<'_> {
                 self.recalls.add_recall(self.term, grant, is_waiting.then_some(demand))
             });
             // A silent client can hold any lock of its grant.
-            let is_silent = self.state.get_session(holder).is_ok_and(|holder| holder.is_lapsed);
+            let is_silent = self.state.sessions.get(&holder).is_some_and(|holder| holder.is_lapsed);
             if self.recalls.is_pending(holder, id) && !is_silent {
                 is_pending = true;
             } else {

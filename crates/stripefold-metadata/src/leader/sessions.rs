@@ -508,8 +508,8 @@ impl Leader {
             self.cluster.get_settings().get_effective_lease_term(),
         );
         timers.idle_renewal_interval = idle_interval;
-        let mut lock_counts = state.count_locked_files();
-        lock_counts.extend(state.owned_trees.values().map(|owner| (owner.session, 1)));
+        let lock_counts = state.count_locked_files();
+        let owners = BTreeSet::from_iter(state.owned_trees.values().map(|owner| owner.session));
         for (&session, record) in state.sessions.iter() {
             let Ok(timer) = timers.get_timer(state, session, now) else { continue };
             timer.deadlines.retain(|revocation, _| state.leases.is_pending(session, *revocation));
@@ -520,11 +520,16 @@ impl Leader {
                 timer.renewed_at = (timer.renewed_at + stall).min(now);
             }
             timer.contact_time = (timer.contact_time + stall).min(now);
-            timer.has_locks = lock_counts.get(&session) > Some(&0);
+            let has_file_locks = lock_counts.get(&session) > Some(&0);
+            timer.has_locks = has_file_locks || owners.contains(&session);
             if is_version_4_active {
                 silences.extend(timer.update_logged_silence(now).map(|silence| (session, silence)));
             }
             let expiry_time = match (record.is_evicted, timer.has_locks) {
+                // Another shard can have missed the eviction.
+                (true, _) if has_file_locks && state.is_client_evicted(session) => {
+                    timer.get_timeout_end()
+                }
                 (true, _) => timer.get_term_end(),
                 (false, true) => timer.get_timeout_end(),
                 // The client can have opened a file just before its next renewal was due.

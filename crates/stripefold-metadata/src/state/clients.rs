@@ -4,15 +4,38 @@ use stripefold_protocol::clients::BlockerKind;
 use stripefold_protocol::{ClientId, InodeId, Name, Result, SessionId};
 
 use super::keys::{Prefix, build_key};
-use super::{Applier, Reader};
+use super::{Applier, Reader, ShardState};
 
 /// The oldest eviction is forgotten beyond this count.
 const MAX_EVICTED_CLIENT_COUNT: usize = 16_384;
 const MAX_SEARCHED_ENTRY_COUNT: usize = 16_384;
 
+impl ShardState {
+    pub fn is_client_evicted(&self, session: SessionId) -> bool {
+        let client = self.session_clients.get(&session);
+        client.is_some_and(|client| self.evicted_clients.contains_key(&client.id))
+    }
+
+    pub fn has_client_locks(&self, client: ClientId) -> bool {
+        let lock_counts = self.count_locked_files();
+        self.list_client_sessions(client).iter().any(|id| lock_counts.get(id) > Some(&0))
+    }
+
+    fn list_client_sessions(&self, client: ClientId) -> Vec<SessionId> {
+        self.session_clients.find_keys(|_, identity| identity.id == client)
+    }
+}
+
 impl Applier<'_> {
-    /// The sessions keep their leases, because the client can use them until its term ends (I7).
     pub(super) fn evict_client(&mut self, client: ClientId) {
+        self.fence_client(client);
+        for id in self.state.list_client_sessions(client) {
+            self.release_session_locks(id, false);
+        }
+    }
+
+    /// The sessions keep their leases, because the client can use them until its term ends (I7).
+    pub(super) fn fence_client(&mut self, client: ClientId) {
         let evicted_clients = &mut self.state.evicted_clients;
         evicted_clients.insert(self.store, client, self.index);
         if evicted_clients.len() > MAX_EVICTED_CLIENT_COUNT
@@ -20,11 +43,10 @@ impl Applier<'_> {
         {
             evicted_clients.remove(self.store, oldest);
         }
-        for id in self.state.session_clients.find_keys(|_, identity| identity.id == client) {
+        for id in self.state.list_client_sessions(client) {
             if let Ok(mut session) = self.state.get_session(id) {
                 session.is_evicted = true;
                 self.state.sessions.insert(self.store, id, session);
-                self.release_session_locks(id, false);
                 self.events.notified_sessions.push(id);
             }
         }

@@ -443,6 +443,7 @@ impl<'a> Applier<'a> {
             Command::OpenSession { owner, timeouts, client } => {
                 self.open_session(owner, timeouts, client)?
             }
+            Command::PrepareEviction(client) => self.fence_client(client),
             Command::EvictClient(client) => self.evict_client(client),
             Command::CloseSession { session } => self.close_session(session, false)?,
             Command::ExpireSession { session, should_keep_locks } => {

@@ -25,7 +25,7 @@ pub struct Session {
     pub timeouts: SessionTimeouts,
     #[serde(default)]
     pub(super) log: super::log::LogState,
-    /// The session accepts no request, and remains only until its lease term has ended.
+    /// The session accepts no request, and remains only until its lease term and its locks have ended.
     #[serde(default)]
     pub is_evicted: bool,
 }
@@ -125,7 +125,10 @@ impl Applier<'_> {
     }
 
     pub(super) fn set_lapsed(&mut self, id: SessionId, is_lapsed: bool) -> Result<()> {
-        let session = Session { is_lapsed, ..self.state.get_session(id)? };
+        // An evicted session with locks outlasts its term.
+        let session =
+            self.state.sessions.get(&id).filter(|session| is_lapsed || !session.is_evicted);
+        let session = Session { is_lapsed, ..*session.ok_or(Error::SessionExpired)? };
         self.state.sessions.insert(self.store, id, session);
         Ok(())
     }

@@ -71,6 +71,13 @@ impl Transaction {
 }
 
 impl ShardState {
+    /// The numbers of the transactions whose session has ended or is evicted.
+    pub fn list_orphaned_transactions(&self) -> Vec<u64> {
+        self.transactions.find_keys(|_, transaction| {
+            transaction.origin.is_some_and(|(session, _)| self.get_session(session).is_err())
+        })
+    }
+
     pub fn get_oldest_transaction_number(&self) -> u64 {
         self.transactions.keys().next().copied().unwrap_or(self.header.next_transaction_number)
     }

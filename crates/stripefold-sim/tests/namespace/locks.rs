@@ -600,8 +600,7 @@ fn rename_takes_no_effect_after_the_shutdown_of_its_mount_has_freed_its_lock() {
 }
 
 #[test]
-#[should_panic(expected = "the rename has outlasted the eviction")]
-fn known_issue_rename_takes_no_effect_after_an_eviction_has_freed_its_lock() {
+fn rename_takes_no_effect_after_an_eviction_has_freed_its_lock() {
     let is_late = is_rename_late(async |Scenario { cluster, a, .. }| {
         let inspector = evictions::create_inspector(cluster);
         let eviction = inspector.evict_client(a.client.get_id());
@@ -609,4 +608,55 @@ fn known_issue_rename_takes_no_effect_after_an_eviction_has_freed_its_lock() {
         drop(a.client.get_runtime().run_with_timeout(PROPAGATION_DELAY, eviction).await);
     });
     assert!(!is_late, "the rename has outlasted the eviction");
+}
+
+#[test]
+fn eviction_frees_a_lock_only_after_the_running_rename() {
+    run_with_failure_domains(Duration::from_secs(120), async |scenario, domains| {
+        let Scenario { cluster, a, b } = scenario;
+        let [source, target] = domains.each_ref().map(|d| create_location(d.directory, "file"));
+        let (holder, successor) = open_on_both(scenario).await;
+        set_lock(a, &holder, LockClass::Flock, LockMode::Exclusive).await.unwrap();
+        a.write_file(&source, b"").await.unwrap();
+        // Each shard answers the operator, but the rename's step is not delivered.
+        let network = cluster.get_world().get_network();
+        let coordinator = cluster.find_leader(domains[0].directory.get_shard()).unwrap();
+        let map = cluster.get_admin().get_map();
+        let target_ids = map.get_replicas(domains[1].directory.get_shard().into());
+        let mut nodes = cluster.get_nodes(NodeKind::Metadata);
+        nodes.retain(|node| target_ids.contains(&cluster.find_node_id(node).unwrap()));
+        nodes.iter().for_each(|node| network.block_link(&coordinator.machine, &node.machine));
+        start_blocked_call(a, a.rename(&source, &target, RenameMode::Replace)).await;
+        let unblock_links = async {
+            scenario.sleep(2 * LEASE_TERM).await;
+            nodes.iter().for_each(|node| network.unblock_link(&coordinator.machine, &node.machine));
+        };
+        let read_under_lock = async {
+            let inspector = evictions::create_inspector(cluster);
+            assert_eq!(inspector.evict_client(a.client.get_id()).await, []);
+            let lock = create_lock(&successor, LockClass::Flock, LockMode::Exclusive);
+            b.client.set_lock(successor.handle, lock).await.unwrap();
+            b.lookup(&target).await.unwrap()
+        };
+        let (entry, ()) = futures::join!(read_under_lock, unblock_links);
+        scenario.sleep(AFTER_SESSION_TIMEOUT).await;
+        assert_eq!(b.lookup(&target).await.unwrap(), entry);
+    });
+}
+
+#[test]
+fn eviction_frees_no_lock_until_all_shards_have_confirmed_it() {
+    run_with_failure_domains(Duration::from_secs(30), async |scenario, [_, failing]| {
+        let Scenario { cluster, a, b } = scenario;
+        let (holder, successor) = open_on_both(scenario).await;
+        set_lock(a, &holder, LockClass::Flock, LockMode::Exclusive).await.unwrap();
+        failing.kill_nodes();
+        let inspector = stripefold_client::Inspector::new(cluster.get_admin(), PROPAGATION_DELAY);
+        assert_ne!(inspector.evict_client(a.client.get_id()).await, []);
+        let lock = create_lock(&successor, LockClass::Flock, LockMode::Exclusive);
+        assert_eq!(b.client.set_lock(successor.handle, lock).await, Err(Errno::WouldBlock.into()));
+        failing.start_nodes();
+        assert_eq!(evictions::create_inspector(cluster).evict_client(a.client.get_id()).await, []);
+        b.client.set_lock(successor.handle, lock).await.unwrap();
+    });
 }

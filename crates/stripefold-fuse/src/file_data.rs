@@ -112,6 +112,11 @@ impl Adapter {
         }
         let flags =
             self.choose_open_flags(open_flags, reply.is_page_cache_current && can_keep_pages);
+        if open_flags.acc_mode() == OpenAccMode::O_RDWR
+            && flags.contains(FopenFlags::FOPEN_DIRECT_IO)
+        {
+            self.client.record_direct_handle(reply.handle)?;
+        }
         Ok(OpenedFile { handle: reply.handle, flags })
     }
 
@@ -216,7 +221,7 @@ impl Adapter {
             self.announce_growth(inode).await;
         } else if !request.is_direct()
             && !request.is_write_back()
-            && (direct_change.is_some() || self.client.has_excess_bytes(inode, &range))
+            && (direct_change.is_some() || self.client.has_excess_bytes(inode, range.end))
         {
             self.announce_cached_growth(inode).await;
         }

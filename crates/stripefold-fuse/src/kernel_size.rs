@@ -442,7 +442,7 @@ impl Adapter {
             let should_set_times = self.client.is_open_for_writing(inode)
                 && matches!(previous_result, None | Some(Some(true)));
             let is_required =
-                !self.client.is_mappable(inode) || previous_result == Some(Some(false));
+                !self.client.can_have_cached_writes(inode) || previous_result == Some(Some(false));
             let should_send_getattr = self.access_size(inode, |kernel| {
                 let lowering = &mut kernel.lowering;
                 lowering.can_use_getattr = is_required

@@ -13,6 +13,7 @@ use stripefold_protocol::timing::Tunable;
 use stripefold_protocol::{InodeId, Result};
 
 use super::Client;
+use super::overtaken_appends::RecentWriteBacks;
 
 /// A notification that has raised the size can wait for a page whose write-back the truncation suspends.
 const SIZE_LOCK_TIMEOUT: Tunable = Tunable::from_secs(1);
@@ -36,6 +37,7 @@ pub(super) struct Padding {
     last_loaded_start: AtomicU64,
     /// No reader holds one of this many pages any more.
     released_page_count: AtomicU64,
+    pub recent_write_backs: Mutex<RecentWriteBacks>,
 }
 
 impl Padding {
@@ -71,6 +73,7 @@ impl Padding {
     /// A reply tells the kernel that the file ends at `size`.
     pub fn record_max_size(&self, size: u64) {
         self.start.fetch_min(size, SeqCst);
+        self.recent_write_backs.lock().record_max_size(size);
     }
 
     /// The kernel knows that the file has at least `size` bytes.
@@ -80,6 +83,7 @@ impl Padding {
 
     pub fn record_truncation(&self, size: u64) {
         self.start.store(size, SeqCst);
+        self.recent_write_backs.lock().record_max_size(size);
     }
 
     /// Runs `truncation`, which sets `size`.
@@ -174,8 +178,8 @@ impl Client {
         let Some(open) = self.0.open_inodes.find(inode) else { return Ok(true) };
         let (padding, _size_lock) = (&open.padding, open.padding.size_lock.lock().await);
         let Some(growth) = self.find_growth(inode) else { return Ok(true) };
-        open.mappings.recent_write_backs.lock().record_growth(growth.start);
         let size = growth.end.min(max_size);
+        padding.recent_write_backs.lock().record_growth(&(growth.start..size));
         // The file can have shrunk and grown again.
         let has_padding = || {
             padding.load_count.load(SeqCst) > load_count

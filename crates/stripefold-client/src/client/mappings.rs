@@ -17,7 +17,6 @@ use tokio::sync::RwLock;
 use super::Client;
 use super::files::{OpenHandle, OpenInode};
 use super::growth::Padding;
-use super::overtaken_appends::RecentWriteBacks;
 use crate::FileHandle;
 use crate::data::{BaseContent, WriteBase};
 
@@ -53,11 +52,12 @@ pub(super) struct Mappings {
     /// The bytes that each load has put beyond the kernel's size, until their pages are dropped. A
     /// write-back zeroes them in the page, and a cached append overwrites them.
     excess_ranges: Mutex<Vec<(u64, Range<u64>)>>,
-    pub recent_write_backs: Mutex<RecentWriteBacks>,
     /// Those since the last cached write whose pages the kernel can still have.
     recent_loads: Mutex<Vec<PageLoad>>,
     /// Each handle that allows a writable mapping, with the thread that has opened it.
     pub threads: Mutex<Vec<(FileHandle, u32)>>,
+    /// Those of `handle_count` whose writes bypass the kernel's pages. It can include released ones.
+    direct_handles: Mutex<Vec<FileHandle>>,
     /// Orders the changes and the loads.
     next_id: AtomicU64,
 }
@@ -118,9 +118,9 @@ impl Mappings {
             ordering: RwLock::default(),
             stale_ranges: Mutex::default(),
             excess_ranges: Mutex::default(),
-            recent_write_backs: Mutex::default(),
             recent_loads: Mutex::default(),
             threads: Mutex::default(),
+            direct_handles: Mutex::default(),
             next_id: AtomicU64::new(0),
         }
     }
@@ -273,6 +273,26 @@ impl Client {
         self.0.open_inodes.find(inode).is_some_and(|open| open.mappings.is_mappable())
     }
 
+    /// Call after [`Self::allow_mapping`] if the writes of `handle` bypass the kernel's pages.
+    pub fn record_direct_handle(&self, handle: FileHandle) -> Result<()> {
+        let open = self.0.file_handles.get(handle.0)?;
+        let mut handles = open.inode.mappings.direct_handles.lock();
+        handles.retain(|other| self.0.file_handles.get(other.0).is_ok());
+        handles.push(handle);
+        Ok(())
+    }
+
+    /// True if a handle of `inode` can write through the kernel's pages.
+    pub fn can_have_cached_writes(&self, inode: InodeId) -> bool {
+        self.0.open_inodes.find(inode).is_some_and(|open| {
+            // In this order, a concurrent open or release can only make the result true.
+            let mut handles = open.mappings.direct_handles.lock();
+            let mappable_count = open.mappings.handle_count.load(SeqCst);
+            handles.retain(|handle| self.0.file_handles.get(handle.0).is_ok());
+            mappable_count > handles.len()
+        })
+    }
+
     /// The open files that a handle allows to be mapped writably.
     pub fn list_mappable_files(&self) -> Vec<InodeId> {
         let inodes = self.0.open_inodes.list_all();
@@ -391,9 +411,7 @@ impl Client {
         if self.has_mapped_pages(open.inode.id) {
             open.inode.mappings.record_pages(offset.saturating_add(data.len() as u64));
         }
-        let now = self.get_runtime().now();
-        let runs =
-            open.inode.mappings.recent_write_backs.lock().list_replaced_runs(now, offset, data);
+        let runs = open.inode.padding.recent_write_backs.lock().list_replaced_runs(offset, data);
         for (offset, bytes) in runs {
             // A truncation has removed the others.
             if Some(offset + bytes.len() as u64) <= self.find_open_size(open.inode.id) {
@@ -447,9 +465,8 @@ impl Client {
             for (part, base) in bases.list_bases(inode.id, min_version, start, bytes.len()) {
                 let (part_start, bytes) = (start + part.start as u64, &bytes[part]);
                 if let BaseContent::Bytes(base) = &base.content {
-                    let (now, recent) =
-                        (self.get_runtime().now(), &inode.mappings.recent_write_backs);
-                    recent.lock().record_write_back(now, part_start, base, bytes);
+                    let recent = &inode.padding.recent_write_backs;
+                    recent.lock().record_write_back(part_start, base, bytes);
                 }
                 let mut base = WriteBase { claim: Some(claim.clone()), ..base };
                 let mut index = 0;
@@ -500,11 +517,12 @@ impl Client {
         Ok(())
     }
 
-    /// True if bytes of `id` in `range` were loaded beyond the kernel's size.
-    pub fn has_excess_bytes(&self, id: InodeId, range: &Range<u64>) -> bool {
+    /// True if bytes of `id` below `end` were loaded beyond the kernel's size. A write up to `end` exposes
+    /// all of them.
+    pub fn has_excess_bytes(&self, id: InodeId, end: u64) -> bool {
         self.0.open_inodes.find(id).is_some_and(|inode| {
             let ranges = inode.mappings.excess_ranges.lock();
-            ranges.iter().any(|(_, excess)| are_overlapping(excess, range))
+            ranges.iter().any(|(_, excess)| excess.start < end)
         })
     }
 
@@ -512,7 +530,7 @@ impl Client {
     pub fn confirm_cached_write(&self, id: InodeId, range: &Range<u64>) {
         if let Some(inode) = self.0.open_inodes.find(id) {
             remove_range(&mut inode.mappings.excess_ranges.lock(), range);
-            inode.mappings.recent_write_backs.lock().record_cached_write(range);
+            inode.padding.recent_write_backs.lock().record_cached_write(range);
         }
     }
 

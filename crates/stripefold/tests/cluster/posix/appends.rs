@@ -253,3 +253,83 @@ fn write_back_of_the_last_page_keeps_the_cached_appends_of_two_mounts() {
         file
     });
 }
+
+fn append_and_close(path: &Path, data: &[u8]) {
+    let mut file = File::options().append(true).open(path).unwrap();
+    file.write_all(data).unwrap();
+    close_file(file).unwrap();
+}
+
+fn append_through_pages(file: &File, data: &[u8]) {
+    let length = rustix::io::pwritev2(file, &[IoSlice::new(data)], 0, ReadWriteFlags::APPEND);
+    assert_eq!(length, Ok(data.len()));
+}
+
+#[test]
+fn cached_append_after_a_truncation_keeps_the_append_of_another_mount() {
+    let cluster = TestCluster::start();
+    for index in 0..6 {
+        let paths = cluster.get_mounts().map(|mount| mount.join(index.to_string()));
+        save_file(&paths[0], b"log,").unwrap();
+        let file = open_read_write(&paths[0]);
+        let mapping = SharedMapping::new(&file, 4096, true).unwrap();
+        append_and_close(&paths[1], b"1 todo,");
+        assert_eq!(file.read_at(&mut [0; 100], 0).unwrap(), 11);
+        mapping.store_bytes(6, b"done");
+        mapping.sync_pages().unwrap();
+        let truncated_file = open_read_write(&paths[index % 2]);
+        truncated_file.set_len(4).and_then(|()| truncated_file.sync_all()).unwrap();
+        assert_eq!(file.read_at(&mut [0; 100], 0).unwrap(), 4);
+        append_and_close(&paths[1], b"2 fail,");
+        assert_eq!(mapping.load_bytes(0, 4), b"log,");
+        append_through_pages(&file, b"3 done,");
+        file.sync_all().unwrap();
+        assert_eq!(fs::read_to_string(&paths[1]).unwrap(), "log,2 fail,3 done,");
+    }
+}
+
+#[test]
+fn stores_to_a_remote_append_are_saved_after_an_extending_write() {
+    let cluster = TestCluster::start();
+    // Other values than zeros are omitted from a write-back only after a cached append.
+    for (index, stored) in [b"\0\0\0\0", b"XXXX"].repeat(3).into_iter().enumerate() {
+        let [a, b] = cluster.get_mounts().map(|mount| mount.join(index.to_string()));
+        save_file(&a, b"he").unwrap();
+        let file = open_read_write(&a);
+        let mapping = SharedMapping::new(&file, 4096, true).unwrap();
+        match stored[0] {
+            0 => file.write_all_at(b"ad", 2).unwrap(),
+            _ => append_through_pages(&file, b"ad"),
+        }
+        file.sync_all().unwrap();
+        append_and_close(&b, b"BBBB");
+        assert_eq!(mapping.load_bytes(0, 4), b"head");
+        file.write_all_at(b"AAAA", 8).unwrap();
+        mapping.store_bytes(4, stored);
+        mapping.sync_pages().unwrap();
+        assert_eq!(fs::read(&b).unwrap(), [&b"head"[..], stored, b"AAAA"].concat());
+    }
+}
+
+#[test]
+fn read_write_appender_does_not_wait_for_a_read_after_remote_truncations() {
+    let cluster = TestCluster::configure().with_setting("request_timeout=60s").start();
+    let [a, b] = cluster.get_mounts().map(|mount| mount.join("log"));
+    save_file(&a, [1; 5000]).unwrap();
+    let appender = File::options().read(true).append(true).open(&a).unwrap();
+    let (reader, remote_file) = (File::open(&a).unwrap(), open_read_write(&b));
+    let access_file = |thread_index, _| {
+        let start = std::time::Instant::now();
+        match thread_index {
+            0 => (&appender).write_all(&[2; 100]).unwrap(),
+            _ => _ = reader.read_at(&mut vec![0; 1 << 16], 0).unwrap(),
+        }
+        assert!(start.elapsed().as_secs() < 50, "the call has waited for request_timeout");
+    };
+    repeat_during(2, access_file, || {
+        for _ in 0..200 {
+            remote_file.set_len(100).unwrap();
+            sleep(Duration::from_millis(10));
+        }
+    });
+}

@@ -221,11 +221,12 @@ fn growth_of_an_unused_last_page_keeps_the_pages_that_a_direct_read_is_filling()
 }
 
 #[test]
-#[should_panic(expected = "the bytes of the read are lost")]
-fn known_issue_ftruncate_keeps_the_pages_that_a_direct_read_is_filling() {
-    read_directly_into_mapping(|_, file| {
-        let size = file.metadata().unwrap().len();
-        [size + 1, size].into_iter().for_each(|size| file.set_len(size).unwrap());
+fn known_issue_sometimes_ftruncate_keeps_the_pages_that_a_direct_read_is_filling() {
+    run_known_issue("the bytes of the read are lost", || {
+        read_directly_into_mapping(|_, file| {
+            let size = file.metadata().unwrap().len();
+            [size + 1, size].into_iter().for_each(|size| file.set_len(size).unwrap());
+        })
     });
 }
 

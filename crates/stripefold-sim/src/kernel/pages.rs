@@ -135,6 +135,8 @@ impl Kernel {
             if !data.is_empty() {
                 let message = file.encode_write(page.offset, &data, WriteFlags::FUSE_WRITE_CACHE);
                 if let Err(error) = kernel.connection.send_message(0, message).1.await {
+                    let is_retryable = error == Errno::WouldBlock.into();
+                    assert!(!is_retryable, "[wrong error] a write-back got EAGAIN");
                     inode.state.lock().write_back_error = Some(error);
                 }
                 inode.invalidate_attributes(TIMES);

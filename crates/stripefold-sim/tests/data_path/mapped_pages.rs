@@ -144,7 +144,12 @@ fn merge_page_of_a_fragmented_file(has_own_commit: bool) {
             other.write(other_handle, 2, &[expected[2]]).await.unwrap();
             other.fsync(other_handle).await.unwrap();
             client.write_back_pages(handle, 0, &page).await.unwrap();
-            client.fsync(handle).await.expect("the page was refused");
+            if let Err(error) = client.fsync(handle).await {
+                assert_eq!(error.to_errno(), Errno::Io);
+                expected[1] = !expected[1];
+                assert!(read_file(client, inode).await.unwrap() == expected);
+                panic!("the page was refused");
+            }
             fixture.assert_content(inode, &expected).await;
         },
     );

@@ -399,6 +399,7 @@ fn known_issue_restore_on_empty_disks_releases_again_the_backups_whose_stripes_a
         erase_metadata_disks(&fixture.metadata);
         fixture.restore_backup(&file).await.unwrap();
         let ids = BTreeSet::from_iter(list_backups(admin).await.unwrap().into_keys());
+        assert!(ids.contains(&oldest_id) && ids.contains(&newest_id));
         assert_eq!(ids, [oldest_id, newest_id].into(), "released backups are listed again");
     });
 }

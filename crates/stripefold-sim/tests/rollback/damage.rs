@@ -107,6 +107,7 @@ fn one_damaged_node_heals_without_an_operator() {
 }
 
 const CONTENT: &[u8] = b"the balance is 0";
+const ENTRY_PREFIX: u8 = 4;
 
 /// Returns files with `CONTENT` in directories of their own, and the leader of the first one.
 async fn write_small_files(fixture: &Fixture) -> (Vec<(Location, InodeId)>, SimulatedNode) {
@@ -197,7 +198,6 @@ fn equal_damage_of_two_replicas_does_not_outvote_the_intact_one() {
 #[test]
 #[should_panic(expected = "the leader has replaced a name that it had lost")]
 fn known_issue_leader_does_not_replicate_the_loss_of_a_record() {
-    const ENTRY_PREFIX: u8 = 4;
     run_scenario(async |fixture| {
         let (files, node) = write_small_files(&fixture).await;
         fixture.writer.client.shut_down().await.unwrap();
@@ -209,5 +209,20 @@ fn known_issue_leader_does_not_replicate_the_loss_of_a_record() {
                 "the leader has replaced a name that it had lost"
             );
         }
+    });
+}
+
+#[test]
+fn damaged_replica_beside_a_lagging_one_heals_without_an_operator() {
+    run_scenario(async |fixture| {
+        let (files, _) = write_small_files(&fixture).await;
+        fixture.metadata[2].machine.kill();
+        fixture.write_files(&fixture.writer, 10..20).await;
+        fixture.metadata[1].machine.kill();
+        fixture.metadata[1].drop_shard_keys(|prefix| prefix == ENTRY_PREFIX);
+        start_nodes(&fixture.metadata[1..]);
+        fixture.world.sleep(REFUSAL_DURATION).await;
+        fixture.check_recovery(0..20).await;
+        check_contents(&fixture, &files, "the damage has reached the other replicas").await;
     });
 }

@@ -146,16 +146,28 @@ fn restore_keeps_an_older_backup_that_has_lost_a_whole_stripe() {
     }
 }
 
+async fn replace_disk(fixture: &Fixture, node: &SimulatedNode) {
+    node.machine.kill();
+    node.machine.get_disk().wipe();
+    node.start();
+    fixture.world.sleep(REFUSAL_DURATION).await;
+    fixture.cluster.wait_until_healthy(RECOVERY_TIMEOUT).await;
+}
+
 #[test]
 fn no_rebuild_waits_for_a_released_backup_that_a_restore_lists_again() {
-    for does_node_return in [false, true] {
+    let cases = [(false, false), (false, true), (true, false), (true, true)];
+    for (has_replaced_disk, does_node_return) in cases {
         run_scenario(async |fixture| {
             let Fixture { world, cluster, writer, .. } = &fixture;
+            if has_replaced_disk {
+                replace_disk(&fixture, &fixture.storage[0]).await;
+            }
             let ((_, nodes), (older_id, _)) =
                 (create_stripe(&fixture).await, fixture.create_backup().await);
             writer.unlink(&create_location(InodeId::ROOT, "large")).await.unwrap();
             world.sleep(3 * REFUSAL_DURATION).await;
-            let (_, file) = fixture.create_backup().await;
+            let (newer_id, file) = fixture.create_backup().await;
             nodes[0].machine.kill();
             release_backup(cluster.get_admin(), older_id).await.unwrap();
             world.sleep(REFUSAL_DURATION).await;
@@ -164,13 +176,11 @@ fn no_rebuild_waits_for_a_released_backup_that_a_restore_lists_again() {
                 nodes[0].start();
             }
             fixture.restore_backup(&file).await.unwrap();
+            assert!(list_backups(cluster.get_admin()).await.unwrap().contains_key(&newer_id));
             fixture.check_clean_repair().await;
             // The rebuild must not wait for the stripe of which `nodes[0]` has the only fragment.
             nodes[0].start();
-            nodes[1].machine.kill();
-            nodes[1].machine.get_disk().wipe();
-            nodes[1].start();
-            world.sleep(REFUSAL_DURATION).await;
+            replace_disk(&fixture, &nodes[1]).await;
             fixture.check_recovery(0..10).await;
         });
     }

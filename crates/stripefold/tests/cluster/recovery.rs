@@ -110,11 +110,14 @@ fn restore_names_a_backup_without_its_file_data() {
     run_script(&mount, "head -c 300k /dev/urandom > file");
     let output = run_stripefold(&cluster, &["admin", "backup", "create", older]);
     let id = output.split(' ').nth(2).unwrap();
-    fs::remove_file(mount.join("file")).unwrap();
     let sum_metric = |kind, count, metric| -> f64 {
         (0..count).map(|index| cluster.read_metric(&format!("{kind}-{index}"), metric)).sum()
     };
-    wait_until("the purge", || sum_metric("metadata", 3, "stripefold_metadata_inodes") == 1.0);
+    let count_inodes = || sum_metric("metadata", 3, "stripefold_metadata_inodes");
+    // The metric lags, so it would show the purge before it has shown the file.
+    wait_until("the metric includes the file", || count_inodes() == 2.0);
+    fs::remove_file(mount.join("file")).unwrap();
+    wait_until("the file is purged", || count_inodes() == 1.0);
     run_stripefold(&cluster, &["admin", "backup", "create", newer]);
     run_stripefold(&cluster, &["admin", "backup", "release", id]);
     wait_until("the deletion", || sum_metric("storage", 6, "stripefold_storage_fragments") == 0.0);

@@ -9,7 +9,7 @@ use std::process::Command;
 use stripefold_protocol::InodeId;
 
 use super::support::*;
-use crate::harness::{EXECUTABLE, TestCluster, run_command, wait_until};
+use crate::harness::{EXECUTABLE, TestCluster, create_directory, run_command, wait_until};
 
 fn open_with_flags(path: &Path, flags: i32) -> File {
     File::options().read(true).custom_flags(flags).open(path).unwrap()
@@ -138,9 +138,30 @@ fn known_issue_cached_former_name_keeps_no_space_of_a_removed_file() {
     // The status lags, so it would show free space before it has shown the files.
     wait_until("the status shows the files", || get_stored_bytes() >= 16 << 20);
     run_script(&a, "cd split; rm new-{1..16}");
+    wait_for_freed_space(&cluster, 0);
+}
+
+#[test]
+#[should_panic(expected = "the removed files keep their space")]
+fn known_issue_cached_former_name_keeps_no_space_of_a_file_with_two_links() {
+    let cluster = start_cluster_with_early_splits();
+    let ([a, b], local) = (cluster.get_mounts(), create_directory());
+    run_script(local.path(), "touch first; ln first second");
+    run_command(
+        Command::new(EXECUTABLE).args(["tree", "import"]).arg(local.path()).arg(a.join("tree")),
+    );
+    // The directory keeps the data of its image, so the file gets data of its own.
+    run_script(&a, "head -c 4M /dev/urandom >> tree/first");
+    wait_until("the status shows the file", || cluster.get_status().stored_bytes >= 4 << 20);
+    fs::remove_file(b.join("tree/first")).unwrap();
+    fs::remove_file(a.join("tree/second")).unwrap();
+    wait_for_freed_space(&cluster, 1 << 20);
+}
+
+fn wait_for_freed_space(cluster: &TestCluster, max_stored_bytes: u64) {
     let is_freed = (0..30).any(|_| {
         std::thread::sleep(std::time::Duration::from_secs(1));
-        get_stored_bytes() == 0
+        cluster.get_status().stored_bytes <= max_stored_bytes
     });
     assert!(is_freed, "the removed files keep their space");
 }

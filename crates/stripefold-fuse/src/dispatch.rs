@@ -7,7 +7,7 @@ use fuser::Request;
 use futures::future::{Either, join, select};
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
-use stripefold_client::RootAccess;
+use stripefold_client::{AbandonedChange, RootAccess};
 use stripefold_coherence::{Change, ChangeOutcome, KernelId};
 use stripefold_protocol::{Errno, Error, InodeId, Name, Result};
 use tokio::sync::watch;
@@ -35,6 +35,9 @@ impl Caller {
 struct PendingRequest {
     is_interrupted: watch::Sender<bool>,
     operation: Option<(Opcode, InodeId)>,
+    /// The caller, if it is visible and the operation can change anything.
+    changing_thread_id: Option<u32>,
+    abandoned_change: Option<AbandonedChange>,
 }
 
 /// The requests that have had to wait, until their replies are written.
@@ -70,8 +73,29 @@ impl PendingRequests {
     }
 
     fn register_call(&self, call: &Call) {
-        self.0.lock().entry(call.caller.request_id).or_default().operation =
-            Some((call.opcode, call.inode));
+        let (Call { caller, opcode, inode, .. }, mut requests) = (call, self.0.lock());
+        let request = requests.entry(caller.request_id).or_default();
+        request.operation = Some((*opcode, *inode));
+        request.changing_thread_id =
+            (opcode.can_change() && caller.is_visible()).then_some(caller.thread_id);
+    }
+}
+
+impl Adapter {
+    /// Does not rely on INTERRUPT, which a killed thread sends only when it next gets a CPU.
+    pub fn abandon_killed_calls(&self) {
+        let requests = &self.pending_requests.0;
+        let callers = Vec::from_iter(requests.lock().iter().filter_map(|(id, request)| {
+            request.abandoned_change.is_none().then_some((*id, request.changing_thread_id?))
+        }));
+        for (request_id, thread_id) in callers {
+            if self.processes.has_fatal_signal(thread_id)
+                && let Some(request) = requests.lock().get_mut(&request_id)
+            {
+                let begin_change = || self.client.begin_abandoned_change(false);
+                request.abandoned_change.get_or_insert_with(begin_change);
+            }
+        }
     }
 }
 

@@ -122,6 +122,10 @@ impl KernelFiles for MountFiles {
         })
     }
 
+    fn abandon_killed_calls(&self) {
+        self.0.upgrade().inspect(|adapter| adapter.abandon_killed_calls());
+    }
+
     fn has_inode(&self, inode: InodeId) -> bool {
         self.0.upgrade().is_some_and(|adapter| {
             let id = adapter.coherence.get_kernel_id(inode);

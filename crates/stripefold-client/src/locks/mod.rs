@@ -40,6 +40,10 @@ pub trait KernelFiles: Send + Sync + 'static {
     /// Completes once the client has received the release of each handle of `inode` whose last
     /// descriptor is closed by now.
     fn wait_for_releases(&self, inode: InodeId) -> BoxFuture<'static, ()>;
+
+    /// Begins an abandoned change for each running call whose thread is killed by now. The owner of a
+    /// lock can die together with a child that works under it, and exit before that child is answered.
+    fn abandon_killed_calls(&self);
 }
 
 pub(crate) struct Locks {
@@ -158,6 +162,7 @@ impl InodeLocks {
     /// Returns true if the caller has to commit the file. Otherwise each lock that another client
     /// can take on the range recalls the grant, which commits it.
     pub fn unlock_range(self: &Arc<Self>, handle: FileHandle, lock: FileLock) -> Result<bool> {
+        self.abandon_killed_calls();
         self.update(|state| {
             let is_split = |held: &HeldLock| {
                 has_same_owner(&held.lock, &lock)
@@ -179,7 +184,16 @@ impl InodeLocks {
 
     /// Releases the locks for which `should_keep` returns false.
     pub fn retain_locks(self: &Arc<Self>, should_keep: impl FnMut(&mut HeldLock) -> bool) {
+        self.abandon_killed_calls();
         self.update(|state| state.held.retain_mut(should_keep));
+    }
+
+    /// Call it before a lock is released.
+    fn abandon_killed_calls(&self) {
+        let is_locked = !self.state.lock().held.is_empty();
+        if is_locked && let Some(kernel) = self.locks.kernel.get() {
+            kernel.abandon_killed_calls();
+        }
     }
 
     /// Call before a write-back of `start..=end` from a shared mapping is accepted.

@@ -4,6 +4,7 @@ use std::fs::{self, File};
 use std::io::{self, Read, Write};
 use std::os::fd::AsRawFd;
 use std::os::unix::fs::FileExt;
+use std::os::unix::process::CommandExt;
 use std::path::Path;
 use std::process::{Command, Stdio};
 use std::thread;
@@ -379,6 +380,40 @@ fn restart_ends_no_fence_under_a_running_job_needs_linux_6_9() {
     assert!(!b.join("result").exists());
     run_command(&mut restart);
     save_file(a.join("done"), "").unwrap();
+}
+
+#[test]
+fn next_holder_sees_the_rename_of_a_child_that_is_killed_with_the_holder() {
+    let cluster = TestCluster::configure().with_setting("request_timeout=10min").start();
+    let mountpoint = cluster.get_mountpoint(0);
+    run_script(&mountpoint, "touch lock; mkdir job; echo -n old > job/result");
+    let mut source = File::create(mountpoint.join("job/source")).unwrap();
+    let lock = open_read_write(mountpoint.join("lock"));
+    let script = "exec flock --close lock bash -c 'echo; read; exec mv job/source job/result'";
+    let mut command = build_shell_command(&mountpoint, script);
+    command.process_group(0).stdin(Stdio::piped()).stdout(Stdio::piped());
+    let mut holder = command.spawn().unwrap();
+    holder.stdout.take().unwrap().read_exact(&mut [0]).unwrap();
+    // A rename first commits its file, which has to wait for the storage nodes.
+    let storage_nodes = Vec::from_iter((0..8).map(|index| format!("storage-{index}")));
+    storage_nodes.iter().for_each(|name| cluster.pause_process(name));
+    source.write_all(&generate_content(0, 1 << 20)).unwrap();
+    drop(holder.stdin.take());
+    let read_length = || mountpoint.join("job/result").metadata().unwrap().len();
+    thread::scope(|scope| {
+        let length = scope.spawn(|| lock.lock().map(|()| read_length()).unwrap());
+        thread::sleep(Duration::from_secs(1));
+        assert!(holder.try_wait().unwrap().is_none(), "the rename has not blocked");
+        // SAFETY: killpg has no memory effects, and the group's leader has not been reaped.
+        assert_eq!(unsafe { libc::killpg(holder.id() as i32, libc::SIGKILL) }, 0);
+        holder.wait().unwrap();
+        thread::sleep(Duration::from_secs(1));
+        storage_nodes.iter().for_each(|name| cluster.resume_process(name));
+        let length = length.join().unwrap();
+        source.sync_all().unwrap();
+        thread::sleep(Duration::from_secs(1));
+        assert_eq!(read_length(), length);
+    });
 }
 
 #[test]

@@ -1,0 +1,21 @@
+# A killed child's rename outlasted its parent's lock
+
+**Found by** an independent test of the core, run by a model.
+
+**Symptom.** `flock --close lock mv …` was killed as a group during a failover. In 4 of 9 rounds the rename then replaced a file that the
+next holder had synced.
+
+**Cause.** Locks [wait for the calls of killed processes](changes-outlasted-their-lock.md), but the mount noticed a kill only 100 ms after the
+INTERRUPT. That suffices if the caller has the lock, because it cannot exit before its reply. Its parent can.
+
+**Fix.** Before a lock is released, the mount checks the thread of each waiting change for a fatal signal.
+
+**Rejected.** A check at the INTERRUPT is too late if the parent gets a CPU first. Waiting for all running changes would delay each lock
+behind unrelated processes.
+
+**Cost.** An unlock reads one file in `/proc` per waiting change. Not measured.
+
+**What remains,** by reading: hidden callers, a child that is killed only after its parent has exited, and a request that the mount has read
+but not yet started.
+
+**Test.** `next_holder_sees_the_rename_of_a_child_that_is_killed_with_the_holder`.

@@ -24,7 +24,7 @@ An independent test of this fix, run by a model, found these faults in it:
 | `restart-mount` forgot a failed rename | It waits for it | None. One in the simulator also passed without the fix, because the next process waited for the shard that was down |
 | An unrelated killed writer delayed a free, cached lock by 19 s | Within a mount, a lock waits only if it was held at the kill | `killed_caller_delays_only_the_local_locks_that_were_held_at_its_death` |
 
-**What remains.** Locks wait for a killed command only from the close of its directory, and for at most `request_timeout`. A command that waits in the executor's queue has no deadline. It precedes the next holder's changes in that shard, but
+**What remains.** Locks wait for a [killed command](killed-command-outlasted-posix-lock.md) for at most `request_timeout`. A command that waits in the executor's queue has no deadline. It precedes the next holder's changes in that shard, but
 not its reads. The margin is `session_timeout` minus `lease_term`, so it is missing if those are close. An eviction has
 [its own fix](eviction-freed-locks-too-early.md).
 

@@ -84,6 +84,7 @@ impl PendingRequests {
 impl Adapter {
     /// Does not rely on INTERRUPT, which a killed thread sends only when it next gets a CPU.
     pub fn abandon_killed_calls(&self) {
+        self.abandon_killed_commands();
         let requests = &self.pending_requests.0;
         let callers = Vec::from_iter(requests.lock().iter().filter_map(|(id, request)| {
             request.abandoned_change.is_none().then_some((*id, request.changing_thread_id?))
@@ -92,7 +93,7 @@ impl Adapter {
             if self.processes.has_fatal_signal(thread_id)
                 && let Some(request) = requests.lock().get_mut(&request_id)
             {
-                let begin_change = || self.client.begin_abandoned_change(false);
+                let begin_change = || self.client.begin_abandoned_change();
                 request.abandoned_change.get_or_insert_with(begin_change);
             }
         }
@@ -268,8 +269,7 @@ impl Call {
                 }
                 None => {
                     let client = &self.adapter.client;
-                    let _change =
-                        self.opcode.can_change().then(|| client.begin_abandoned_change(false));
+                    let _change = self.opcode.can_change().then(|| client.begin_abandoned_change());
                     reply.send_error(Errno::Interrupted);
                     if let (Ok(response), _permit) =
                         stripefold_client::finish_abandoned_call(operation).await

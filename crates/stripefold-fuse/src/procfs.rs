@@ -229,6 +229,16 @@ impl ProcessTable {
             > Some(0)
     }
 
+    /// True from a fatal signal on. A thread that exits drops its memory before it closes its files.
+    pub fn is_terminated(&self, thread_id: ThreadId) -> bool {
+        match self.read_file(thread_id, "status") {
+            Some(status) => {
+                parse_fatal_signals(&status) > Some(0) || find_field(&status, "VmSize:").is_none()
+            }
+            None => self.is_usable && self.host.has_exited(thread_id),
+        }
+    }
+
     pub async fn wait_for_fatal_signal(&self, runtime: &Runtime, thread_id: ThreadId) {
         loop {
             runtime.sleep(SIGNAL_POLL_INTERVAL.get_value()).await;

@@ -3,6 +3,7 @@
 use std::sync::Arc;
 use std::sync::atomic::Ordering::SeqCst;
 
+use stripefold_platform::Instant;
 use stripefold_protocol::metadata::{FileLock, LockClass, LockMode, LockRequestKind};
 use stripefold_protocol::{Errno, Error, InodeId, Result};
 
@@ -29,10 +30,14 @@ impl Client {
         self.0.locks.grant_count.load(SeqCst)
     }
 
-    /// Call before a killed caller is answered, because its exit releases its locks. With `has_exited`
-    /// it can have released them already.
-    pub fn begin_abandoned_change(&self, has_exited: bool) -> AbandonedChange {
-        self.0.metadata.begin_abandoned_change((!has_exited).then(|| self.get_runtime().now()))
+    /// Call before a killed caller is answered, because its exit releases its locks.
+    pub fn begin_abandoned_change(&self) -> AbandonedChange {
+        self.begin_abandoned_command(self.get_runtime().now())
+    }
+
+    /// Like [`Self::begin_abandoned_change`], for the locks that were held at `start_time`.
+    pub fn begin_abandoned_command(&self, start_time: Instant) -> AbandonedChange {
+        self.0.metadata.begin_abandoned_change(Some(start_time))
     }
 
     /// Fails with `WouldBlock` on a conflict.

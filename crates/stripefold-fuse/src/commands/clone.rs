@@ -123,6 +123,8 @@ async fn move_entries_up(context: &CommandContext, root: InodeId, root_name: &Na
             return Ok(client.sync_directory(directory).await?);
         }
         for name in &names {
+            // The locks of a killed caller wait for the end of its command.
+            ensure!(!context.progress.is_closed(), "the caller has closed the channel");
             client.rename(root, name, directory, name, RenameMode::NoReplace).await?;
         }
     }

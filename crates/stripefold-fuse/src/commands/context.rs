@@ -5,8 +5,10 @@ use std::sync::Arc;
 
 use anyhow::Context;
 use bytes::Bytes;
+use futures::channel::oneshot;
 use futures::future::{Either, select};
-use stripefold_client::{Client, DirectoryHandle, RootAccess, WriteWatch};
+use stripefold_client::{AbandonedChange, Client, DirectoryHandle, RootAccess, WriteWatch};
+use stripefold_platform::Instant;
 use stripefold_protocol::{Errno, Inode, InodeId, READ_ACCESS, Result, UserCredentials};
 use tokio::sync::{Mutex, mpsc, watch};
 
@@ -83,13 +85,22 @@ impl CommandContext {
     }
 
     /// Runs a mutating command to its end. If its caller dies, the rest is an abandoned call, for
-    /// which the mount's locks wait for at most the timeout of one mutation.
-    pub(super) async fn finish_command<T>(&self, command: impl Future<Output = T>) -> T {
+    /// which the mount's locks wait for at most the timeout of one mutation. `abandonment` yields if
+    /// an unlock notices the death before the channel is closed.
+    pub(super) async fn finish_command<T>(
+        &self,
+        command: impl Future<Output = T>,
+        start_time: Instant,
+        mut abandonment: oneshot::Receiver<AbandonedChange>,
+    ) -> T {
         let mut command = pin!(command);
-        if let Ok(output) = self.run_until_cancelled(&mut command).await {
-            return output;
-        }
-        let change = self.client.begin_abandoned_change(true);
+        let change = tokio::select! {
+            biased;
+            Ok(change) = &mut abandonment => change,
+            () = self.progress.closed() => self.client.begin_abandoned_command(start_time),
+            output = &mut command => return output,
+        };
+        drop(abandonment);
         let timeout = self.client.get_cluster().get_settings().get_mutation_timeout();
         let mut command = pin!(stripefold_client::finish_abandoned_call(command));
         let result = self.client.get_runtime().run_with_timeout(timeout, &mut command).await;

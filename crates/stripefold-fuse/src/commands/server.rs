@@ -10,9 +10,9 @@ use futures::channel::oneshot;
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
-use stripefold_client::{DirectoryHandle, WriteWatch};
+use stripefold_client::{AbandonedChange, DirectoryHandle, WriteWatch};
 use stripefold_coherence::KernelId;
-use stripefold_platform::BoxFuture;
+use stripefold_platform::{BoxFuture, Instant};
 use stripefold_protocol::{
     Capability, Errno, Error, InodeId, Result, UserCredentials, decode, encode,
 };
@@ -38,10 +38,20 @@ pub struct CommandServer {
     /// By directory handle.
     channels: Mutex<FxHashMap<u64, Arc<Channel>>>,
     command_permits: Semaphore,
+    callers: Mutex<Vec<CommandCaller>>,
     pub(super) temporary_trees: TemporaryTrees,
     pub restarts: RestartRequests,
     /// Ends the pending polls, which would delay a restart.
     pub pause_started: Notify,
+}
+
+/// The thread that has started a mutating command.
+struct CommandCaller {
+    thread_id: u32,
+    handle: u64,
+    start_time: Instant,
+    /// Cancelled at the end of the command.
+    abandonment: oneshot::Sender<AbandonedChange>,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -112,10 +122,18 @@ impl CommandServer {
     pub const WRITE_PROOF_XATTR_NAME: &str = WRITE_PROOF_XATTR_NAME;
 
     pub fn new() -> Self {
-        let (handlers, channels, temporary_trees, restarts, pause_started) = Default::default();
+        let (handlers, channels, callers, temporary_trees, restarts, pause_started) =
+            Default::default();
         let command_permits = Semaphore::new(MAX_RUNNING_COMMANDS);
-        let mut server =
-            Self { handlers, channels, temporary_trees, command_permits, restarts, pause_started };
+        let mut server = Self {
+            handlers,
+            channels,
+            callers,
+            temporary_trees,
+            command_permits,
+            restarts,
+            pause_started,
+        };
         super::register_commands(&mut server);
         server
     }
@@ -239,6 +257,19 @@ impl CommandServer {
 }
 
 impl Adapter {
+    /// An exit releases POSIX locks before it closes the channel.
+    pub(crate) fn abandon_killed_commands(&self) {
+        let mut callers = self.commands.callers.lock();
+        callers.retain(|caller| !caller.abandonment.is_canceled());
+        let is_gone = |caller: &mut CommandCaller| {
+            let is_closed = !self.commands.channels.lock().contains_key(&caller.handle);
+            is_closed || self.processes.is_terminated(caller.thread_id)
+        };
+        for caller in callers.extract_if(.., is_gone) {
+            drop(caller.abandonment.send(self.client.begin_abandoned_command(caller.start_time)));
+        }
+    }
+
     /// Answers one ioctl on the open directory `handle`. The calling thread is blocked in it, so
     /// `/proc` shows the credentials with which it was sent.
     pub async fn handle_command_frame(
@@ -314,6 +345,13 @@ impl Adapter {
             input: input_receiver.into(),
         };
         let is_writable = channel.is_writable.load(Relaxed);
+        let ((sender, abandonment), start_time) =
+            (oneshot::channel(), self.client.get_runtime().now());
+        if let Some((_, true)) = self.commands.handlers.get(&*name) {
+            let mut callers = self.commands.callers.lock();
+            callers.retain(|caller| !caller.abandonment.is_canceled());
+            callers.push(CommandCaller { thread_id, handle, start_time, abandonment: sender });
+        }
         let execution = async move {
             let Self { commands, coherence, .. } = &*context.adapter;
             let (handler, is_mutating) = *(commands.handlers.get(&*name))
@@ -328,7 +366,8 @@ impl Adapter {
             if !is_mutating {
                 return handler(arguments, &context).await;
             }
-            let result = context.finish_command(handler(arguments, &context)).await;
+            let result =
+                context.finish_command(handler(arguments, &context), start_time, abandonment).await;
             coherence.invalidate_directory(kernel_id);
             result
         };

@@ -539,7 +539,7 @@ fn rename_of_a_killed_caller_that_times_out_takes_no_effect_after_its_lock_has_p
         let inode = a.write_file(&source, b"").await.unwrap();
         a.write_file(&target, b"").await.unwrap();
         failing.kill_nodes();
-        let change = a.client.begin_abandoned_change(false);
+        let change = a.client.begin_abandoned_change();
         let rename = a.rename(&source, &target, RenameMode::Replace).map(|_| drop(change));
         futures::join!(rename, async {
             set_lock(a, &holder, LockClass::Flock, LockMode::Unlocked).await.unwrap();
@@ -559,12 +559,12 @@ fn killed_caller_delays_only_the_local_locks_that_were_held_at_its_death() {
         set_mode(LockMode::Exclusive).await.unwrap();
         set_mode(LockMode::Unlocked).await.unwrap();
         scenario.sleep(Duration::from_millis(1)).await;
-        let _unrelated_change = a.client.begin_abandoned_change(false);
+        let _unrelated_change = a.client.begin_abandoned_change();
         scenario.sleep(Duration::from_millis(1)).await;
         let runtime = a.client.get_runtime();
         let result = runtime.run_with_timeout(LEASE_TERM, set_mode(LockMode::Exclusive)).await;
         assert_eq!(result.ok(), Some(Ok(())));
-        let change = a.client.begin_abandoned_change(false);
+        let change = a.client.begin_abandoned_change();
         set_mode(LockMode::Unlocked).await.unwrap();
         start_blocked_call(a, set_mode(LockMode::Exclusive)).await;
         drop(change);

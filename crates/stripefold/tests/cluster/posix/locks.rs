@@ -6,7 +6,7 @@ use std::os::fd::AsRawFd;
 use std::os::unix::fs::FileExt;
 use std::os::unix::process::CommandExt;
 use std::path::Path;
-use std::process::{Command, Stdio};
+use std::process::{Child, Command, Stdio};
 use std::thread;
 use std::time::Duration;
 
@@ -447,4 +447,68 @@ fn next_holder_sees_the_rename_of_a_killed_holder() {
             assert_eq!(successor.join("result").metadata().unwrap().len(), length);
         });
     }
+}
+
+/// Starts `stripefold tree` in `mountpoint`, with a POSIX lock on the file `lock`.
+fn spawn_locked_tree_command(mountpoint: &Path, arguments: &[&str]) -> Child {
+    let script = "import fcntl, os, sys
+descriptor = os.open('lock', os.O_RDWR | os.O_CREAT)
+os.set_inheritable(descriptor, True)
+fcntl.lockf(descriptor, fcntl.LOCK_EX)
+print(flush=True)
+os.execv(sys.argv[1], sys.argv[1:])";
+    let mut command = Command::new("python3");
+    command.args(["-c", script, EXECUTABLE, "tree"]).args(arguments).current_dir(mountpoint);
+    let mut child = command.stdout(Stdio::piped()).spawn().unwrap();
+    child.stdout.as_mut().unwrap().read_exact(&mut [0]).unwrap();
+    child
+}
+
+#[test]
+fn posix_lock_of_a_killed_tree_removal_lasts_until_the_tree_is_removed() {
+    let cluster = TestCluster::configure()
+        .with_setting("request_timeout=10min")
+        .with_setting("lease_term=60s")
+        .start();
+    let [a, b] = cluster.get_mounts();
+    save_file(a.join("lock"), "").unwrap();
+    for name in ["first", "second", "third"] {
+        // The removal waits for the write lease of the paused mount.
+        let script = format!("mkdir -p {name}/owned; cd {name}; stripefold tree own owned");
+        run_cli_script(&b, &script);
+        warm_caches(|| assert!(a.join(name).is_dir()));
+        run_script(&b.join(name), "touch owned/{1..20}");
+        cluster.pause_process("mount-1");
+        let mut removal = spawn_locked_tree_command(&a, &["remove", name]);
+        let lock = open_read_write(a.join("lock"));
+        let successor = thread::spawn(move || control_lock(&lock, F_SETLKW, F_WRLCK, 0..1));
+        super::signals::kill_blocked_process(&mut removal);
+        thread::sleep(Duration::from_secs(1));
+        let has_lock_passed = successor.is_finished();
+        cluster.resume_process("mount-1");
+        successor.join().unwrap().unwrap();
+        thread::sleep(Duration::from_secs(1));
+        // On a slow machine the kill can precede the start of the command.
+        assert!(!has_lock_passed || a.join(name).exists(), "the removal has outlasted its lock");
+    }
+}
+
+#[test]
+fn killed_clone_stops_before_its_lock_passes_on() {
+    let cluster = TestCluster::start();
+    let ([a, b], source) = (cluster.get_mounts(), create_directory());
+    run_script(source.path(), "seq 20000 | xargs touch");
+    run_cli_script(&a, &format!("stripefold tree import {:?} source; mkdir target", source.path()));
+    let mut clone = spawn_locked_tree_command(&a, &["clone", "source", "target"]);
+    wait_until("the clone moves entries", || {
+        fs::read_dir(b.join("target")).unwrap().nth(1).is_some()
+    });
+    clone.kill().unwrap();
+    clone.wait().unwrap();
+    let lock = open_read_write(b.join("lock"));
+    control_lock(&lock, F_SETLKW, F_WRLCK, 0..1).unwrap();
+    let entry_count = list_names(b.join("target")).len();
+    thread::sleep(Duration::from_secs(1));
+    assert_eq!(list_names(b.join("target")).len(), entry_count);
+    assert!(b.join("target/.stripefold-clone").exists(), "the clone has run to its end");
 }

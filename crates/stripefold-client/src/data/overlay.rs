@@ -140,6 +140,21 @@ impl ReadOverlay {
         matches!(self.patches.first(), Some((patched, Patch::Data(_))) if patched == range)
     }
 
+    /// The end of the last byte in `range` that the changes add to the file without setting it.
+    pub fn find_gap_end(&self, range: Range<u64>) -> Option<u64> {
+        let mut end = range.end.min(self.min_size);
+        if end > range.start {
+            let patches =
+                self.patches.iter().filter(|(_, patch)| !matches!(patch, Patch::Stores { .. }));
+            let mut patched_ranges: Vec<_> = patches.map(|(patched, _)| patched).collect();
+            patched_ranges.sort_unstable_by_key(|patched| patched.end);
+            while let Some(patched) = patched_ranges.pop_if(|patched| patched.end >= end) {
+                end = end.min(patched.start);
+            }
+        }
+        (end > range.start).then_some(end)
+    }
+
     /// `committed` is the result of reading `range`, so it is short if the committed file ends.
     pub fn apply(self, range: &Range<u64>, committed: Bytes) -> Bytes {
         let committed_end = if self.is_size_set { 0 } else { range.start + committed.len() as u64 };

@@ -14,6 +14,7 @@ use stripefold_stripes::{Piece, REFUSAL_TIMEOUT, concatenate, read_piece};
 use super::batch::Batch;
 use super::extents::ExtentView;
 use super::file::File;
+use super::overlay::ReadOverlay;
 use super::{Context, OpenFile};
 use crate::pauses::retry_after_pauses;
 
@@ -49,19 +50,41 @@ impl File {
         if has_appends {
             // Only the commit determines the offsets of appended bytes.
             self.run_blocked_read(async { self.commit().await }).await?;
-        } else if needs_revalidation
-            // A fenced client still loads pages, since a failure would be a SIGBUS.
-            && self.context.metadata.find_fence() != Some(FenceReason::LostChanges)
-        {
-            self.revalidate(&self.context.metadata.get_inode(self.id).await?);
+        } else if needs_revalidation {
+            self.refresh_inode().await?;
         }
         // Taken first, so that a change that is committed in between is in both parts.
-        let overlay = self.state.lock().create_read_overlay(&range);
+        let overlay = self.create_verified_overlay(&range).await?;
         let committed = match overlay.covers(&range) {
             true => Bytes::new(),
             false => self.read_committed(range.clone()).await?,
         };
         Ok(overlay.apply(&range, committed))
+    }
+
+    async fn refresh_inode(&self) -> Result<()> {
+        // A fenced client still loads pages, since a failure would be a SIGBUS.
+        if self.context.metadata.find_fence() != Some(FenceReason::LostChanges) {
+            self.revalidate(&self.context.metadata.get_inode(self.id).await?);
+        }
+        Ok(())
+    }
+
+    /// The gap between the committed size and an uncommitted change is a hole only if that size was
+    /// current after the change. Another client can have appended before it.
+    async fn create_verified_overlay(&self, range: &Range<u64>) -> Result<ReadOverlay> {
+        let mut verified_end = range.start;
+        loop {
+            let (overlay, committed_size) = {
+                let state = self.state.lock();
+                (state.create_read_overlay(range), state.inode.size)
+            };
+            match overlay.find_gap_end(verified_end.max(committed_size)..range.end) {
+                Some(end) => verified_end = end,
+                None => return Ok(overlay),
+            }
+            self.refresh_inode().await?;
+        }
     }
 
     /// Returns once the overlaid size is exact. An inode that has changed during the commit of an

@@ -60,6 +60,26 @@ fn writer_sees_its_uncommitted_changes() {
 }
 
 #[test]
+fn buffered_write_does_not_turn_an_earlier_remote_append_into_a_hole() {
+    run_test(2, use_small_write_buffer, async |fixture| {
+        let (writer, appender) = (&fixture.writer, &fixture.reader);
+        for range in [0..100, 4..6, 6..12] {
+            let (inode, mut expected) = fixture.write_file(4).await;
+            let handle = open_file(writer, inode).await;
+            let append_handle = open_file(appender, inode).await;
+            appender.append(append_handle, b"appended").await.unwrap();
+            close_file(appender, append_handle).await.unwrap();
+            for offset in [6, 14] {
+                writer.write(handle, offset, b"P").await.unwrap();
+            }
+            expected.extend(b"apPended\0\0P");
+            let data = writer.read(handle, range.start as u64, range.len()).await.unwrap();
+            assert_eq!(data, expected[range.start..range.end.min(expected.len())]);
+        }
+    });
+}
+
+#[test]
 fn follower_sees_a_prefix_and_then_everything_without_a_flush() {
     run_test(2, use_small_write_buffer, async |fixture| {
         // Uploads complete out of order.

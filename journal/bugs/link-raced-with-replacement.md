@@ -7,4 +7,4 @@ the rename removes the file's last link, and a file without links cannot get one
 in 14,153 of 259,549 calls.
 
 One `link` in a clone also failed when [an existing inode was recorded as absent](lazy-inode-recorded-as-absent.md), by its finder's guess. Whether the
-report was one of these two cases is unknown.
+report was one of these two cases, or [a wrong link count in the kernel](kernel-link-count-reached-zero.md), is unknown.

@@ -185,7 +185,12 @@ impl Coherence {
             },
             invalidation,
             expected_inode,
-            is_refresh: matches!(action, HelperAction::RefreshPermissions | HelperAction::SetTimes),
+            is_refresh: matches!(
+                action,
+                HelperAction::RefreshPermissions
+                    | HelperAction::RefreshLinkCount
+                    | HelperAction::SetTimes
+            ),
             can_hold_descriptor: matches!(&action, HelperAction::WriteBack(call) if !call.thread_ids.is_empty()),
             thread: OnceLock::new(),
             has_sent_getattr: false.into(),

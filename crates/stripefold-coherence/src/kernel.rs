@@ -46,6 +46,8 @@ pub enum HelperAction {
     OpenName(Name),
     /// Sends a GETATTR. Fails with `WouldBlock` unless the kernel then has the reply's mode and owner.
     RefreshPermissions,
+    /// The same for the link count.
+    RefreshLinkCount,
     /// Sends a SETATTR, which must change nothing.
     SetTimes,
     /// Stores the kernel's size of the file, without a request.

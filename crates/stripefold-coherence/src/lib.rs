@@ -64,7 +64,22 @@ pub struct Request {
     /// That of the thread's previous request.
     previous_arrival: Sequence,
     helper: Option<Arc<Helper>>,
-    _pending_reply: Arc<()>,
+    pending_reply: Arc<()>,
+}
+
+impl Request {
+    pub fn watch_reply(&self) -> ReplyWatch {
+        let pending_reply = Arc::downgrade(&self.pending_reply);
+        ReplyWatch { thread: self.thread, arrival: self.arrival, pending_reply }
+    }
+}
+
+/// See [`Coherence::is_reply_applied`].
+#[derive(Clone)]
+pub struct ReplyWatch {
+    thread: ThreadId,
+    arrival: Sequence,
+    pending_reply: Weak<()>,
 }
 
 /// The answer to a LOOKUP.
@@ -118,7 +133,16 @@ impl Coherence {
             self.0.state.lock().threads.entry(thread).or_default().is_observable = true;
         }
         let helper = self.0.helpers.read().get(&thread).cloned();
-        Request { thread, arrival, previous_arrival, helper, _pending_reply: pending_reply }
+        Request { thread, arrival, previous_arrival, helper, pending_reply }
+    }
+
+    /// True only on evidence that the kernel has applied `reply`.
+    pub fn is_reply_applied(&self, reply: &ReplyWatch) -> bool {
+        let last_arrival =
+            self.0.state.lock().threads.get(&reply.thread).map(|thread| thread.request);
+        reply.thread != 0
+            && (last_arrival > Some(reply.arrival)
+                || reply.pending_reply.strong_count() == 0 && self.0.threads.is_idle(reply.thread))
     }
 
     pub async fn lookup_name(&self, request: &Request, location: &Location) -> Result<Resolution> {

@@ -141,7 +141,8 @@ impl Adapter {
     pub async fn get_attributes(&self, caller: Caller, inode: InodeId) -> Result<AttributeReply> {
         self.acls.record_getattr(inode);
         let is_within_open = self.opening_files.lock().remove(&inode) == Some(caller.thread_id);
-        match is_within_open.then(|| self.client.get_open_attributes(inode)).flatten() {
+        let can_skip_fetch = is_within_open || self.is_refreshing_link_count(caller, inode);
+        match can_skip_fetch.then(|| self.client.get_open_attributes(inode)).flatten() {
             Some(attributes) => Ok(attributes),
             None => {
                 let needs_times =
@@ -151,7 +152,12 @@ impl Adapter {
         }
     }
 
-    pub async fn lookup(&self, request: &Request, location: Location) -> Result<Resolution> {
+    pub async fn lookup(
+        &self,
+        caller: Caller,
+        request: &Request,
+        location: Location,
+    ) -> Result<Resolution> {
         let resolution = self.coherence.lookup_name(request, &location).await?;
         if let Resolution::Name(reply) = &resolution {
             let directory = self.coherence.get_inode_id(location.0);
@@ -159,6 +165,7 @@ impl Adapter {
         }
         match &resolution {
             Resolution::Name(LookupReply::Found(EntryReply { attributes, .. })) => {
+                self.wait_for_link_count(caller, attributes.inode.id).await;
                 let has_lease = attributes.validity.list_leases().next().is_some();
                 self.prepare_lookup_reply(attributes.inode.id, has_lease)
             }
@@ -170,6 +177,7 @@ impl Adapter {
 
     pub async fn remove_name(
         &self,
+        request: &Request,
         caller: CallerIds,
         location: (InodeId, &Name),
         is_directory: bool,
@@ -177,11 +185,15 @@ impl Adapter {
         let remove = async |remover: &Remover<'_>| {
             self.client.remove_name_as(location, is_directory, remover).await
         };
-        self.apply_sticky_rule(caller, &[location], remove).await
+        for inode in &self.apply_sticky_rule(caller, &[location], remove).await? {
+            self.prepare_link_decrement(request, inode).await;
+        }
+        Ok(())
     }
 
     pub async fn rename(
         &self,
+        request: &Request,
         caller: CallerIds,
         names: [(InodeId, &Name); 2],
         mode: RenameMode,
@@ -190,7 +202,8 @@ impl Adapter {
             async |remover: &Remover<'_>| self.client.rename_as(names, mode, remover).await;
         // The kernel may not know the target, and hold the replaced file under another name.
         if let Some(replaced) = self.apply_sticky_rule(caller, &names, rename).await? {
-            self.invalidator.invalidate_attributes(replaced.into());
+            self.invalidator.invalidate_attributes(replaced.id.into());
+            self.prepare_link_decrement(request, &replaced).await;
         }
         Ok(())
     }

@@ -292,7 +292,8 @@ impl Filesystem for RequestHandler {
         let name = validate!(reply, parse_name(name));
         let mut call = Call { name: Some(name.clone()), ..self.begin(Opcode::Lookup, request, parent) };
         let (tracking, location) = (call.track_request(), (call.kernel_id, name));
-        respond!(call, reply, |adapter| adapter.lookup(&tracking, location).await);
+        let caller = call.caller;
+        respond!(call, reply, |adapter| adapter.lookup(caller, &tracking, location).await);
     }
 
     fn forget(&self, _: &Request, inode: INodeNo, lookup_count: u64) {
@@ -312,6 +313,7 @@ impl Filesystem for RequestHandler {
         let Call { caller, inode, kernel_id, .. } = call;
         respond!(call, reply, |adapter| {
             adapter.coherence.pass_gate(&tracking, kernel_id).await?;
+            adapter.wait_for_link_count(caller, inode).await;
             let attributes = match handle {
                 Some(handle) => adapter.prepare_read(caller, inode, to_handle(handle)).await?,
                 None => adapter.get_checked_attributes(caller, kernel_id).await?,
@@ -392,15 +394,15 @@ impl Filesystem for RequestHandler {
     fn unlink(&self, request: &Request, parent: INodeNo, name: &OsStr, reply: ReplyEmpty) {
         let name = validate!(reply, parse_name(name));
         let (call, parent) = self.begin_change(Opcode::Unlink, request, parent, &name);
-        let caller = get_caller_ids(request);
-        respond!(call, reply, |adapter| adapter.remove_name(caller, (parent, &name), false).await);
+        let (tracking, caller) = (call.tracking.clone().expect("a change is tracked"), get_caller_ids(request));
+        respond!(call, reply, |adapter| adapter.remove_name(&tracking, caller, (parent, &name), false).await);
     }
 
     fn rmdir(&self, request: &Request, parent: INodeNo, name: &OsStr, reply: ReplyEmpty) {
         let name = validate!(reply, parse_name(name));
         let (call, parent) = self.begin_change(Opcode::Rmdir, request, parent, &name);
-        let caller = get_caller_ids(request);
-        respond!(call, reply, |adapter| adapter.remove_name(caller, (parent, &name), true).await);
+        let (tracking, caller) = (call.tracking.clone().expect("a change is tracked"), get_caller_ids(request));
+        respond!(call, reply, |adapter| adapter.remove_name(&tracking, caller, (parent, &name), true).await);
     }
 
     fn rename(
@@ -415,9 +417,9 @@ impl Filesystem for RequestHandler {
         call.change = call.change.map(|change| Change { rename_target, ..change });
         let new_parent = self.get_inode_id(new_parent);
         let call = call.with_accesses(|_| [(new_parent, RootAccess::Entry(new_name.clone()))]);
-        let caller = get_caller_ids(request);
+        let (tracking, caller) = (call.tracking.clone().expect("a change is tracked"), get_caller_ids(request));
         respond!(call, reply, |adapter| {
-            adapter.rename(caller, [(parent, &name), (new_parent, &new_name)], mode).await
+            adapter.rename(&tracking, caller, [(parent, &name), (new_parent, &new_name)], mode).await
         });
     }
 

@@ -101,6 +101,11 @@ fn run_action(inode: &OwnedFd, action: HelperAction) -> io::Result<()> {
                 });
             if replied? == cached? { Ok(()) } else { Err(io::ErrorKind::WouldBlock.into()) }
         }
+        HelperAction::RefreshLinkCount => {
+            let [replied, cached] = [AtFlags::STATX_FORCE_SYNC, AtFlags::STATX_DONT_SYNC]
+                .map(|flags| read_status(inode, flags).map(|status| status.stx_nlink));
+            if replied? == cached? { Ok(()) } else { Err(io::ErrorKind::WouldBlock.into()) }
+        }
         HelperAction::ReadSize(size) => {
             let _ = size.set(read_status(inode, AtFlags::STATX_DONT_SYNC)?.stx_size);
             Ok(())

@@ -22,6 +22,7 @@ mod invalidation;
 mod job_guards;
 mod kernel;
 mod kernel_size;
+mod link_counts;
 mod linux;
 mod locks;
 mod mount;

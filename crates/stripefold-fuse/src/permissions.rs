@@ -14,6 +14,7 @@ use stripefold_protocol::{Inode, Result};
 use crate::adapter::Adapter;
 use crate::dispatch::Caller;
 use crate::kernel_size::KernelSize;
+use crate::link_counts::KernelLinkCount;
 
 #[derive(Clone, Serialize, Deserialize)]
 pub struct PermissionRecord {
@@ -27,11 +28,13 @@ pub struct PermissionRecord {
     lookup_count: u64,
     #[serde(default)]
     pub size: KernelSize,
+    #[serde(skip)]
+    pub link_count: KernelLinkCount,
 }
 
 pub type PermissionRecords = FxHashMap<KernelId, PermissionRecord>;
 
-/// The permissions and size of each inode that the kernel holds.
+/// The permissions, size and link count of each inode that the kernel holds.
 #[derive(Default)]
 pub struct KernelPermissions(pub Mutex<PermissionRecords>);
 
@@ -42,7 +45,16 @@ impl KernelPermissions {
         let record = records.entry(id).or_insert_with(|| {
             // Only a lookup creates an inode. Any other reply is for one from before a restart.
             let size = if lookup_count > 0 { KernelSize::new(0) } else { KernelSize::default() };
-            PermissionRecord { sent, version: 0, applied_version: 0, lookup_count: 0, size }
+            let link_count =
+                KernelLinkCount::new(if lookup_count > 0 { inode.link_count } else { 0 });
+            PermissionRecord {
+                sent,
+                version: 0,
+                applied_version: 0,
+                lookup_count: 0,
+                size,
+                link_count,
+            }
         });
         record.version += u64::from(std::mem::replace(&mut record.sent, sent) != sent);
         record.lookup_count += lookup_count;

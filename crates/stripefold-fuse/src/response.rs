@@ -66,7 +66,7 @@ impl Call {
     ) -> Option<(FileAttr, EntryTimeouts)> {
         let (request, location) = (self.tracking.as_ref()?, (self.kernel_id, name.clone()));
         let mut timeouts = self.adapter.coherence.grant_entry(request, kind, location, entry)?;
-        let attributes = self.adapter.export_attributes(timeouts.id, &entry.attributes.inode, 1);
+        let attributes = self.export_attributes(timeouts.id, &entry.attributes.inode, 1);
         let inode = entry.attributes.inode.id;
         self.adapter.invalidator.get_job_guards().observe_name(self.inode, name, Some(inode));
         if self.adapter.acls.is_kernel_outdated(inode) {
@@ -136,9 +136,10 @@ impl Response<ReplyAttr> for AttributeReply {
     fn send(&self, reply: ReplyAttr, call: &Call) {
         let request = call.tracking.as_ref().expect("GETATTR is tracked");
         let timeout = call.adapter.coherence.grant_attributes(request, call.kernel_id, self);
-        let attributes = call.adapter.export_attributes(call.kernel_id, &self.inode, 0);
-        let is_acl_outdated = call.adapter.acls.is_kernel_outdated(self.inode.id);
-        reply.attr(&if is_acl_outdated { Duration::ZERO } else { timeout }, &attributes);
+        let attributes = call.export_attributes(call.kernel_id, &self.inode, 0);
+        let is_outdated = call.adapter.acls.is_kernel_outdated(self.inode.id)
+            || attributes.nlink != self.inode.link_count;
+        reply.attr(&if is_outdated { Duration::ZERO } else { timeout }, &attributes);
     }
 }
 
@@ -147,10 +148,7 @@ pub struct ChangedAttributes(pub AttributeReply);
 
 impl Response<ReplyAttr> for ChangedAttributes {
     fn send(&self, reply: ReplyAttr, call: &Call) {
-        reply.attr(
-            &Duration::ZERO,
-            &call.adapter.export_attributes(call.kernel_id, &self.0.inode, 0),
-        );
+        reply.attr(&Duration::ZERO, &call.export_attributes(call.kernel_id, &self.0.inode, 0));
     }
 }
 
@@ -165,8 +163,7 @@ impl Response<ReplyEntry> for EntryReply {
 impl Response<ReplyEntry> for UnnamedEntry {
     fn send(&self, reply: ReplyEntry, call: &Call) {
         let id = call.adapter.invalidator.to_kernel_id(self.node);
-        let attributes =
-            FileAttr { ino: self.node, ..call.adapter.export_attributes(id, &self.inode, 1) };
+        let attributes = FileAttr { ino: self.node, ..call.export_attributes(id, &self.inode, 1) };
         reply.entry(&Duration::ZERO, &attributes, GENERATION);
     }
 
@@ -264,10 +261,8 @@ impl Response<ReplyCreate> for (Arc<Inode>, OpenedFile) {
     fn send(&self, reply: ReplyCreate, call: &Call) {
         let (inode, file) = self;
         call.record_opening_file(inode.id);
-        let (attributes, handle) = (
-            call.adapter.export_attributes(inode.id.into(), inode, 1),
-            fuser::FileHandle(file.handle.0),
-        );
+        let (attributes, handle) =
+            (call.export_attributes(inode.id.into(), inode, 1), fuser::FileHandle(file.handle.0));
         reply.created(&Duration::ZERO, &attributes, GENERATION, handle, file.flags);
     }
 

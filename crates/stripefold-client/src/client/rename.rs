@@ -2,7 +2,7 @@
 
 use futures::future::OptionFuture;
 use stripefold_protocol::metadata::{NewInode, Operation, Rename, RenameMode};
-use stripefold_protocol::{FileKind, InodeId, Name, Result};
+use stripefold_protocol::{FileKind, Inode, InodeId, Name, Result};
 
 use super::Client;
 
@@ -26,7 +26,7 @@ impl Client {
         names: [(InodeId, &Name); 2],
         mut mode: RenameMode,
         expected: [Option<InodeId>; 2],
-    ) -> Result<Option<InodeId>> {
+    ) -> Result<Option<Inode>> {
         let [(source_directory, source_name), (target_directory, target_name)] = names;
         if let RenameMode::Whiteout { uid, gid, .. } = &mut mode {
             let whiteout = NewInode::new(FileKind::CharacterDevice, 0, *uid, *gid);
@@ -80,6 +80,6 @@ impl Client {
         }
         let moved_ids = effects.entries.iter().filter_map(|change| Some(change.entry?.inode));
         let named_ids: Vec<_> = moved_ids.chain([source_directory, target_directory]).collect();
-        Ok(effects.inodes.iter().map(|inode| inode.id).find(|id| !named_ids.contains(id)))
+        Ok(effects.inodes.into_iter().find(|inode| !named_ids.contains(&inode.id)))
     }
 }

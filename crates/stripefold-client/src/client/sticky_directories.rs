@@ -27,17 +27,19 @@ enum Expectation {
 }
 
 impl Client {
-    /// `unlink`, or `rmdir` if `is_directory` is set. Fails with `NotPermitted` by the sticky rule.
+    /// `unlink`, or `rmdir` if `is_directory` is set. Returns the changed inodes. Fails with
+    /// `NotPermitted` by the sticky rule.
     pub async fn remove_name_as(
         &self,
         location @ (directory, name): (InodeId, &Name),
         is_directory: bool,
         remover: &Remover<'_>,
-    ) -> Result<()> {
+    ) -> Result<Vec<Inode>> {
         let (deadline, mut is_retry) = (self.0.metadata.create_mutation_deadline(), false);
         // Only after its own removal does the kernel forget an inode that nothing uses.
         let pin_inodes = |inodes: Vec<Inode>| {
             inodes.iter().for_each(|inode| self.0.metadata.pin_removed_inode(inode));
+            inodes
         };
         loop {
             let entry = match self.check_sticky_rule(location, remover, is_retry).await? {
@@ -67,7 +69,7 @@ impl Client {
         names: [(InodeId, &Name); 2],
         mode: RenameMode,
         remover: &Remover<'_>,
-    ) -> Result<Option<InodeId>> {
+    ) -> Result<Option<Inode>> {
         let (deadline, mut is_retry) = (self.0.metadata.create_mutation_deadline(), false);
         let non_replacing_mode = match mode {
             RenameMode::Whiteout { uid, gid, .. } => {

@@ -54,7 +54,8 @@ impl Thread {
     async fn run_action(&self, inode: Arc<KernelInode>, action: HelperAction) -> Result<bool> {
         match action {
             HelperAction::OpenName(name) => drop(self.open_name(&Path(inode, name)).await?),
-            HelperAction::RefreshPermissions => {
+            // The model has no link counts.
+            HelperAction::RefreshPermissions | HelperAction::RefreshLinkCount => {
                 let getattr = self.fetch_attributes(&inode, None);
                 let replied = self.run_system_call((libc::SYS_statx, 0), getattr).await?;
                 return Ok(replied.mode == inode.get_attributes().mode);

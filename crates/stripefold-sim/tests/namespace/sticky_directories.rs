@@ -37,8 +37,8 @@ async fn apply_change(client: &Client, change: Change, names: [&Location; 2]) ->
     let remover = Remover { uid: Some(UID), has_privilege: &|_, _| false };
     let rename = async |names, mode| client.rename_as(names, mode, &remover).await.map(drop);
     let result = match change {
-        Change::Unlink => client.remove_name_as(contested, false, &remover).await,
-        Change::RemoveDirectory => client.remove_name_as(contested, true, &remover).await,
+        Change::Unlink => client.remove_name_as(contested, false, &remover).await.map(drop),
+        Change::RemoveDirectory => client.remove_name_as(contested, true, &remover).await.map(drop),
         Change::RemoveTree => {
             let user = UserCredentials { uid: UID, gid: UID, groups: None, capabilities: 0 };
             client.remove_tree(contested.0, contested.1, &user).await

@@ -14,6 +14,7 @@ mod directory_lock;
 mod faults;
 mod features;
 mod isolation;
+mod link_counts;
 mod lock_sharing;
 mod locks;
 mod mappings;

@@ -11,6 +11,9 @@ had returned, a file outside the tree still had its old link count. The removal 
 The first fix of the first case counted a partition with an unconfirmed new name as marked. A name that was delivered and confirmed
 between the checks of two partitions escaped that. It remains for clusters before version 4.
 
+The test of that race at first also passed without its fix. Its paused mount had no write lease in the home shard, so nothing was delayed.
+With one, a delay of 3 s repeated the home shard's check, which then found its own mark. With 0.95 s the test fails without `ReceiveEntry`.
+
 A scan that sets the missing marks was not built: it would read every inode of the cluster.
 
 **Cost.** The removal of a tree from before the upgrade, or with a split directory into which files were moved, waits for the

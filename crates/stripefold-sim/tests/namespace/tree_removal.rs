@@ -1,6 +1,6 @@
 //! `tree remove` returns once the link counts are exact, and waits for nothing else.
 
-use stripefold_protocol::metadata::{RenameMode, ShardStatistics};
+use stripefold_protocol::metadata::{OwnershipChange, RenameMode, ShardStatistics};
 use stripefold_protocol::{NodeKind, ProtocolVersions, UserCredentials};
 
 use crate::*;
@@ -105,18 +105,26 @@ fn link_count_is_exact_if_a_moved_name_is_counted_between_the_checks_of_two_part
                 .await
                 .unwrap();
             create_files(a, split, "file", 32).await;
+            // Only a lease in the home shard delays the round of the other partitions.
+            let prefix = format!("leased-{round}");
+            let (location, leased) = make_directory_in_shard(a, &prefix, tree.get_shard()).await;
+            a.rename(&location, &create_location(tree, "leased"), RenameMode::NoReplace)
+                .await
+                .unwrap();
             let (_, outside) = make_directory_in_shard(a, &round, tree.get_shard()).await;
             let [kept, moved] = ["kept", "moved"].map(|name| create_location(outside, name));
             let file = a.make_node(&kept, FileKind::Regular).await.unwrap();
             a.link(file, &moved).await.unwrap();
             scenario.sleep(Duration::from_secs(2)).await;
             let holder = cluster.add_mount(&format!("holder-{round}")).await;
-            let leased = holder.make_directory(tree, "leased").await.unwrap();
+            holder.client.change_ownership(leased, OwnershipChange::Own).await.unwrap();
+            scenario.sleep(PROPAGATION_DELAY).await;
             holder.make_node(&create_location(leased, "file"), FileKind::Regular).await.unwrap();
             a.rename(&moved, &create_location(split, &round), RenameMode::NoReplace).await.unwrap();
             holder.machine.pause();
             let resumption = async {
-                scenario.sleep(Duration::from_secs(3)).await;
+                // After 1 s the step is repeated, and would find the home shard's mark.
+                scenario.sleep(Duration::from_millis(950)).await;
                 holder.machine.resume();
             };
             let location = create_location(ROOT, &round);

@@ -56,7 +56,7 @@ impl Pin {
         let is_covered =
             |session: &Arc<Session>| link_time > session.pin_requests.lock().listed_arrival_time;
         if !self.is_verified.load(Ordering::Relaxed) && !self.session.iter().any(is_covered) {
-            Box::pin(self.pin_immediately(inode)).await?;
+            Box::pin(self.metadata.run_with_deadline(|_| self.pin_immediately(inode))).await?;
         }
         self.is_verified.store(true, Ordering::Relaxed);
         Ok(())

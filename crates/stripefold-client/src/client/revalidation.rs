@@ -135,7 +135,9 @@ impl Client {
                 break;
             }
             let session = metadata.get_session(shard).await?;
-            metadata.verify_session(&session, metadata.create_deadline()).await?;
+            metadata
+                .run_with_deadline(|deadline| metadata.verify_session(&session, deadline))
+                .await?;
             open.revalidation.lease.lock().is_requested = true;
             metadata.access_cache(shard, |cache| cache.request_urgent_grant(key));
             metadata.wait_for_lease_answers(shard, &[key]).await;

@@ -23,7 +23,11 @@ pub(super) struct RecentStatistics {
 impl Client {
     /// About a second old at most, or older while the controller is unavailable.
     pub async fn get_statistics(&self) -> Result<FileSystemStatistics> {
-        let (runtime, deadline) = (self.get_runtime(), self.0.metadata.create_deadline());
+        self.0.metadata.run_with_deadline(|deadline| self.refresh_statistics(deadline)).await
+    }
+
+    async fn refresh_statistics(&self, deadline: Instant) -> Result<FileSystemStatistics> {
+        let runtime = self.get_runtime();
         let mut recent = runtime.run_until(deadline, self.0.statistics.lock()).await?;
         let statistics = match *recent {
             Some(recent) if runtime.now() < recent.expiry_time => return Ok(recent.statistics),

@@ -124,7 +124,7 @@ impl InodeLocks {
                 Ok(())
             })
         };
-        self.run_in_live_session(kind, attempt).await
+        self.retry_request(kind, attempt).await
     }
 
     /// Returns a lock of another owner that conflicts with `lock`.
@@ -151,7 +151,16 @@ impl InodeLocks {
                 }
             }
         };
-        self.run_in_live_session(LockRequestKind::Test, attempt).await
+        self.retry_request(LockRequestKind::Test, attempt).await
+    }
+
+    /// A pause of this process can end the deadline of any step of `attempt`.
+    async fn retry_request<T, F: Future<Output = Result<T>>>(
+        self: &Arc<Self>,
+        kind: LockRequestKind,
+        attempt: impl Fn() -> F,
+    ) -> Result<T> {
+        self.locks.metadata.run_with_deadline(|_| self.run_in_live_session(kind, &attempt)).await
     }
 
     /// Repeats `attempt` after its session has expired, unless the client has lost a lock with it.

@@ -27,6 +27,7 @@ use self::state::LockState;
 use crate::FileHandle;
 use crate::data::Files;
 use crate::metadata::Metadata;
+use crate::pauses::retry_after_pauses;
 use crate::striped::Striped;
 
 /// What locks and pins need from the layer above the client, which is the kernel in a mount.
@@ -126,9 +127,10 @@ impl Locks {
         request: &R,
         poll_duration: Duration,
     ) -> Result<R::Response> {
-        let deadline = self.metadata.create_deadline() + poll_duration;
-        let result =
-            self.metadata.get_cluster().call_leader(session.shard, request, deadline).await;
+        let mut deadline = self.metadata.create_deadline() + poll_duration;
+        let call =
+            |deadline| self.metadata.get_cluster().call_leader(session.shard, request, deadline);
+        let result = retry_after_pauses(self.metadata.get_runtime(), &mut deadline, call).await;
         if let Err(Error::SessionExpired) = result {
             self.metadata.record_session_expiry(session);
         }

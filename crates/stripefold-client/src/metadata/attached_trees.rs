@@ -181,7 +181,15 @@ impl Metadata {
         self: &Arc<Self>,
         id: InodeId,
     ) -> Result<Option<(Arc<AttachedTree>, Arc<ImageReader>)>> {
-        let (shard, deadline) = (id.get_shard(), self.create_deadline());
+        self.run_with_deadline(|deadline| self.lease_tree_once(id, deadline)).await
+    }
+
+    async fn lease_tree_once(
+        self: &Arc<Self>,
+        id: InodeId,
+        deadline: stripefold_platform::Instant,
+    ) -> Result<Option<(Arc<AttachedTree>, Arc<ImageReader>)>> {
+        let shard = id.get_shard();
         let reader = self.image_reader.get().and_then(std::sync::Weak::upgrade);
         let Some(reader) = reader.filter(|_| self.can_read_images()) else { return Ok(None) };
         let lease_tree = async {

@@ -167,6 +167,10 @@ impl Metadata {
     /// Returns once the operations before `mark` are confirmed. Fails while the shard does not answer,
     /// but not for a request that has timed out during an earlier pause of this process.
     async fn wait_for_mark(self: &Arc<Self>, mark: LogMark) -> Result<()> {
+        self.run_with_deadline(|_| self.wait_for_mark_once(mark)).await
+    }
+
+    async fn wait_for_mark_once(self: &Arc<Self>, mark: LogMark) -> Result<()> {
         let (start_time, deadline) = (self.get_runtime().now(), self.create_mutation_deadline());
         let changed = self.access_cache(mark.shard, |cache| cache.watch_log());
         loop {
@@ -206,7 +210,7 @@ impl Metadata {
         find_mark: impl FnOnce(&ShardCache) -> Option<LogMark>,
     ) -> Result<()> {
         match self.access_cache(shard, |cache| find_mark(cache)) {
-            Some(mark) => self.wait_for_mark(mark).await,
+            Some(mark) => Box::pin(self.wait_for_mark(mark)).await,
             None => Ok(()),
         }
     }

@@ -33,7 +33,7 @@ use futures::future::{Shared, select};
 use parking_lot::{Mutex, RwLock};
 use stripefold_platform::{Instant, Runtime};
 use stripefold_protocol::clients::{ClientIdentity, FenceReason};
-use stripefold_protocol::{CacheId, ClientId, Request, ShardId};
+use stripefold_protocol::{CacheId, ClientId, Request, Result, ShardId};
 use stripefold_rpc::{ClusterClient, ClusterClock};
 use tokio::sync::Notify;
 
@@ -214,6 +214,15 @@ impl Metadata {
     /// The deadline of a call that starts now.
     pub fn create_deadline(&self) -> Instant {
         self.get_runtime().now() + self.cluster.get_settings().request_timeout
+    }
+
+    /// Calls the idempotent `attempt` with a new deadline, which does not count pauses of the process.
+    pub(crate) async fn run_with_deadline<T, F: Future<Output = Result<T>>>(
+        &self,
+        attempt: impl FnMut(Instant) -> F,
+    ) -> Result<T> {
+        crate::pauses::retry_after_pauses(self.get_runtime(), &mut self.create_deadline(), attempt)
+            .await
     }
 
     /// Lets one node combine `request` with those of other clients. After `None`, ask the shards.

@@ -3,6 +3,7 @@
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 
+use futures::FutureExt;
 use rustc_hash::FxHashSet;
 use stripefold_platform::{Backoff, Instant};
 use stripefold_protocol::metadata::{Effects, FileChange, Mutate, Operation};
@@ -33,10 +34,12 @@ impl Metadata {
     /// Runs `operation` exactly once, in a new session if the old one has expired, and updates the
     /// cache. After its first poll it continues even if the future is dropped.
     pub async fn mutate(self: &Arc<Self>, shard: ShardId, operation: Operation) -> Result<Effects> {
-        let (metadata, deadline) = (self.clone(), self.create_mutation_deadline());
+        let (metadata, mut deadline) = (self.clone(), self.create_mutation_deadline());
         self.run_uninterrupted(async move {
             loop {
-                let session = metadata.get_session(shard).await?;
+                let get_session = |_| metadata.get_session(shard);
+                let session =
+                    retry_after_pauses(metadata.get_runtime(), &mut deadline, get_session).await?;
                 match metadata.run_mutation(&session, &operation, deadline).await {
                     Err(Error::SessionExpired) if metadata.get_runtime().now() < deadline => {}
                     result => return result,
@@ -96,7 +99,7 @@ impl Metadata {
         self: &Arc<Self>,
         session: &Arc<Session>,
         operation: &Operation,
-        deadline: Instant,
+        mut deadline: Instant,
     ) -> Result<Effects> {
         let shard = session.get_handle().shard;
         let names = list_changed_names(shard, operation);
@@ -112,7 +115,9 @@ impl Metadata {
         let _removal = names[0].map(|_| self.begin_removal());
         // No change of these names and inodes is logged from here on.
         record_mutation(true);
-        let mut result = self.drain_other_logs(shard, operation).await.map(|()| Effects::default());
+        let drain_logs = |_| self.drain_other_logs(shard, operation);
+        let result = retry_after_pauses(self.get_runtime(), &mut deadline, drain_logs).await;
+        let mut result = result.map(|()| Effects::default());
         if result.is_ok() {
             self.hide_previous_names(shard, operation);
             let mut first_deadline = Some(deadline);
@@ -186,7 +191,9 @@ impl Metadata {
                     if !matches!(operation, Operation::Compact { .. })
                         && self.get_runtime().now() < deadline =>
                 {
-                    backoff.wait(self.get_runtime()).await;
+                    let retry_time = runtime.now() + backoff.take_delay(runtime);
+                    let sleep = |_| runtime.sleep_until(retry_time).map(Ok);
+                    retry_after_pauses(runtime, &mut deadline, sleep).await?;
                 }
                 result => return result,
             }

@@ -296,11 +296,21 @@ impl Drop for StripeReservation {
 impl Metadata {
     /// The live session of `shard`, opened on demand. It is not closed while it is held.
     pub async fn get_session(self: &Arc<Self>, shard: ShardId) -> Result<Arc<Session>> {
-        let slot = &self.get_shard(shard).session;
-        if let Some(session) = slot.get_session() {
-            return Ok(session);
+        match self.get_shard(shard).session.get_session() {
+            Some(session) => Ok(session),
+            None => {
+                Box::pin(self.run_with_deadline(|deadline| self.open_session(shard, deadline)))
+                    .await
+            }
         }
-        let deadline = self.create_deadline();
+    }
+
+    async fn open_session(
+        self: &Arc<Self>,
+        shard: ShardId,
+        deadline: Instant,
+    ) -> Result<Arc<Session>> {
+        let slot = &self.get_shard(shard).session;
         let _opening = self.get_runtime().run_until(deadline, slot.opening.lock()).await?;
         if let Some(session) = slot.get_session() {
             return Ok(session);

@@ -112,8 +112,8 @@ impl Credit {
         if let Some(share) = self.try_take_share(amount, unnamed) {
             return Ok(Ok(share));
         }
-        let _guard =
-            self.runtime.run_until(metadata.create_deadline(), self.renewal.lock()).await?;
+        let lock_renewal = |deadline| self.runtime.run_until(deadline, self.renewal.lock());
+        let _guard = metadata.run_with_deadline(lock_renewal).await?;
         if let Some(share) = self.try_take_share(amount, unnamed) {
             return Ok(Ok(share));
         }
@@ -157,7 +157,7 @@ impl Credit {
             }
             start_commits();
             if is_exceeded && request_time < propagation_time {
-                match self.check_propagation(metadata).await? {
+                match metadata.run_with_deadline(|_| self.check_propagation(metadata)).await? {
                     Some(true) => {
                         propagation_time = request_time;
                         continue;

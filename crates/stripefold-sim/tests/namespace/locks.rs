@@ -660,3 +660,26 @@ fn eviction_frees_no_lock_until_all_shards_have_confirmed_it() {
         b.client.set_lock(successor.handle, lock).await.unwrap();
     });
 }
+
+#[test]
+fn pause_of_a_waiter_does_not_fail_its_request() {
+    for pause in [28, 39].map(Duration::from_secs) {
+        run_default_scenario(async |scenario @ Scenario { a, b, .. }| {
+            let (holder, waiter) = open_on_both(scenario).await;
+            set_lock(a, &holder, LockClass::Flock, LockMode::Exclusive).await.unwrap();
+            let (client, handle) = (b.client.clone(), waiter.handle);
+            let lock = create_lock(&waiter, LockClass::Flock, LockMode::Exclusive);
+            let request = async move { client.wait_for_lock(handle, lock).await };
+            let request = b.client.get_runtime().spawn_scoped(request);
+            scenario.sleep(LEASE_TERM).await;
+            b.machine.pause();
+            scenario.sleep(pause).await;
+            // The reply to the long poll would otherwise precede its timeout.
+            scenario.cluster.get_world().get_network().reset_connections(&b.machine);
+            b.machine.resume();
+            scenario.sleep(LEASE_TERM).await;
+            holder.close().await.unwrap();
+            assert_eq!(request.await, Ok(()), "after a pause of {pause:?}");
+        });
+    }
+}

@@ -19,6 +19,7 @@ mod locks;
 mod outages;
 mod overload;
 mod owned_trees;
+mod pauses;
 mod pins;
 mod quotas;
 mod races;

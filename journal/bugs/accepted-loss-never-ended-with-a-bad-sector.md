@@ -11,5 +11,7 @@ abandoned it if the decoding failed. Another independent test showed that a plai
 The health was `ok` with a lost file, or with a stripe that never regained its parity. That is worse than this bug, so the change is undone.
 
 **Open.** The map would have to record whether a node's loss was accepted, and an abandoned stripe with k listed fragments would have to be retried.
+A second attempt was analysed and not built. It needs that new record and a proof of the mismatch from every source, whereas `pull_fragments` drops
+their errors. The stripe's intact blocks would also stay without parity while the health is `ok`.
 
 **Test.** `known_issue_accepted_loss_ends_although_a_damaged_stripe_stays_referenced`.

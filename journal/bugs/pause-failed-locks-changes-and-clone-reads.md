@@ -17,3 +17,5 @@ conflict, quota credits, immediate pins, the lease of a mapped file and `statfs`
 
 **What remains,** by reading: the deadlines of a snapshot's capture, of the wait for a removed tree's deletion, of waits for space and of a contended
 write-back count a pause.
+
+The finder's three scripts pass with the fix. In its mixed load, one `chmod` under a quota still failed with `EIO` in 18 pauses. That is not traced.

@@ -136,7 +136,9 @@ fn restart_ends_no_fence_under_a_process_whose_main_thread_has_exited_needs_linu
 import ctypes, os, threading, time
 def run_job():
     while os.path.exists("/proc/self/cwd"): time.sleep(0.01)
-    os.system("echo; read line; cp job/stale result")
+    print(flush=True)
+    os.read(0, 1)
+    os.system("cp job/stale result")
     os._exit(0)
 threading.Thread(target=run_job).start()
 ctypes.CDLL(None).pthread_exit(0)'"#;

@@ -11,7 +11,8 @@ says to delete those. A mount read many of them completely.
 restores its redundancy.
 
 **Regression.** With three paused nodes, the first version waited for a timeout per file of a lazy tree, and an independent test of the fix saw it not finish in
-240 s. The check of an extent now asks no node whose last request has failed: `check_of_a_range_waits_for_no_node_that_has_failed`.
+240 s. The second version never asked a failed node again, and the next such test got up to 1,386 of 6,000 readable files as `unavailable` after a restart of 1 s.
+A failed node now gets a probe of 200 ms once per second: `check_of_a_range_waits_for_no_node_that_has_failed`, `check_of_a_range_reads_from_nodes_that_have_returned`.
 
 **Cost.** One more read from each holder per such extent. An extent with some unreadable bytes still counts in full.
 

@@ -14,4 +14,8 @@ could then wait for a stripe of which only that node had a fragment.
 **Open.** The released backup is listed until it is released again; the restore names it. Telling a deletion from a loss needs a record of the release outside
 the metadata disks: `known_issue_restore_on_empty_disks_releases_again_the_backups_whose_stripes_are_deleted`.
 
+An independent test, run by a model, showed that the stall remains for a stripe of 2+2 if two of its nodes are down during the restore, and one has
+missed the release. The health is `degraded` until the second release. Counting silent nodes as missing was rejected, because an abandonment is permanent. The rebuild
+could abandon a stripe that only backups use once all its slots have answered: `known_issue_no_rebuild_waits_for_a_released_backup_after_a_restore_without_two_nodes`.
+
 **Test.** `no_rebuild_waits_for_a_released_backup_that_a_restore_lists_again` in the simulator.

@@ -19,6 +19,7 @@ const FRAGMENT_TIMEOUT: Tunable = Tunable::from_secs(10);
 const RETRY_DELAY: Tunable = Tunable::from_millis(100);
 const MAX_ATTEMPT_COUNT: usize = 3;
 const SKIP_DURATION: Tunable = Tunable::from_secs(1);
+const PROBE_TIMEOUT: Tunable = Tunable::from_millis(200);
 
 /// Ordered from best to worst.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -102,7 +103,7 @@ impl<'a> StripeChecker<'a> {
     }
 
     /// The health of `range` of the user data. It is readable without k fragments if its own are intact.
-    /// It asks no node whose last request has failed, because a stripe can have thousands of ranges.
+    /// A node that has failed must first answer a probe, because a stripe can have thousands of ranges.
     pub async fn check_range(
         &self,
         stripe: &Stripe,
@@ -148,8 +149,7 @@ impl<'a> StripeChecker<'a> {
             let mut best =
                 FragmentReport { slot, node: holders.holder, state: FragmentState::Missing };
             for &node in [&holders.holder].into_iter().chain(&holders.previous_holders) {
-                let has_failed = self.retry_times.borrow().contains_key(&node);
-                let state = match should_retry_nodes || !has_failed {
+                let state = match should_retry_nodes || self.is_responsive(node).await {
                     true => self.check_fragment(node, &request, &decoder).await,
                     false => FragmentState::Unreachable,
                 };
@@ -166,6 +166,24 @@ impl<'a> StripeChecker<'a> {
         let decoder = decoder.into_inner();
         let missing_source_count = decoder.count_missing_sources();
         Ok((StripeReport { fragments, missing_source_count }, decoder))
+    }
+
+    /// Probes a node that has failed at most once per `SKIP_DURATION`.
+    async fn is_responsive(&self, id: NodeId) -> bool {
+        let (map, now) = (self.cluster.get_map(), self.cluster.get_runtime().now());
+        match self.retry_times.borrow_mut().get_mut(&id) {
+            None => return true,
+            Some(retry_time) if now < *retry_time => return false,
+            Some(retry_time) => *retry_time = now + SKIP_DURATION.get_value(),
+        }
+        let Some(node) = map.nodes.get(&id) else { return false };
+        let probe =
+            self.cluster.get_rpc().call(&node.address, &ProbeStorage, PROBE_TIMEOUT.get_value());
+        let is_responsive = probe.await == Ok(id);
+        if is_responsive {
+            self.retry_times.borrow_mut().remove(&id);
+        }
+        is_responsive
     }
 
     /// Adds the fragment to `decoder`, which can use the intact blocks of a corrupt one.

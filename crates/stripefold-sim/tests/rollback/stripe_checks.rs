@@ -40,6 +40,20 @@ fn stripe_stays_readable_during_a_rolling_restart() {
 }
 
 #[test]
+fn check_of_a_range_reads_from_nodes_that_have_returned() {
+    run_scenario(async |fixture| {
+        let (stripe, nodes) = create_stripe(&fixture).await;
+        let checker = StripeChecker::new(fixture.cluster.get_admin(), true);
+        let check_range = || checker.check_range(&stripe, 0..stripe.length);
+        kill_nodes(&nodes[..3]);
+        assert_eq!(check_range().await, Ok(StripeHealth::Unavailable));
+        start_nodes(&nodes[..3]);
+        fixture.world.sleep(5 * SECOND).await;
+        assert_eq!(check_range().await, Ok(StripeHealth::Intact));
+    });
+}
+
+#[test]
 fn check_of_a_range_waits_for_no_node_that_has_failed() {
     run_scenario(async |fixture| {
         let (stripe, nodes) = create_stripe(&fixture).await;
@@ -184,6 +198,33 @@ fn no_rebuild_waits_for_a_released_backup_that_a_restore_lists_again() {
             fixture.check_recovery(0..10).await;
         });
     }
+}
+
+#[test]
+#[should_panic(expected = "the rebuild has not finished")]
+fn known_issue_no_rebuild_waits_for_a_released_backup_after_a_restore_without_two_nodes() {
+    let options = ClusterOptions { storage_node_count: 4, ..Default::default() };
+    run_scenario_with_options(options, async |fixture| {
+        let Fixture { world, cluster, writer, .. } = &fixture;
+        let ((_, nodes), (older_id, _)) =
+            (create_stripe(&fixture).await, fixture.create_backup().await);
+        writer.unlink(&create_location(InodeId::ROOT, "large")).await.unwrap();
+        world.sleep(3 * REFUSAL_DURATION).await;
+        let (_, file) = fixture.create_backup().await;
+        nodes[0].machine.kill();
+        release_backup(cluster.get_admin(), older_id).await.unwrap();
+        world.sleep(REFUSAL_DURATION).await;
+        nodes[1].machine.kill();
+        stripefold_sim::erase_metadata_disks(&fixture.metadata);
+        fixture.restore_backup(&file).await.unwrap();
+        fixture.check_clean_repair().await;
+        start_nodes(&nodes[..2]);
+        world.sleep(RECOVERY_TIMEOUT).await;
+        let health = cluster.get_status().await.unwrap().health;
+        release_backup(cluster.get_admin(), older_id).await.unwrap();
+        fixture.check_recovery(0..10).await;
+        assert_eq!(health, Health::Ok, "the rebuild has not finished");
+    });
 }
 
 #[test]

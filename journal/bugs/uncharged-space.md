@@ -15,7 +15,11 @@ a refusal waits 2 s while the sum is not zero, because the kernel reports a last
 An independent test, run by a model, then fitted 30 MiB under a quota of 8 MiB with `open`, `unlink` and one `write` per file. An open file
 learned its link count only from its next commit. A write below a quota now looks it up in the mount's cache.
 
-**Open:** other mounts do not see the sum. A file is not in it until a write after the mount has learned that it has no name, which takes a
+The next such test wrote 100 MiB under 8 MiB. Before the first write, it also removed the directory or had moved the file, so nothing led to
+the quota. An open for writing now reads the quotas, and a file without a name keeps them. That moves the first write's lookup into the open, for at most
+100 ms. A file that is moved out of a quota and unlinked before its next write stays limited by it.
+
+**Open:** other mounts do not see the sum, and `restart-mount` passes on neither it nor those quotas. A file is not in it until a write after the mount has learned that it has no name, which takes a
 commit or a `stat` if another mount has removed the name.
 
 | Option | Why it was not built |
@@ -25,7 +29,8 @@ commit or a `stat` if another mount has removed the name.
 | Let the mount hold credit for it | Other mounts would get `EDQUOT` after `request_timeout`, while `df` and `quota show` report room |
 
 Tests: `open_file_without_a_name_stays_within_its_quota`, `open_file_without_a_name_leaves_no_room_for_another_file_until_its_close`,
-`holes_of_an_open_file_without_a_name_are_filled_only_up_to_its_quota`, `single_write_after_an_unlink_leaves_no_room_for_another_file`, and for the open part
+`holes_of_an_open_file_without_a_name_are_filled_only_up_to_its_quota`, `single_write_after_an_unlink_leaves_no_room_for_another_file`,
+`open_file_of_a_removed_directory_stays_within_its_quota`, and for the open part `known_issue_open_file_without_a_name_stays_within_its_quota_after_a_restart`,
 `known_issue_single_write_after_an_unlink_by_another_mount_leaves_no_room_for_another_file` and
 `known_issue_open_file_without_a_name_leaves_no_room_for_another_mount`.
 

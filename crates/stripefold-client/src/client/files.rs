@@ -144,9 +144,12 @@ impl Client {
         let handles = &self.0.file_handles;
         let free_handle =
             |_| _ = handles.remove(reply.handle.0).map(|open| self.free_handle(&open));
-        let inode = scopeguard::guard(handles.get(reply.handle.0)?.inode.clone(), free_handle);
-        inode.pin.verify_open(inode.id, link_time).await?;
-        ScopeGuard::into_inner(inode);
+        let open = scopeguard::guard(handles.get(reply.handle.0)?, free_handle);
+        open.inode.pin.verify_open(open.inode.id, link_time).await?;
+        if open.is_writable {
+            open.file.load_quotas().await;
+        }
+        ScopeGuard::into_inner(open);
         Ok(reply)
     }
 

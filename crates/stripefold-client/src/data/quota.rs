@@ -13,6 +13,7 @@ use stripefold_protocol::{Errno, Error, InodeId, Result};
 use super::Files;
 use super::batch::Change;
 use super::file::{File, FileState};
+use super::handle::OpenFile;
 use crate::quota::{QuotaCharge, QuotaList, UnnamedData};
 
 /// An open file notices a new quota, or another client's move, after this time.
@@ -51,6 +52,16 @@ impl Files {
     /// See [`UnnamedData::sum_bytes`].
     pub fn sum_unnamed_bytes(&self, directory: InodeId) -> u64 {
         self.0.unnamed_files.sum_bytes(directory)
+    }
+}
+
+impl OpenFile {
+    /// Call at an open for writing. Nothing shows the quotas once the file has lost its name and either
+    /// its directory is removed too or it was moved before.
+    pub async fn load_quotas(&self) {
+        let (runtime, list) = (&self.file.context.runtime, Box::pin(self.file.list_quotas()));
+        // The first write repeats a failed attempt.
+        drop(runtime.run_with_timeout(REFRESH_TIMEOUT.get_value(), list).await);
     }
 }
 
@@ -139,7 +150,9 @@ impl File {
                 let timeout = if is_moved { MAX_USAGE_DELAY } else { REFRESH_TIMEOUT.get_value() };
                 let result = runtime.run_until(now + timeout, refresh).await;
                 // A file without a name keeps the quotas of its last one.
-                let is_current = |list: &QuotaList| inode.link_count > 0 || !list.is_empty();
+                let has_name = inode.link_count > 0
+                    && self.context.metadata.find_unnamed_inode(self.id).is_none();
+                let is_current = |list: &QuotaList| has_name || !list.is_empty();
                 result.ok().and_then(Result::ok).filter(is_current).unwrap_or(list)
             }
             None => refresh.await?,

@@ -5,6 +5,7 @@ use stripefold_protocol::metadata::{AttributeChanges, NewInode, OwnershipChange,
 use stripefold_protocol::timing::MAX_USAGE_DELAY;
 use stripefold_protocol::usage::Usage;
 use stripefold_protocol::{Errno, Error, Result, UserCredentials};
+use stripefold_sim::OpenHandle;
 use stripefold_sim::resolve_path;
 
 use crate::images::{attach_clone, create_model, run_image_scenario};
@@ -510,16 +511,57 @@ fn open_file_without_a_name_grows_exactly_to_its_quota() {
     });
 }
 
+/// Returns an open file below a quota of one block, whose name and directory are removed.
+async fn open_file_in_removed_directory(scenario: &Scenario, is_moved: bool) -> OpenHandle {
+    let a = &scenario.a;
+    let directory = make_limited_directory(a, ROOT, build_block_limit(1)).await;
+    let inner = create_location(directory, "inner");
+    let mut location = create_location(a.make_directory(directory, "inner").await.unwrap(), "file");
+    let file = a.create_file(&location).await.unwrap();
+    if is_moved {
+        let source = std::mem::replace(&mut location, create_location(directory, "file"));
+        a.rename(&source, &location, RenameMode::Replace).await.unwrap();
+    }
+    a.unlink(&location).await.unwrap();
+    a.client.remove_directory(directory, &inner.1).await.unwrap();
+    scenario.sleep(3 * MAX_USAGE_DELAY).await;
+    file
+}
+
+async fn check_limit_of_one_block(scenario: &Scenario, mount: &SimulatedMount, handle: FileHandle) {
+    mount.client.append(handle, &BLOCK).await.unwrap();
+    mount.client.fsync(handle).await.unwrap();
+    scenario.sleep(3 * MAX_USAGE_DELAY).await;
+    let result = mount.client.append(handle, &BLOCK).await;
+    assert_eq!(result, Err(EXCEEDED), "the file exceeds the quota");
+}
+
+#[test]
+fn open_file_of_a_removed_directory_stays_within_its_quota() {
+    for is_moved in [false, true] {
+        run_default_scenario(async |scenario @ Scenario { a, .. }| {
+            let file = open_file_in_removed_directory(scenario, is_moved).await;
+            check_limit_of_one_block(scenario, a, file.handle).await;
+        });
+    }
+}
+
+#[test]
+#[should_panic(expected = "the file exceeds the quota")]
+fn known_issue_open_file_without_a_name_stays_within_its_quota_after_a_restart() {
+    run_default_scenario(async |scenario @ Scenario { a, .. }| {
+        let file = open_file_in_removed_directory(scenario, false).await;
+        let mount = crate::restarts::restart_mount(scenario, a).await;
+        check_limit_of_one_block(scenario, &mount, file.handle).await;
+    });
+}
+
 #[test]
 fn open_file_without_a_name_stays_within_its_quota() {
     run_default_scenario(async |scenario @ Scenario { a, .. }| {
         let directory = make_limited_directory(a, ROOT, build_block_limit(1)).await;
         let inode = stripefold_sim::describe_new_inode(FileKind::Regular);
         let (_, file) = a.client.create_unlinked(directory, inode).await.unwrap();
-        a.client.append(file.handle, &BLOCK).await.unwrap();
-        a.client.fsync(file.handle).await.unwrap();
-        scenario.sleep(3 * MAX_USAGE_DELAY).await;
-        let result = a.client.append(file.handle, &BLOCK).await;
-        assert_eq!(result, Err(EXCEEDED), "the file exceeds the quota");
+        check_limit_of_one_block(scenario, a, file.handle).await;
     });
 }

@@ -1,5 +1,6 @@
 //! `--publish`. Each output is copied without a visible name, and then named by one atomic call.
 
+use std::collections::HashMap;
 use std::ffi::{OsStr, OsString};
 use std::fs::{File, FileTimes};
 use std::io::{Read, Write};
@@ -36,6 +37,15 @@ pub struct Publication {
     target: PathBuf,
 }
 
+/// A target can be inside a directory that an earlier publication replaces.
+struct PublicationPlan<'a> {
+    item: &'a Publication,
+    /// The outermost such publication, or `item`.
+    outermost_item: &'a Publication,
+    /// The index of the latest such publication, and the target's path in its output.
+    enclosing_output: Option<(usize, PathBuf)>,
+}
+
 enum StagedOutput {
     UnnamedFile(OwnedFd),
     Directory(TemporaryTree),
@@ -50,20 +60,71 @@ pub fn publish_outputs(
     // Each staged output holds a descriptor.
     let maximum = rustix::process::getrlimit(Resource::Nofile).maximum;
     rustix::process::setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum })?;
-    let stage_outputs = |publications: &[Publication]| {
-        Vec::from_iter(publications.iter().map(|item| item.add_context(item.stage_output(view))))
+    let plans = plan_publications(publications)?;
+    let stage_outputs = |plans: &[PublicationPlan]| {
+        Vec::from_iter(plans.iter().map(|PublicationPlan { item, outermost_item, .. }| {
+            item.add_context(item.stage_output(view, outermost_item))
+        }))
     };
     let outputs: Result<Vec<_>> = std::thread::scope(|scope| {
-        let chunks = publications.chunks(publications.len().div_ceil(MAX_THREAD_COUNT));
+        let chunks = plans.chunks(plans.len().div_ceil(MAX_THREAD_COUNT));
         let threads = Vec::from_iter(chunks.map(|chunk| scope.spawn(move || stage_outputs(chunk))));
         threads.into_iter().flat_map(|thread| thread.join().expect("no thread panics")).collect()
     });
     check_workspace()?;
-    let outputs = Vec::from_iter(publications.iter().zip(outputs?));
-    outputs
-        .iter()
-        .try_for_each(|(item, output)| item.add_context(item.check_replaceable(output)))?;
-    outputs.into_iter().try_for_each(|(item, output)| item.add_context(item.name_output(output)))
+    let outputs = outputs?;
+    for (PublicationPlan { item, enclosing_output, .. }, output) in plans.iter().zip(&outputs) {
+        let replaced_path = match enclosing_output {
+            Some((index, path)) => outputs[*index].resolve_inner_path(path),
+            None => Ok(item.target.clone()),
+        };
+        item.add_context(replaced_path.and_then(|path| output.check_replaceable(&path)))?;
+    }
+    let mut outputs = publications.iter().zip(outputs);
+    outputs.try_for_each(|(item, output)| item.add_context(item.name_output(output)))
+}
+
+fn plan_publications(publications: &[Publication]) -> Result<Vec<PublicationPlan<'_>>> {
+    let (mut plans, mut indexes) = (Vec::new(), HashMap::<PathBuf, usize>::new());
+    for (index, item) in publications.iter().enumerate() {
+        let target = item.add_context(item.resolve_target())?;
+        let ancestors = target.ancestors().skip(1);
+        let enclosing = Vec::from_iter(ancestors.filter_map(|path| indexes.get_key_value(path)));
+        let latest = enclosing.iter().max_by_key(|(_, index)| **index);
+        plans.push(PublicationPlan {
+            item,
+            outermost_item: enclosing.last().map_or(item, |(_, index)| &publications[**index]),
+            enclosing_output: latest
+                .and_then(|(path, index)| Some((**index, target.strip_prefix(path).ok()?.into()))),
+        });
+        indexes.insert(target, index);
+    }
+    Ok(plans)
+}
+
+impl StagedOutput {
+    /// Fails unless this output has the parent directory of `path`.
+    fn resolve_inner_path(&self, path: &Path) -> Result<PathBuf> {
+        let Self::Directory(staging) = self else { return Err(Errno::NOTDIR.into()) };
+        resolve_parent(&staging.path.join(STAGED_NAME).join(path))
+            .context("an earlier output replaces the target's parent directory")
+    }
+
+    /// Finds the refusals that would otherwise come after the earlier targets have been replaced.
+    fn check_replaceable(&self, target: &Path) -> Result<()> {
+        let Ok(metadata) = target.symlink_metadata() else { return Ok(()) };
+        let errno = match (self, metadata.is_dir()) {
+            (Self::UnnamedFile(_), true) => Errno::ISDIR,
+            (Self::Directory(_), false) => Errno::NOTDIR,
+            _ if geteuid().is_root() => return Ok(()),
+            _ if is_protected_by_sticky_bit(target) => Errno::PERM,
+            (_, true) if metadata.uid() != geteuid().as_raw() => {
+                return Ok(rustix::fs::accessat(CWD, target, Access::WRITE_OK, AtFlags::EACCESS)?);
+            }
+            _ => return Ok(()),
+        };
+        Err(errno.into())
+    }
 }
 
 impl Publication {
@@ -108,11 +169,11 @@ impl Publication {
     }
 
     /// A copy has new inodes. Those of the workspace would retain its whole snapshot.
-    fn stage_output(&self, view: &JobView) -> Result<StagedOutput> {
+    fn stage_output(&self, view: &JobView, outermost_item: &Self) -> Result<StagedOutput> {
         let mut source = view.open_file(&self.source)?;
         let metadata = source.metadata()?;
         if metadata.is_dir() {
-            let staging = self.create_staging_directory()?;
+            let staging = outermost_item.create_staging_directory()?;
             let (path, copy) = (get_descriptor_path(&source), staging.path.join(STAGED_NAME));
             let result = match metadata.dev() == staging.path.metadata()?.dev() {
                 true => clone_tree(&path, &copy),
@@ -150,27 +211,6 @@ impl Publication {
         copy_attributes(&source, &copy)?;
         copy.sync_all()?;
         Ok(StagedOutput::UnnamedFile(handle))
-    }
-
-    /// Finds the refusals that would otherwise come after the earlier targets have been replaced.
-    fn check_replaceable(&self, output: &StagedOutput) -> Result<()> {
-        let Ok(metadata) = self.target.symlink_metadata() else { return Ok(()) };
-        let errno = match (output, metadata.is_dir()) {
-            (StagedOutput::UnnamedFile(_), true) => Errno::ISDIR,
-            (StagedOutput::Directory(_), false) => Errno::NOTDIR,
-            _ if geteuid().is_root() => return Ok(()),
-            _ if is_protected_by_sticky_bit(&self.target) => Errno::PERM,
-            (_, true) if metadata.uid() != geteuid().as_raw() => {
-                return Ok(rustix::fs::accessat(
-                    CWD,
-                    &self.target,
-                    Access::WRITE_OK,
-                    AtFlags::EACCESS,
-                )?);
-            }
-            _ => return Ok(()),
-        };
-        Err(errno.into())
     }
 
     /// `rename` moves only a writable directory to another parent.

@@ -43,6 +43,11 @@ fn faults_leave_whole_targets_and_no_workspace() {
 }
 
 #[test]
+fn directory_is_published_inside_an_earlier_target() {
+    run_fixture(&TestCluster::start(), "nested_targets", "");
+}
+
+#[test]
 fn published_outputs_do_not_retain_their_snapshot() {
     let cluster = TestCluster::configure().with_setting("garbage_retention=2s").start();
     let script = "mkdir -p base/directory

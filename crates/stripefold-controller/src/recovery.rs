@@ -29,7 +29,8 @@ const START_TIMEOUT: Duration = Duration::from_secs(120);
 pub struct RecoveryOptions {
     /// Gives up what only nodes that do not answer have.
     pub should_ignore_unreachable: bool,
-    /// Gives up a shard without any replica, or the files of a backup whose stripes are unreadable.
+    /// Gives up a shard without any replica, the files of a backup whose stripes are unreadable, or, with
+    /// `should_ignore_unreachable`, the map of the storage nodes.
     pub should_accept_data_loss: bool,
 }
 
@@ -83,11 +84,18 @@ pub async fn recover_groups(
         return Err(cluster.get_last_map_error().unwrap_or_else(default_error));
     }
     let progress = match restore::install_witnessed_map(cluster).await {
-        Err(error) if options.should_ignore_unreachable => {
+        Ok(progress) => progress,
+        Err(error) if options.should_ignore_unreachable && options.should_accept_data_loss => {
             tracing::warn!(%error, "continuing without the map of the storage nodes");
             Progress::default()
         }
-        result => result?,
+        Err(_) => {
+            return Err(Error::Unavailable(
+                "no storage node answers, and only they know where fragments have moved; start \
+                 them, or pass --ignore-unreachable and --accept-data-loss if all are lost for good"
+                    .into(),
+            ));
+        }
     };
     // The newer map can list further nodes, and a node can have returned meanwhile.
     let mut survey = survey_failures(cluster, options, Duration::ZERO).await?;

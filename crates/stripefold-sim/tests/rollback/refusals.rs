@@ -92,3 +92,27 @@ fn node_that_has_witnessed_old_disks_makes_the_return_of_the_right_ones_a_rollba
         fixture.check_recovery(0..11).await;
     });
 }
+
+#[test]
+fn rollback_without_any_storage_node_needs_an_accepted_data_loss() {
+    run_scenario(async |fixture| {
+        let Fixture { world, cluster, metadata, .. } = &fixture;
+        fixture.writer.machine.kill();
+        metadata[2].machine.kill();
+        (0..8).for_each(|_| _ = cluster.add_node(NodeKind::Storage));
+        world.sleep(RECOVERY_TIMEOUT).await;
+        let storage = cluster.get_nodes(NodeKind::Storage);
+        kill_nodes(&storage);
+        kill_nodes(metadata);
+        metadata[2].start();
+        world.sleep(3 * SECOND).await;
+        let error = fixture.accept_rollback(true).await.unwrap_err();
+        assert!(error.to_string().contains("no storage node answers"), "{error}");
+
+        start_nodes(&storage);
+        fixture.accept_rollback(true).await.unwrap();
+        stripefold_sim::erase_metadata_disks(&metadata[..2]);
+        Operator::new(cluster).follow_advice().await;
+        fixture.check_recovery(0..10).await;
+    });
+}

@@ -47,7 +47,7 @@ pub struct LossArguments {
     /// Continue without the metadata nodes that do not answer, and discard their data if they return
     #[arg(long)]
     ignore_unreachable: bool,
-    /// Continue although no disk has a shard, or although the backup has unreadable files
+    /// Continue although no disk has a shard, the backup has unreadable files, or a rollback reaches no storage node
     #[arg(long)]
     accept_data_loss: bool,
 }

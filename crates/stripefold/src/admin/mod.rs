@@ -175,8 +175,8 @@ enum OnlineCommand {
 impl AdminArguments {
     pub fn run(self) -> Result<()> {
         // A restore and a repair report their waits and incomplete backups as warnings.
-        let logger =
-            tracing_subscriber::fmt().with_env_filter("stripefold_metadata::recovery=warn");
+        let filter = "stripefold_metadata::recovery=warn,stripefold_controller::recovery=warn";
+        let logger = tracing_subscriber::fmt().with_env_filter(filter);
         let logger = logger.with_writer(std::io::stderr).log_internal_errors(false);
         drop(logger.with_ansi(false).without_time().with_target(false).try_init());
         match self.command {

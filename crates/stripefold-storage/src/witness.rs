@@ -18,7 +18,7 @@ use stripefold_platform::{Backoff, Disk, NodePlatform, Worker};
 use stripefold_protocol::history::{
     AnnounceStorage, ExchangeProgress, GetWitnessedMap, Progress, get_timeline,
 };
-use stripefold_protocol::{Address, ClusterMap, NodeId, NodeKind, Result};
+use stripefold_protocol::{Address, ClusterMap, Membership, NodeId, NodeKind, Result};
 use stripefold_rpc::{ClusterClient, Router};
 use tokio::sync::Notify;
 
@@ -124,7 +124,9 @@ impl Witness {
             if worker.record_result(result).is_some() {
                 version = map.version;
             }
-            platform.runtime.sleep(SYNC_INTERVAL).await;
+            // After a removal the operator discards the disk that the stored map can still need.
+            let removal = node.cluster.wait_for_map(|next| has_removal(&map, next));
+            drop(platform.runtime.run_with_timeout(SYNC_INTERVAL, removal).await);
         }
     }
 
@@ -146,6 +148,13 @@ impl Witness {
         }
         Ok(())
     }
+}
+
+fn has_removal(previous: &ClusterMap, next: &ClusterMap) -> bool {
+    let is_member = |map: &ClusterMap, id| {
+        map.nodes.get(id).is_some_and(|node| node.membership != Membership::Removed)
+    };
+    previous.nodes.keys().any(|id| is_member(previous, id) && !is_member(next, id))
 }
 
 #[cfg(test)]

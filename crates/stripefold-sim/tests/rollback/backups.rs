@@ -462,3 +462,40 @@ fn accepted_loss_outlasts_a_restore_onto_empty_disks() {
         });
     }
 }
+
+#[test]
+fn restore_needs_no_node_that_was_removed_just_before_a_crash() {
+    use stripefold_protocol::Membership;
+    use stripefold_protocol::controller::Administer;
+    use stripefold_sim::Operator;
+    run_scenario(async |fixture| {
+        let Fixture { world, cluster, metadata, storage, .. } = &fixture;
+        let (_, file) = fixture.create_backup().await;
+        let new_nodes = Vec::from_iter(storage.iter().map(|_| cluster.add_node(NodeKind::Storage)));
+        world.sleep(RECOVERY_TIMEOUT).await;
+        let ids = Vec::from_iter(storage.iter().map(|node| cluster.find_node_id(node).unwrap()));
+        for id in &ids {
+            cluster.administer(Administer::DrainNode(*id)).await.unwrap();
+        }
+        let deadline = world.now() + RECOVERY_TIMEOUT;
+        for &id in &ids {
+            while let Err(error) = cluster.administer(Administer::RemoveNode(id)).await {
+                assert!(world.now() < deadline, "{error}");
+                world.sleep(SECOND / 50).await;
+            }
+        }
+        world.sleep(SECOND / 5).await;
+        [metadata, storage, &new_nodes].into_iter().for_each(|nodes| kill_nodes(nodes));
+        erase_metadata_disks(metadata);
+        start_nodes(&new_nodes);
+        // Unlike the fixture's client, a new process does not know the removals.
+        let (admin, scratch) = (Operator::new(cluster).start_process(), Default::default());
+        restore_backup(&admin, &scratch, Cursor::new(file), Default::default()).await.unwrap();
+        let map = admin.get_map();
+        for node in ids.iter().filter_map(|id| map.nodes.get(id)) {
+            assert_eq!(node.membership, Membership::Removed, "{}", node.name);
+        }
+        fixture.check_clean_repair().await;
+        fixture.check_recovery(0..10).await;
+    });
+}

@@ -98,10 +98,21 @@ fn backup_under_load_holds_one_instant_and_survives_the_loss_of_all_metadata_dis
             .unwrap();
         fixture.check_clean_repair().await;
         let (mount, mut numbers) = (fixture.start_mount().await.unwrap(), Vec::new());
+        let mut empty_numbers = Vec::new();
         for number in 0..60 {
+            let location = fixture.locate_file(number);
+            if let Some(inode) = mount.lookup(&location).await.unwrap()
+                && mount.read_file(inode).await.unwrap().is_empty()
+            {
+                empty_numbers.push(number);
+                mount.unlink(&location).await.unwrap();
+            }
             numbers.extend(fixture.read_file(&mount, number).await.unwrap().then_some(number));
         }
         let end = numbers[0] + numbers.len() as u64;
+        // The instant can lie between the creation of the next file and its close.
+        let is_next_file_open = empty_numbers == [end] && numbers.len() == 10 && end < max_end;
+        assert!(empty_numbers.is_empty() || is_next_file_open, "{empty_numbers:?}, {numbers:?}");
         assert!(
             (10..=11).contains(&numbers.len()) && (min_end..=max_end).contains(&end),
             "{numbers:?}"

@@ -594,3 +594,29 @@ fn read_of_a_shrunken_file_does_not_wait_for_its_rename_in_the_root() {
         }
     });
 }
+
+#[test]
+fn known_issue_sometimes_read_during_remote_truncations_and_appends_returns_no_zeros() {
+    let cluster = TestCluster::start();
+    let [local, remote] = cluster.get_mounts().map(|mount| mount.join("log"));
+    save_file(&local, [1; 100]).unwrap();
+    let _reader = File::open(&local).unwrap();
+    let writer = File::options().append(true).open(&remote).unwrap();
+    let zero_count = Mutex::new(0);
+    let use_file = |thread_index, _| match thread_index {
+        0 => (&writer).write_all(&[1]).and_then(|()| writer.sync_all()).unwrap(),
+        1 | 2 => _ = fs::metadata(&local).unwrap(),
+        _ if fs::read(&local).unwrap().contains(&0) => *zero_count.lock().unwrap() += 1,
+        _ => {}
+    };
+    repeat_during(6, use_file, || {
+        for _ in 0..1500 {
+            writer.set_len(100).unwrap();
+            thread::sleep(Duration::from_millis(5));
+        }
+    });
+    let zero_count = zero_count.into_inner().unwrap();
+    crate::harness::run_known_issue("reads with zeros", || {
+        assert_eq!(zero_count, 0, "reads with zeros")
+    });
+}

@@ -8,7 +8,7 @@ The [README](../README.md#known-issues) lists the open bugs with their tests. Th
 |---|---|
 | A [cached write](bugs/smaller-size-zeroed-cached-write.md) stalls beside a read and a remote truncation; a read shows a cached append at a wrong offset | Keep the extents of own commits for a blocked READ, or use direct I/O for `O_RDWR`, which removes cached writes |
 | Two mounts mix the bytes of one mapped page | Let the other mount win the bytes that its extents show. Analysed, not built |
-| A rename takes effect after its mount's eviction | Keep the locks of an evicted session for `max_mutation_delay` |
+| A [cached read returns zeros](bugs/read-during-remote-truncation-returns-zeros.md) while another mount truncates and appends | Raise the size only after each reply that lowers it has been applied completely |
 | A restore lists a released backup again | It needs a record of the release outside the metadata disks. Inferring it from missing fragments deleted retained backups twice |
 | A [needless fence](bugs/needless-lock-fences.md) for an unused range of a widened grant | Split expired grants, under a new protocol version |
 | The health after an [accepted loss](bugs/accepted-loss-never-ended.md) with a bad sector | `AbandonNode` could mark the node's slots as the record of the acceptance. Abandon only on a checksum mismatch, never on a read error |
@@ -29,7 +29,6 @@ The [README](../README.md#known-issues) lists the open bugs with their tests. Th
 | Check | Repair |
 |---|---|
 | The healthy test of the kernel model does not require a repeated change, which only 1 of 12 seeds has | [Two other tests](bugs/weakened-checks.md) require one |
-| `link_count_is_exact_if_a_moved_name_is_counted_…` also passes with `ReceiveEntry` disabled | Not traced |
 | `scripts/check-mutants` and the deliberate bugs of the kernel model run without `unowned_write_back`, unless a seed or test sets it | Run them with `STRIPEFOLD_UNOWNED_WRITE_BACK=1` too |
 | No test checks the cleanup after `SIGTERM` with callers in another PID namespace | A test beside the one with `SIGKILL` |
 
@@ -54,3 +53,7 @@ history without those commits.
 | `--publish` fills the holes of a sparse file on a restricted mount and from an overlay | Seen once, and not traced |
 | A cached write is zeroed within microseconds of a reply that lowers the size | Known only by reading; it needs an inode lock that is busy for 250 ms, `SEEK_END` or a direct write |
 | A write within the round trip of a refused `O_TRUNC` open or hole is discarded | Known only by reading; `close` reports it |
+| A pause of a mount [still fails a call](bugs/pause-failed-locks-changes-and-clone-reads.md) with `EIO` | One `chmod` in 60 pauses; not traced. By reading, the deadlines of captures, tree deletions and waits for space still count a pause |
+| A killed caller that is hidden in `/proc` changes a file after its lock has passed on | Known only by reading, for a [child](bugs/killed-child-outlasted-parents-lock.md) and a [command](bugs/killed-command-outlasted-posix-lock.md) |
+| The kernel's [link count](bugs/kernel-link-count-reached-zero.md) reaches 0 if no helper can run, or the remover is starved for 1 s | Known only by reading |
+| `restart-mount` fails with `EIO` after a restore; nodes log a negative usage during downgrades | Each seen once, and not traced. The manual requires a new mount, and `fsck` was clean |

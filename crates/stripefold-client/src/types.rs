@@ -8,14 +8,14 @@ use stripefold_protocol::{Entry, Inode, Name};
 use crate::Validity;
 
 /// An inode, with this client's uncommitted changes applied.
-#[derive(Debug)]
+#[derive(Clone, Debug)]
 pub struct AttributeReply {
     pub inode: Arc<Inode>,
     pub validity: Validity,
 }
 
 /// A present name.
-#[derive(Debug)]
+#[derive(Clone, Debug)]
 pub struct EntryReply {
     pub attributes: AttributeReply,
     /// Applies to the name.

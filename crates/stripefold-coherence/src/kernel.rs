@@ -50,6 +50,8 @@ pub enum HelperAction {
     RefreshLinkCount,
     /// Sends a SETATTR, which must change nothing.
     SetTimes,
+    /// Takes and releases the inode lock.
+    LockInode,
     /// Stores the kernel's size of the file, without a request.
     ReadSize(Arc<OnceLock<u64>>),
     /// Writes the dirty pages back.

@@ -147,6 +147,12 @@ impl RequestHandler {
     fn begin_copy(&self, opcode: Opcode, request: &Request, inode: INodeNo, length: usize) -> Call {
         let writer = Some(request.pid()).filter(|id| *id != 0 && matches!(opcode, Opcode::Write));
         self.0.readers.enter_handler(length, writer);
+        if matches!(
+            opcode,
+            Opcode::Setattr | Opcode::Fsync | Opcode::Fallocate | Opcode::CopyFileRange
+        ) {
+            self.0.confirm_size_reply(to_id(inode));
+        }
         Call::new(&self.0, opcode, request, self.0.invalidator.to_kernel_id(inode))
     }
 
@@ -223,7 +229,7 @@ impl RequestHandler {
         reply: ReplyEmpty,
     ) {
         if !is_xattr_supported(name) || value.is_some() && !has_known_namespace(name) {
-            return reply.error(Errno::EOPNOTSUPP);
+            return call.adapter.readers.run_handler(|| reply.error(Errno::EOPNOTSUPP));
         }
         let (inode, name) = (call.inode, name.to_owned());
         let call = call.with_access(match is_user_xattr(&name) {
@@ -388,7 +394,12 @@ impl Filesystem for RequestHandler {
         let (call, parent) = self.begin_change(Opcode::Link, request, parent, &name);
         let id = self.get_inode_id(inode);
         let call = call.with_accesses(|_| [(id, RootAccess::Mode(READ_ACCESS))]);
-        respond!(call, reply, |adapter| adapter.client.link(id, parent, &name).await);
+        self.0.confirm_size_reply(to_id(inode));
+        respond!(call, reply, |adapter| {
+            let entry = adapter.client.link(id, parent, &name).await?;
+            adapter.announce_growth(id).await;
+            Ok(entry)
+        });
     }
 
     fn unlink(&self, request: &Request, parent: INodeNo, name: &OsStr, reply: ReplyEmpty) {
@@ -482,6 +493,9 @@ impl Filesystem for RequestHandler {
         let (mut call, length) = (self.begin_copy(Opcode::Write, request, inode, data.len()), data.len());
         let (inode, handle) = (to_id(inode), to_handle(handle));
         let request = WriteRequest { caller: get_caller_ids(request), inode, handle, offset, write_flags, open_flags, call: None };
+        if !request.is_write_back() {
+            self.0.confirm_size_reply(inode);
+        }
         // Any but a direct write locks its pages.
         let gate = if request.is_direct() { Gate::Calls } else { Gate::Transfers };
         (call.gate, call.permit) = (Some(gate), self.0.invalidator.get_admission().try_acquire_permit(gate));

@@ -127,6 +127,14 @@ fn run_action(inode: &OwnedFd, action: HelperAction) -> io::Result<()> {
             }
             Ok(())
         }
+        HelperAction::LockInode => {
+            // The kernel checks no permission for this namespace, so it sends no GETATTR under the lock.
+            let path = format!("/proc/thread-self/fd/{}", inode.as_raw_fd());
+            match rustix::fs::removexattr(path, "system.stripefold.unsupported") {
+                Err(rustix::io::Errno::OPNOTSUPP) => Ok(()),
+                result => Ok(result?),
+            }
+        }
         HelperAction::SetTimes => {
             let now = Timespec { tv_sec: 0, tv_nsec: rustix::fs::UTIME_NOW };
             let times = Timestamps { last_access: now, last_modification: now };

@@ -28,6 +28,7 @@ use crate::adapter::Adapter;
 use crate::admission::Gate;
 use crate::dispatch::Caller;
 use crate::file_data::WriteRequest;
+use crate::size_replies::SizeReply;
 
 /// A helper can wait for an inode or page lock that the waiting request holds.
 const REFRESH_TIMEOUT: Tunable = Tunable::from_millis(10);
@@ -68,6 +69,8 @@ pub struct KernelSize {
     #[serde(skip)]
     setattr_thread: Option<u32>,
     #[serde(skip)]
+    pub size_reply: Option<Arc<SizeReply>>,
+    #[serde(skip)]
     lowering: Lowering,
     /// Exists while the size is being lowered.
     #[serde(skip)]
@@ -106,6 +109,7 @@ impl KernelSize {
             pending_reply,
             pending_notification,
             setattr_thread,
+            size_reply: None,
             lowering,
             lock,
         }
@@ -128,7 +132,7 @@ impl Default for KernelSize {
 
 impl Adapter {
     /// Returns the default if the kernel does not hold `inode`.
-    fn access_size<T: Default>(
+    pub fn access_size<T: Default>(
         &self,
         inode: InodeId,
         access: impl FnOnce(&mut KernelSize) -> T,
@@ -473,6 +477,12 @@ impl Adapter {
     async fn is_kernel_size_larger(&self, inode: InodeId) -> bool {
         if !self.has_shrunk(inode) {
             return false;
+        }
+        // Such a reply would raise the size again.
+        if self.find_size_reply(inode).map(|reply| reply.min_size)
+            > self.client.find_open_size(inode)
+        {
+            self.wait_for_size_reply(inode).await;
         }
         let setattr_thread = self.access_size(inode, |kernel| kernel.setattr_thread);
         let has_helper = setattr_thread.is_some_and(|id| self.coherence.is_helper(id));

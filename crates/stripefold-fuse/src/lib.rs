@@ -36,6 +36,7 @@ mod remote_writes;
 mod request_barrier;
 mod response;
 mod root_binding;
+mod size_replies;
 mod slow_operations;
 mod snapshot_server;
 mod split_appends;

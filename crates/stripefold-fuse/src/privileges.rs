@@ -100,6 +100,10 @@ impl Adapter {
         if size.is_some() && Box::pin(self.client.keep_current_version(inode)).await {
             reply = self.client.get_open_attributes(inode).unwrap_or(reply);
         }
+        // Later appends would expose the bytes from before the truncation in the kernel's pages.
+        if let Some(size) = size.filter(|size| *size < reply.inode.size) {
+            Arc::make_mut(&mut reply.inode).size = size;
+        }
         if size.is_none() {
             self.announce_growth(inode).await;
         } else if can_keep_pages {

@@ -35,10 +35,14 @@ impl Adapter {
         }
         // `SEEK_END` sends this request too, under the inode lock.
         let mut _lock_holder = None;
-        if self.has_shrunk(inode) {
+        if self.has_shrunk(inode)
+            || self.find_size_reply(inode).is_some() && self.client.find_growth(inode).is_some()
+        {
             let call = self.processes.find_system_call(self.client.get_runtime(), caller.thread_id);
-            let is_seek = call.await.is_some_and(|call| call.number == libc::SYS_lseek);
-            _lock_holder = is_seek.then(|| self.record_lock_holder(inode));
+            if call.await.is_some_and(|call| call.number == libc::SYS_lseek) {
+                self.confirm_size_reply(inode);
+                _lock_holder = Some(self.record_lock_holder(inode));
+            }
         }
         self.refresh_file(inode).await?;
         self.wait_for_helper_getattrs(inode).await;
@@ -187,7 +191,15 @@ impl Adapter {
             let Some(growth) = self.client.find_growth(inode) else { return Ok(()) };
             let load_count = self.drop_padding(inode, growth.start..u64::MAX).await?;
             self.wait_for_helper_setattr(inode).await;
-            let raise = |size| self.notify_size(inode, size);
+            let has_timed_out = !self.wait_for_size_reply(inode).await;
+            let raise = |size| async move {
+                let min_size = match self.find_size_reply(inode) {
+                    None => size,
+                    Some(reply) if has_timed_out => reply.min_size,
+                    Some(_) => return Ok(None),
+                };
+                self.notify_size(inode, size).await.map(|()| Some(min_size))
+            };
             if self.client.raise_kernel_size(inode, (growth.end, load_count), raise).await? {
                 return Ok(());
             }

@@ -23,6 +23,7 @@ use crate::adapter::Adapter;
 use crate::convert::{build_empty_attributes, to_file_type};
 use crate::dispatch::Call;
 use crate::file_handles::UnnamedEntry;
+use crate::slow_operations::Opcode;
 
 /// Inode ids are never reused.
 const GENERATION: Generation = Generation(0);
@@ -87,6 +88,18 @@ impl Call {
         }
     }
 
+    /// Passes the result of [`Self::grant_own_entry`] to `send`.
+    fn send_own_entry(&self, entry: &EntryReply, send: impl FnOnce((FileAttr, EntryTimeouts))) {
+        if !matches!(self.opcode, Opcode::Link | Opcode::Create) {
+            return send(self.grant_own_entry(entry));
+        }
+        self.send_size_reply(&entry.attributes.inode, |inode| {
+            let mut entry = entry.clone();
+            entry.attributes.inode = inode;
+            send(self.grant_own_entry(&entry))
+        });
+    }
+
     /// For the name in the request.
     fn grant_own_entry(&self, entry: &EntryReply) -> (FileAttr, EntryTimeouts) {
         let kind = if self.change.is_some() { ReplyKind::Change } else { ReplyKind::Lookup };
@@ -148,15 +161,18 @@ pub struct ChangedAttributes(pub AttributeReply);
 
 impl Response<ReplyAttr> for ChangedAttributes {
     fn send(&self, reply: ReplyAttr, call: &Call) {
-        reply.attr(&Duration::ZERO, &call.export_attributes(call.kernel_id, &self.0.inode, 0));
+        call.send_size_reply(&self.0.inode, |inode| {
+            reply.attr(&Duration::ZERO, &call.export_attributes(call.kernel_id, &inode, 0))
+        });
     }
 }
 
 impl Response<ReplyEntry> for EntryReply {
     fn send(&self, reply: ReplyEntry, call: &Call) {
-        let (attributes, EntryTimeouts { attribute_timeout, name_timeout, .. }) =
-            call.grant_own_entry(self);
-        reply.entry_with_ttls(&attribute_timeout, &name_timeout, &attributes, GENERATION);
+        call.send_own_entry(self, |(attributes, timeouts)| {
+            let EntryTimeouts { attribute_timeout, name_timeout, .. } = timeouts;
+            reply.entry_with_ttls(&attribute_timeout, &name_timeout, &attributes, GENERATION);
+        });
     }
 }
 
@@ -235,20 +251,21 @@ impl Response<ReplyOpen> for OpenedFile {
 impl Response<ReplyCreate> for (EntryReply, OpenedFile) {
     fn send(&self, reply: ReplyCreate, call: &Call) {
         let (entry, file) = self;
-        let (attributes, EntryTimeouts { attribute_timeout, name_timeout, .. }) =
-            call.grant_own_entry(entry);
-        if attribute_timeout.is_zero() {
-            call.record_opening_file(entry.attributes.inode.id);
-        }
-        let handle = fuser::FileHandle(file.handle.0);
-        reply.created_with_ttls(
-            &attribute_timeout,
-            &name_timeout,
-            &attributes,
-            GENERATION,
-            handle,
-            file.flags,
-        );
+        call.send_own_entry(entry, |(attributes, timeouts)| {
+            let EntryTimeouts { attribute_timeout, name_timeout, .. } = timeouts;
+            if attribute_timeout.is_zero() {
+                call.record_opening_file(entry.attributes.inode.id);
+            }
+            let handle = fuser::FileHandle(file.handle.0);
+            reply.created_with_ttls(
+                &attribute_timeout,
+                &name_timeout,
+                &attributes,
+                GENERATION,
+                handle,
+                file.flags,
+            );
+        });
     }
 
     fn discard(self, adapter: &Arc<Adapter>) {

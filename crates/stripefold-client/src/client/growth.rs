@@ -27,6 +27,8 @@ pub(super) struct Padding {
     has_readers: AtomicBool,
     /// Keeps a notification from raising the size after a truncation has lowered it.
     size_lock: tokio::sync::Mutex<()>,
+    /// The sizes in the running notifications.
+    notified_sizes: Mutex<Vec<u64>>,
     truncation_start: Mutex<Option<Instant>>,
     /// The threads that have last opened or read the file, oldest first.
     reader_threads: Mutex<Vec<u32>>,
@@ -166,10 +168,22 @@ impl Client {
         Some(self.0.files.reopen(inode)?.get_overlaid_inode().0.size)
     }
 
+    /// The size of `inode` that the kernel has, or gets from a running notification. 0 if it is not open.
+    pub fn get_announced_size(&self, inode: InodeId) -> u64 {
+        let Some(open) = self.0.open_inodes.find(inode) else { return 0 };
+        let notified_size = open.padding.notified_sizes.lock().iter().copied().max();
+        let announced_size = notified_size.unwrap_or(0).max(open.padding.get_start());
+        let Some(size) = self.find_open_size(inode) else { return 0 };
+        if size < announced_size {
+            open.padding.record_max_size(size);
+        }
+        announced_size.min(size)
+    }
+
     /// Passes the size of the open file `inode` to `raise`, unless the kernel has it. `max_size` is the
-    /// size from before [`Self::drop_padding`], and `load_count` its result.
-    /// Returns false if a later page can have padding below that size.
-    pub async fn raise_kernel_size<F: Future<Output = Result<()>>>(
+    /// size from before [`Self::drop_padding`], and `load_count` its result. `raise` returns the size that
+    /// the kernel keeps at least. Returns false if that is `None`, or if a later page can have padding.
+    pub async fn raise_kernel_size<F: Future<Output = Result<Option<u64>>>>(
         &self,
         inode: InodeId,
         (max_size, load_count): (u64, u64),
@@ -188,9 +202,13 @@ impl Client {
         if has_padding() {
             return Ok(false);
         }
-        raise(size).await?;
+        padding.notified_sizes.lock().push(size);
+        scopeguard::defer! {
+            padding.notified_sizes.lock().extract_if(.., |other| *other == size).next();
+        }
+        let Some(min_size) = raise(size).await? else { return Ok(false) };
         if !has_padding() {
-            self.confirm_growth(inode, size);
+            self.confirm_growth(inode, size.min(min_size));
         }
         Ok(true)
     }

@@ -214,3 +214,34 @@ fn known_issue_write_does_not_wait_for_a_read_that_another_mount_has_made_short(
         assert!(duration < Duration::from_secs(2), "the write has waited for a timeout");
     });
 }
+
+#[test]
+fn late_reply_to_a_setattr_keeps_the_append_of_another_mount() {
+    for seed in 0..8 {
+        Simulation::new(seed).run(|world| async move {
+            let cluster = SimulatedCluster::start(&world, ClusterOptions::default()).await;
+            let other = cluster.add_mount("other").await;
+            let location = create_location(InodeId::ROOT, "file");
+            let inode = other.write_file(&location, &[1; 100]).await.unwrap();
+            let remote_file = other.open_for_writing(inode).await.unwrap();
+            let visibility = [Visibility::Full, Visibility::OtherNamespace][seed as usize % 2];
+            let options = KernelOptions { visibility, ..KernelOptions::HEALTHY };
+            let mount = cluster.with_kernel(Some(options)).add_mount("mount").await;
+            let [preempted, reader] = [(); 2].map(|()| Thread::new(mount.get_kernel()));
+            let path = Path::new(&mount.get_kernel().root, "file");
+            let file = reader.open_file(&path, libc::O_RDWR).await.unwrap();
+            reader.read_range(&file, ALL_BYTES).await.unwrap();
+            // The second delay exceeds the mount's wait for the thread.
+            preempted.delay_next_reply(Duration::from_millis([500, 3000][seed as usize / 4]));
+            let grow_file = async {
+                world.sleep(Duration::from_millis(200)).await;
+                other.client.write(remote_file.handle, 100, &[1; 100]).await.unwrap();
+                other.client.fsync(remote_file.handle).await.unwrap();
+                assert_eq!(reader.read_range(&file, ALL_BYTES).await.unwrap(), [1; 200]);
+            };
+            futures::join!(preempted.truncate_file(&file, 100), grow_file).0.unwrap();
+            assert_eq!(reader.seek_to_end(&file).await.unwrap(), 200);
+            assert_eq!(reader.read_range(&file, ALL_BYTES).await.unwrap(), [1; 200]);
+        });
+    }
+}

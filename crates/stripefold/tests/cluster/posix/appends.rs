@@ -333,3 +333,25 @@ fn read_write_appender_does_not_wait_for_a_read_after_remote_truncations() {
         }
     });
 }
+
+#[test]
+fn change_of_attributes_keeps_the_appends_of_another_mount() {
+    let cluster = TestCluster::start();
+    for index in 0..6 {
+        let [a, b] = cluster.get_mounts().map(|mount| mount.join(index.to_string()));
+        save_file(&a, [1]).unwrap();
+        let file = open_read_write(&a);
+        let header = SharedMapping::new(&file, 1, true).unwrap();
+        let access_file = |thread_index, call_index| {
+            match (thread_index, index % 3) {
+                (0, _) => header.store_bytes(0, &[1]),
+                (_, 0) => fs::hard_link(&a, a.with_extension(format!("{call_index}"))).unwrap(),
+                _ => rustix::fs::fchmod(&file, rustix::fs::Mode::RWXU).unwrap(),
+            }
+            sleep(Duration::from_micros(200));
+        };
+        repeat_during(2, access_file, || (0..100).for_each(|_| append_and_close(&b, &[1])));
+        file.sync_all().unwrap();
+        assert_eq!(fs::read(&b).unwrap(), [1; 101], "round {index}");
+    }
+}

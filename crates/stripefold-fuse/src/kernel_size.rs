@@ -222,7 +222,9 @@ impl Adapter {
         let result = self.invalidator.raise_size(inode, size).await;
         // The size can have been read in between.
         self.record_size(inode, size);
-        self.access_size(inode, |kernel| kernel.pending_notification = None);
+        self.access_size(inode, |kernel| {
+            kernel.pending_notification.take_if(|pending| *pending == (size, deadline))
+        });
         Ok(result?)
     }
 
@@ -269,6 +271,16 @@ impl Adapter {
 
     pub fn is_lowering_size(&self, inode: InodeId) -> bool {
         self.access_size(inode, |kernel| kernel.lock.strong_count() > 0)
+    }
+
+    /// True if a helper can still lower the kernel's size of `inode`, or zero a page after that.
+    pub fn can_size_fall(&self, inode: InodeId) -> bool {
+        let thread_ids: Vec<u32> = self.access_size(inode, |kernel| {
+            kernel.lowering.getattr_threads.iter().copied().chain(kernel.setattr_thread).collect()
+        });
+        self.is_lowering_size(inode)
+            || self.has_shrunk(inode)
+            || thread_ids.into_iter().any(|id| self.coherence.is_helper(id))
     }
 
     fn get_max_size(&self, inode: InodeId) -> u64 {
@@ -331,14 +343,23 @@ impl Adapter {
 
     /// A READ of pages. It is short only if the kernel's size ends there too.
     pub async fn load_pages(
-        &self,
+        self: &Arc<Self>,
         thread_id: u32,
         (inode, handle): (InodeId, FileHandle),
         offset: u64,
         length: usize,
     ) -> Result<Bytes> {
+        let mut can_raise_size = self.client.is_mappable(inode) && !self.can_size_fall(inode);
         for _ in 0..MAX_LOAD_ATTEMPTS {
             let data = self.client.load_pages(thread_id, handle, offset, length).await?;
+            let pages = offset..offset + length as u64;
+            if std::mem::take(&mut can_raise_size)
+                && let Some(growth) = self.client.find_growth(inode)
+                && pages.contains(&growth.start)
+            {
+                Box::pin(self.raise_size_during_load(inode, pages.end, growth.end)).await;
+                continue;
+            }
             if data.len() == length || offset + data.len() as u64 >= self.get_max_size(inode) {
                 return Ok(data);
             }

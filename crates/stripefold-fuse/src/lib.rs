@@ -24,6 +24,7 @@ mod kernel;
 mod kernel_size;
 mod link_counts;
 mod linux;
+mod load_growth;
 mod locks;
 mod mount;
 mod overlayfs;

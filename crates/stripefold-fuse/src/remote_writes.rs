@@ -17,7 +17,7 @@ const POLL_INTERVAL: Tunable = Tunable::from_millis(500);
 const MAX_CONCURRENT_POLLS: usize = 16;
 /// A commit that keeps the kernel from dropping pages can be waiting for another mount that
 /// is in the same state. So a revocation does not wait for a longer one.
-const BLOCKING_COMMIT_TIMEOUT: Duration = Duration::from_millis(50);
+pub const BLOCKING_COMMIT_TIMEOUT: Duration = Duration::from_millis(50);
 
 impl Adapter {
     /// A GETATTR with a handle, which precedes each `read` unless a lease covers the attributes.
@@ -200,7 +200,7 @@ impl Adapter {
                 };
                 self.notify_size(inode, size).await.map(|()| Some(min_size))
             };
-            if self.client.raise_kernel_size(inode, (growth.end, load_count), raise).await? {
+            if self.client.raise_kernel_size(inode, (growth.end, load_count), false, raise).await? {
                 return Ok(());
             }
         }

@@ -27,6 +27,8 @@ pub(super) struct Padding {
     has_readers: AtomicBool,
     /// Keeps a notification from raising the size after a truncation has lowered it.
     size_lock: tokio::sync::Mutex<()>,
+    /// The same for the notification of a READ, whose page the holder of `size_lock` can wait for.
+    load_size_lock: tokio::sync::RwLock<()>,
     /// The sizes in the running notifications.
     notified_sizes: Mutex<Vec<u64>>,
     truncation_start: Mutex<Option<Instant>>,
@@ -97,8 +99,8 @@ impl Padding {
     ) -> Result<()> {
         *self.truncation_start.lock() = Some(runtime.now());
         scopeguard::defer!(*self.truncation_start.lock() = None);
-        let _size_lock =
-            runtime.run_with_timeout(SIZE_LOCK_TIMEOUT.get_value(), self.size_lock.lock()).await;
+        let locks = async { (self.size_lock.lock().await, self.load_size_lock.write().await) };
+        let _locks = runtime.run_with_timeout(SIZE_LOCK_TIMEOUT.get_value(), locks).await;
         truncation.await.map(|()| self.record_truncation(size))
     }
 }
@@ -187,10 +189,17 @@ impl Client {
         &self,
         inode: InodeId,
         (max_size, load_count): (u64, u64),
+        is_during_load: bool,
         raise: impl FnOnce(u64) -> F,
     ) -> Result<bool> {
         let Some(open) = self.0.open_inodes.find(inode) else { return Ok(true) };
-        let (padding, _size_lock) = (&open.padding, open.padding.size_lock.lock().await);
+        let padding = &open.padding;
+        let _locks = if is_during_load {
+            let Ok(lock) = padding.load_size_lock.try_read() else { return Ok(false) };
+            (None, Some(lock))
+        } else {
+            (Some(padding.size_lock.lock().await), None)
+        };
         let Some(growth) = self.find_growth(inode) else { return Ok(true) };
         let size = growth.end.min(max_size);
         padding.recent_write_backs.lock().record_growth(&(growth.start..size));

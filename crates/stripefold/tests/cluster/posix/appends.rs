@@ -355,3 +355,19 @@ fn change_of_attributes_keeps_the_appends_of_another_mount() {
         assert_eq!(fs::read(&b).unwrap(), [1; 101], "round {index}");
     }
 }
+
+#[test]
+fn store_to_the_closed_append_of_another_mount_is_saved() {
+    let cluster = TestCluster::start();
+    for (index, record_length) in [4, 100_000].repeat(3).into_iter().enumerate() {
+        let [a, b] = cluster.get_mounts().map(|mount| mount.join(index.to_string()));
+        save_file(&a, b"head").unwrap();
+        let file = open_read_write(&a);
+        let mapping = SharedMapping::new(&file, 4096, true).unwrap();
+        append_and_close(&b, &vec![b'B'; record_length]);
+        mapping.store_bytes(5, b"X\0");
+        mapping.sync_pages().unwrap();
+        let content = fs::read(&b).unwrap();
+        assert_eq!((&content[..8], content.len()), (&b"headBX\0B"[..], 4 + record_length));
+    }
+}

@@ -185,6 +185,9 @@ impl Adapter {
         if request.is_write_back() {
             return self.client.write_back_pages(handle, offset, data).await.map(|()| None);
         }
+        if !request.is_direct() {
+            self.check_cached_write(inode, offset, data).await?;
+        }
         let write = async {
             match request.is_append() {
                 true if request.is_direct() => self.client.append(handle, data).await,

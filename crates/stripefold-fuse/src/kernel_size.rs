@@ -84,6 +84,10 @@ struct Lowering {
     lock_holder: Weak<()>,
     /// Exists while a short READ waits. A cached write can then hold the inode lock and wait for its page.
     blocked_loads: Weak<()>,
+    /// Exists while such a READ has no other way to end.
+    stalled_loads: Weak<()>,
+    /// Each size that a GETATTR has set for a stalled READ, until no write can have overlapped its reply.
+    unlocked_sizes: Vec<u64>,
     /// That of the last READ that has failed because the size could not be lowered.
     refused_offset: Option<u64>,
     can_use_getattr: bool,
@@ -309,18 +313,66 @@ impl Adapter {
             return true;
         }
         let is_helper = self.coherence.is_refreshing_helper(caller.thread_id);
-        self.access_size(id, |kernel| {
-            let lowering = &mut kernel.lowering;
+        let is_allowed = self.access_size(id, |kernel| {
             // At a page boundary the kernel only removes pages, which leaves a WRITE intact.
-            let is_allowed = lowering.can_use_getattr
+            kernel.lowering.can_use_getattr
                 || is_helper
-                    && lowering.blocked_loads.strong_count() > 0
-                    && inode.size.is_multiple_of(rustix::param::page_size() as u64);
-            if is_allowed && is_helper {
-                lowering.getattr_threads.push(caller.thread_id);
+                    && kernel.lowering.blocked_loads.strong_count() > 0
+                    && inode.size.is_multiple_of(rustix::param::page_size() as u64)
+        }) || is_helper
+            && self.begin_unlocked_lowering(caller.thread_id, id, inode.size);
+        if is_allowed && is_helper {
+            self.access_size(id, |kernel| kernel.lowering.getattr_threads.push(caller.thread_id));
+        }
+        !is_allowed
+    }
+
+    /// Returns true if the helper `thread_id` may lower the size to end a stalled READ. Nothing shows whether
+    /// the write that waits for its page is direct, so [`Self::check_cached_write`] covers the other case.
+    fn begin_unlocked_lowering(
+        self: &Arc<Self>,
+        thread_id: u32,
+        inode: InodeId,
+        size: u64,
+    ) -> bool {
+        let stalled_loads = self.access_size(inode, |kernel| kernel.lowering.stalled_loads.clone());
+        if stalled_loads.strong_count() == 0 || !self.client.can_have_direct_writes(inode) {
+            return false;
+        }
+        self.access_size(inode, |kernel| kernel.lowering.unlocked_sizes.push(size));
+        let adapter = self.clone();
+        self.client.get_runtime().spawn(async move {
+            while adapter.coherence.is_helper(thread_id) {
+                adapter.client.get_runtime().sleep(MIN_RETRY_DELAY.get_value()).await;
             }
-            !is_allowed
-        })
+            // A helper that has applied the size waits for the READ's page.
+            if stalled_loads.strong_count() == 0 {
+                drop(
+                    adapter
+                        .coherence
+                        .start_file_action(inode.into(), HelperAction::LockInode)
+                        .await,
+                );
+            }
+            adapter.access_size(inode, |kernel| {
+                kernel.lowering.unlocked_sizes.extract_if(.., |other| *other == size).next()
+            });
+        });
+        true
+    }
+
+    /// Fails if the kernel can have zeroed a part of `data`, a cached write at `offset`.
+    pub async fn check_cached_write(&self, inode: InodeId, offset: u64, data: &[u8]) -> Result<()> {
+        let find_size =
+            |kernel: &mut KernelSize| kernel.lowering.unlocked_sizes.iter().copied().min();
+        let Some(size) = self.access_size(inode, find_size) else { return Ok(()) };
+        if data.get(size.saturating_sub(offset) as usize..).is_some_and(|tail| tail.contains(&0)) {
+            return Err(Errno::Io.into());
+        }
+        // The helper must zero the page before the write raises the size, but can wait for the writer's page.
+        let wait = self.wait_for_helper_getattrs(inode);
+        drop(Box::pin(self.client.get_runtime().run_with_timeout(INODE_LOCK_TIMEOUT, wait)).await);
+        Ok(())
     }
 
     /// The write that follows a `SEEK_END` must not meet a helper that is still zeroing the last page.
@@ -383,6 +435,7 @@ impl Adapter {
         offset: u64,
         length: usize,
     ) -> Result<Bytes> {
+        let mut stalled_load = None;
         loop {
             self.client.get_runtime().sleep(BLOCKED_LOAD_TIMEOUT).await;
             let (range, size) = (offset..offset + length as u64, self.get_max_size(inode));
@@ -396,6 +449,11 @@ impl Adapter {
             if length > rustix::param::page_size() && self.access_size(inode, is_new) {
                 return Err(Errno::WouldBlock.into());
             }
+            stalled_load.get_or_insert_with(|| {
+                self.access_size(inode, |kernel| {
+                    upgrade_or_create(&mut kernel.lowering.stalled_loads)
+                })
+            });
         }
     }
 

@@ -13,6 +13,7 @@ use super::directories::OpenDirectory;
 use super::files::OpenHandle;
 use super::page_bases::SavedPageBases;
 use super::{Client, Permissions};
+use crate::FileHandle;
 use crate::data::SavedFile;
 use crate::locks::SavedLocks;
 use crate::metadata::SavedMetadata;
@@ -42,6 +43,9 @@ struct SavedHandle {
     file: SavedFile,
     is_writable: bool,
     is_mappable: bool,
+    /// See [`Client::record_direct_handle`].
+    #[serde(default)]
+    is_direct: bool,
     unconfirmed_version: Option<u64>,
     padding_start: u64,
     has_readers: bool,
@@ -88,6 +92,7 @@ impl Client {
             file: handle.file.save_state(),
             is_writable: handle.is_writable,
             is_mappable: handle.is_mappable.load(SeqCst),
+            is_direct: handle.inode.mappings.direct_handles.lock().contains(&FileHandle(id)),
             padding_start: handle.inode.padding.get_start(),
             has_readers: self.find_padding(handle.inode.id).is_some(),
             unconfirmed_version: *handle.unconfirmed_version.lock(),
@@ -161,6 +166,11 @@ impl Client {
         inode.pin.is_required.store(true, SeqCst);
         inode.writable_handle_count.fetch_add(saved.is_writable.into(), SeqCst);
         inode.mappings.handle_count.fetch_add(saved.is_mappable.into(), SeqCst);
+        inode
+            .mappings
+            .direct_handles
+            .lock()
+            .extend(saved.is_direct.then_some(FileHandle(saved.id)));
         // The saved inode can include commits of other clients that the kernel's pages lack.
         let page_version = self.0.metadata.page_cache.find_confirmed_version(inode.id);
         inode.mappings.min_page_version.fetch_min(page_version.unwrap_or(0), SeqCst);

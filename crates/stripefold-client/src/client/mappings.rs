@@ -57,7 +57,7 @@ pub(super) struct Mappings {
     /// Each handle that allows a writable mapping, with the thread that has opened it.
     pub threads: Mutex<Vec<(FileHandle, u32)>>,
     /// Those of `handle_count` whose writes bypass the kernel's pages. It can include released ones.
-    direct_handles: Mutex<Vec<FileHandle>>,
+    pub direct_handles: Mutex<Vec<FileHandle>>,
     /// Orders the changes and the loads.
     next_id: AtomicU64,
 }
@@ -290,6 +290,15 @@ impl Client {
             let mappable_count = open.mappings.handle_count.load(SeqCst);
             handles.retain(|handle| self.0.file_handles.get(handle.0).is_ok());
             mappable_count > handles.len()
+        })
+    }
+
+    /// True if `inode` has a handle whose writes bypass the kernel's pages.
+    pub fn can_have_direct_writes(&self, inode: InodeId) -> bool {
+        self.0.open_inodes.find(inode).is_some_and(|open| {
+            let is_open = |handle: &FileHandle| self.0.file_handles.get(handle.0).is_ok();
+            open.writable_handle_count.load(SeqCst) > open.mappings.handle_count.load(SeqCst)
+                || open.mappings.direct_handles.lock().iter().any(is_open)
         })
     }
 

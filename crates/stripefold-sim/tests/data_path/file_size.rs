@@ -245,3 +245,42 @@ fn late_reply_to_a_setattr_keeps_the_append_of_another_mount() {
         });
     }
 }
+
+#[test]
+fn cached_write_beside_a_direct_descriptor_is_saved_or_refused_after_a_stalled_read() {
+    for (seed, byte) in [2, 0].repeat(3).into_iter().enumerate() {
+        Simulation::new(seed as u64).run(|world| async move {
+            let cluster = SimulatedCluster::start(&world, ClusterOptions::default()).await;
+            let other = cluster.add_mount("other").await;
+            let location = create_location(InodeId::ROOT, "file");
+            let inode = other.write_file(&location, &[1]).await.unwrap();
+            let mount = cluster.with_kernel(Some(KernelOptions::HEALTHY)).add_mount("mount").await;
+            let [writer, reader] = [(); 2].map(|()| Thread::new(mount.get_kernel()));
+            let path = Path::new(&mount.get_kernel().root, "file");
+            let file = writer.open_file(&path, libc::O_RDWR).await.unwrap();
+            let direct_file = writer.open_file(&path, libc::O_WRONLY).await.unwrap();
+            // The extents of this version do not fit into the inode.
+            for index in 1..20 {
+                writer.write_range(&direct_file, 100 * index, &[1]).await.unwrap();
+            }
+            writer.sync_file(&file).await.unwrap();
+            other.client.set_attributes(inode, Some(10), Default::default()).await.unwrap();
+            let start = world.get_runtime().now();
+            let write_bytes = async {
+                world.sleep(Duration::from_micros(1)).await;
+                writer.write_range(&file, 0, &[byte; 1000]).await
+            };
+            let (data, result) = futures::join!(reader.splice_range(&file, ALL_BYTES), write_bytes);
+            data.unwrap();
+            assert!(
+                world.get_runtime().now() - start < Duration::from_secs(2),
+                "a READ has timed out"
+            );
+            let data = reader.read_range(&file, ALL_BYTES).await.unwrap();
+            match result {
+                Ok(()) => assert_eq!(data, [byte; 1000]),
+                Err(error) => assert_eq!((byte, data.len(), data[0]), (0, 10, 1), "{error}"),
+            }
+        });
+    }
+}

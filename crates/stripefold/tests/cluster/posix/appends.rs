@@ -311,12 +311,13 @@ fn stores_to_a_remote_append_are_saved_after_an_extending_write() {
     }
 }
 
-#[test]
-fn read_write_appender_does_not_wait_for_a_read_after_remote_truncations() {
+/// Keeps the result of `prepare_file`, which runs after the appender's open.
+fn check_appends_during_remote_truncations<T>(is_readable: bool, prepare_file: fn(&Path) -> T) {
     let cluster = TestCluster::configure().with_setting("request_timeout=60s").start();
     let [a, b] = cluster.get_mounts().map(|mount| mount.join("log"));
     save_file(&a, [1; 5000]).unwrap();
-    let appender = File::options().read(true).append(true).open(&a).unwrap();
+    let appender = File::options().read(is_readable).append(true).open(&a).unwrap();
+    let _state = prepare_file(&a);
     let (reader, remote_file) = (File::open(&a).unwrap(), open_read_write(&b));
     let access_file = |thread_index, _| {
         let start = std::time::Instant::now();
@@ -331,6 +332,24 @@ fn read_write_appender_does_not_wait_for_a_read_after_remote_truncations() {
             remote_file.set_len(100).unwrap();
             sleep(Duration::from_millis(10));
         }
+    });
+}
+
+#[test]
+fn read_write_appender_does_not_wait_for_a_read_after_remote_truncations() {
+    check_appends_during_remote_truncations(true, |_| ());
+}
+
+#[test]
+fn appender_beside_an_idle_descriptor_does_not_wait_for_a_read_after_remote_truncations() {
+    check_appends_during_remote_truncations(false, |path| open_read_write(path));
+}
+
+#[test]
+fn appender_of_a_restarted_mount_does_not_wait_for_a_read_needs_linux_6_9() {
+    check_appends_during_remote_truncations(true, |path| {
+        let mut command = std::process::Command::new(env!("CARGO_BIN_EXE_stripefold"));
+        capture_output(command.arg("restart-mount").arg(path.parent().unwrap()))
     });
 }
 

@@ -45,6 +45,8 @@ const INODE_LOCK_TIMEOUT: Duration = Duration::from_millis(250);
 const ADOPTION_TIMEOUT: Duration = Duration::from_secs(2);
 /// A short READ that has waited this long is taken to block the holder of the inode lock.
 const BLOCKED_LOAD_TIMEOUT: Duration = Duration::from_millis(100);
+/// A short READ that has waited this long is taken to block a call during which no GETATTR lowers the size.
+const STALLED_LOAD_TIMEOUT: Duration = Duration::from_millis(1500);
 
 /// A size that the kernel will take whatever has overtaken it, and the end of the wait for that.
 type PendingSize = Option<(u64, Instant)>;
@@ -435,11 +437,19 @@ impl Adapter {
         offset: u64,
         length: usize,
     ) -> Result<Bytes> {
-        let mut stalled_load = None;
+        let (start, mut stalled_load) = (self.client.get_runtime().now(), None);
+        // A direct append raises the size again, so even a read after the truncation would get its old bytes.
+        let has_only_cached_writes =
+            self.client.can_have_cached_writes(inode) && !self.client.can_have_direct_writes(inode);
         loop {
             self.client.get_runtime().sleep(BLOCKED_LOAD_TIMEOUT).await;
             let (range, size) = (offset..offset + length as u64, self.get_max_size(inode));
-            if let Some(data) = self.client.load_outdated_pages(handle, range, size).await {
+            let needs_outdated_pages = has_only_cached_writes
+                || self.find_size_reply(inode).is_some()
+                || self.client.get_runtime().now() - start >= STALLED_LOAD_TIMEOUT;
+            if needs_outdated_pages
+                && let Some(data) = self.client.load_outdated_pages(handle, range, size).await
+            {
                 return Ok(data);
             }
             // A kernel with large folios repeats the same range, and reports the second failure.

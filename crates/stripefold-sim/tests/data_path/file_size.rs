@@ -284,3 +284,39 @@ fn cached_write_beside_a_direct_descriptor_is_saved_or_refused_after_a_stalled_r
         });
     }
 }
+
+/// A write through a descriptor with `write_flags` waits for the page of a short READ.
+fn check_read_of_a_rewritten_file(write_flags: i32) {
+    Simulation::new(0).run(|world| async move {
+        let cluster = SimulatedCluster::start(&world, ClusterOptions::default()).await;
+        let other = cluster.add_mount("other").await;
+        let location = create_location(InodeId::ROOT, "file");
+        let inode = other.write_file(&location, &[1; 1000]).await.unwrap();
+        let remote_file = other.open_for_writing(inode).await.unwrap();
+        let mount = cluster.with_kernel(Some(KernelOptions::HEALTHY)).add_mount("mount").await;
+        let [writer, reader] = [(); 2].map(|()| Thread::new(mount.get_kernel()));
+        let path = Path::new(&mount.get_kernel().root, "file");
+        let file = reader.open_file(&path, libc::O_RDWR).await.unwrap();
+        let written_file = writer.open_file(&path, write_flags).await.unwrap();
+        other.client.set_attributes(inode, Some(0), Default::default()).await.unwrap();
+        other.client.write(remote_file.handle, 0, &[2; 10]).await.unwrap();
+        other.client.fsync(remote_file.handle).await.unwrap();
+        let write_byte = async {
+            world.sleep(Duration::from_micros(1)).await;
+            writer.write_range(&written_file, 1000, &[3]).await.unwrap();
+        };
+        let data = futures::join!(reader.splice_range(&file, ALL_BYTES), write_byte).0.unwrap();
+        assert!(!data.contains(&1) || !data.contains(&2), "the read has mixed two versions");
+    });
+}
+
+#[test]
+fn read_that_blocks_a_direct_append_returns_one_version_of_a_rewritten_file() {
+    check_read_of_a_rewritten_file(libc::O_WRONLY | libc::O_APPEND);
+}
+
+#[test]
+#[should_panic(expected = "the read has mixed two versions")]
+fn known_issue_read_that_blocks_a_cached_write_returns_one_version_of_a_rewritten_file() {
+    check_read_of_a_rewritten_file(libc::O_RDWR);
+}

@@ -75,6 +75,11 @@ impl Adapter {
         }
     }
 
+    /// Lets the kernel apply replies with `inode` again, even if it has yet to decrement the count.
+    pub fn clear_pending_decrement(&self, inode: InodeId) {
+        self.access_link_count(inode, |kernel| kernel.removal = None);
+    }
+
     async fn refresh_link_count(&self, inode: InodeId) {
         let lock = Arc::new(RwLock::new(()));
         let _guard = lock.write().await;

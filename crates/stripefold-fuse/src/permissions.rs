@@ -106,11 +106,14 @@ impl Adapter {
         if self.coherence.is_helper(caller.thread_id) {
             return Ok(reply);
         }
-        if let Some(version) = self.kernel_permissions.find_unapplied_version(id, &reply.inode)
-            && Box::pin(self.coherence.apply_permissions(caller.thread_id, id, reply.inode.kind))
-                .await?
-        {
-            self.kernel_permissions.confirm_version(id, version);
+        if let Some(version) = self.kernel_permissions.find_unapplied_version(id, &reply.inode) {
+            let refresh = self.coherence.apply_permissions(caller.thread_id, id, reply.inode.kind);
+            if Box::pin(refresh).await? {
+                self.kernel_permissions.confirm_version(id, version);
+            } else {
+                // Without a helper, only this reply can give the kernel the new permissions.
+                self.clear_pending_decrement(reply.inode.id);
+            }
         }
         self.include_mapped_stores(reply).await
     }

@@ -8,7 +8,7 @@ use std::path::Path;
 use rustix::fs::{AtFlags, StatxFlags};
 
 use super::support::*;
-use crate::harness::TestCluster;
+use crate::harness::{TestCluster, create_directory};
 
 /// Unlinks `path`, after renaming another file over it if `should_replace` is set.
 fn remove_link(path: &Path, should_replace: bool) {
@@ -67,4 +67,33 @@ fn link_succeeds_after_the_removal_of_a_link_of_another_mount() {
     }
     fs::remove_file(a.join("file")).unwrap();
     assert_eq!(get_link_count(&file), 0);
+}
+
+#[test]
+fn moved_mount_applies_a_remote_chmod_after_the_removal_of_a_second_name_needs_root() {
+    require_root();
+    let (cluster, directory) = (TestCluster::start(), create_directory());
+    // The busy loop gives the mount no evidence that the kernel has decremented the count.
+    let script = r#"
+        mkdir original moved
+        "$@" "$PWD/original" >&2 &
+        trap 'umount -l original moved || true; wait' EXIT
+        until mountpoint -q original; do kill -0 $!; sleep 0.05; done
+        install -m 644 /dev/null original/file
+        mount --bind original moved; umount -l original
+        for mode in 600 644 600 644; do
+            ln moved/file moved/link
+            read pid < <(exec timeout 60 python3 -c 'import os
+os.unlink("moved/link"); print(os.getpid(), flush=True)
+while True: pass')
+            chmod $mode "$REMOTE/file"
+            (cd moved; setpriv --reuid 1001 cat file 2> /dev/null) && echo allowed || echo denied
+            kill $pid
+        done"#;
+    let mount = cluster.create_command(&["mount"]);
+    let mut command = build_shell_command(directory.path(), script);
+    command.arg("bash").arg(mount.get_program()).args(mount.get_args());
+    command.envs(mount.get_envs().filter_map(|(name, value)| Some((name, value?))));
+    let output = capture_output(command.env("REMOTE", cluster.get_mountpoint(0)));
+    assert_eq!(output, "denied\nallowed\ndenied\nallowed");
 }

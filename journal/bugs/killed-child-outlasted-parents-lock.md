@@ -19,3 +19,7 @@ behind unrelated processes.
 but not yet started.
 
 **Test.** `next_holder_sees_the_rename_of_a_child_that_is_killed_with_the_holder`.
+
+**Regression of the fix,** found by an independent test of the mount, run by a model. A zombie keeps its fatal signal, so an unlock
+abandoned its call again, and an unrelated `flock(LOCK_NB)` took 4.6 s. The check now skips answered calls:
+`rename_of_an_unreaped_killed_process_blocks_no_later_lock`.

@@ -35,7 +35,7 @@ impl Caller {
 struct PendingRequest {
     is_interrupted: watch::Sender<bool>,
     operation: Option<(Opcode, InodeId)>,
-    /// The caller, if it is visible and the operation can change anything.
+    /// The caller, if it is visible and still waits for an operation that can change anything.
     changing_thread_id: Option<u32>,
     abandoned_change: Option<AbandonedChange>,
 }
@@ -78,6 +78,13 @@ impl PendingRequests {
         request.operation = Some((*opcode, *inode));
         request.changing_thread_id =
             (opcode.can_change() && caller.is_visible()).then_some(caller.thread_id);
+    }
+
+    /// A zombie keeps its fatal signal, so a later unlock would abandon its call again.
+    fn clear_changing_thread(&self, caller: Caller) {
+        if let Some(request) = self.0.lock().get_mut(&caller.request_id) {
+            request.changing_thread_id = None;
+        }
     }
 }
 
@@ -270,6 +277,7 @@ impl Call {
                 None => {
                     let client = &self.adapter.client;
                     let _change = self.opcode.can_change().then(|| client.begin_abandoned_change());
+                    self.adapter.pending_requests.clear_changing_thread(self.caller);
                     reply.send_error(Errno::Interrupted);
                     if let (Ok(response), _permit) =
                         stripefold_client::finish_abandoned_call(operation).await

@@ -417,6 +417,40 @@ fn next_holder_sees_the_rename_of_a_child_that_is_killed_with_the_holder() {
 }
 
 #[test]
+fn rename_of_an_unreaped_killed_process_blocks_no_later_lock() {
+    let cluster = TestCluster::configure().with_setting("request_timeout=10min").start();
+    let mountpoint = cluster.get_mountpoint(0);
+    run_script(&mountpoint, "touch lock; mkdir job; echo -n old > job/result");
+    let mut source = File::create(mountpoint.join("job/source")).unwrap();
+    let lock = open_read_write(mountpoint.join("lock"));
+    let mut command = build_shell_command(&mountpoint, "echo; read; exec mv job/source job/result");
+    let mut child = command.stdin(Stdio::piped()).stdout(Stdio::piped()).spawn().unwrap();
+    child.stdout.take().unwrap().read_exact(&mut [0]).unwrap();
+    // A rename first commits its file, which has to wait for the storage nodes.
+    let storage_nodes = Vec::from_iter((0..8).map(|index| format!("storage-{index}")));
+    storage_nodes.iter().for_each(|name| cluster.pause_process(name));
+    source.write_all(&generate_content(0, 1 << 20)).unwrap();
+    child.stdin.take().unwrap().write_all(b"\n").unwrap();
+    thread::sleep(Duration::from_secs(1));
+    assert!(child.try_wait().unwrap().is_none(), "the rename has not blocked");
+    child.kill().unwrap();
+    while !fs::read_to_string(format!("/proc/{}/status", child.id())).unwrap().contains("zombie") {
+        thread::sleep(Duration::from_millis(10));
+    }
+    let (sender, receiver) = std::sync::mpsc::channel();
+    let result = thread::scope(|scope| {
+        scope.spawn(|| {
+            sender.send((0..3).try_for_each(|_| lock.lock().and_then(|()| lock.unlock())))
+        });
+        let result = receiver.recv_timeout(Duration::from_secs(20));
+        storage_nodes.iter().for_each(|name| cluster.resume_process(name));
+        result
+    });
+    child.wait().unwrap();
+    result.expect("the lock has waited for the rename").unwrap();
+}
+
+#[test]
 fn next_holder_sees_the_rename_of_a_killed_holder() {
     for successor_index in [0, 1] {
         let cluster = TestCluster::configure().with_setting("request_timeout=10min").start();

@@ -6,6 +6,7 @@ use std::io::{IoSlice, Write};
 use std::os::unix::fs::{FileExt, OpenOptionsExt};
 use std::path::Path;
 use std::sync::Mutex;
+use std::sync::atomic::{AtomicUsize, Ordering};
 use std::thread::sleep;
 use std::time::Duration;
 
@@ -14,7 +15,7 @@ use rustix::io::ReadWriteFlags;
 
 use super::shared_mapping::SharedMapping;
 use super::support::*;
-use crate::harness::TestCluster;
+use crate::harness::{TestCluster, run_known_issue};
 
 const RECORD_LENGTH: usize = 3000;
 
@@ -198,7 +199,7 @@ fn known_issue_sometimes_read_returns_a_cached_append_only_at_its_offset() {
         let (content, results) = (fs::read(&paths[1]).unwrap(), results.into_inner().unwrap());
         assert!(results.iter().all(|data| content.starts_with(data)), "misplaced record");
     };
-    crate::harness::run_known_issue("misplaced record", || (0..5).for_each(check_round));
+    run_known_issue("misplaced record", || (0..5).for_each(check_round));
 }
 
 /// Appends from each of `mount_indexes`, while the first mount stores to the page and writes it back.
@@ -389,4 +390,32 @@ fn store_to_the_closed_append_of_another_mount_is_saved() {
         let content = fs::read(&b).unwrap();
         assert_eq!((&content[..8], content.len()), (&b"headBX\0B"[..], 4 + record_length));
     }
+}
+
+#[test]
+fn known_issue_sometimes_read_beside_utimensat_returns_each_closed_append() {
+    const SYMPTOM: &str = "reads lack a closed append";
+    let cluster = TestCluster::start();
+    let [local, remote] = cluster.get_mounts().map(|mountpoint| mountpoint.join("file"));
+    let touched = File::create(&local).unwrap();
+    let (closed_size, failure_count) = (AtomicUsize::new(0), AtomicUsize::new(0));
+    let use_file = |thread_index, _| {
+        if thread_index == 0 {
+            touched.set_modified(std::time::SystemTime::now()).unwrap();
+            return sleep(Duration::from_micros(100));
+        }
+        let (min_size, mut buffer) = (closed_size.load(Ordering::SeqCst), [0; 8192]);
+        let length = File::open(&local).unwrap().read_at(&mut buffer, 0).unwrap();
+        if length < min_size || buffer[..length].contains(&0) {
+            failure_count.fetch_add(1, Ordering::SeqCst);
+        }
+    };
+    repeat_during(4, use_file, || {
+        for _ in 0..100 {
+            let mut file = File::options().append(true).open(&remote).unwrap();
+            file.write_all(&[b'r'; 16]).and_then(|()| close_file(file)).unwrap();
+            closed_size.fetch_add(16, Ordering::SeqCst);
+        }
+    });
+    run_known_issue(SYMPTOM, || assert_eq!(failure_count.into_inner(), 0, "{SYMPTOM}"));
 }

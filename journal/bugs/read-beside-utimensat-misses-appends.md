@@ -1,0 +1,11 @@
+# A read beside `utimensat` misses another mount's closed appends (open)
+
+**Found by** an independent test of the mount, run by a model, at a load average of 25 to 70.
+
+**Symptom.** One mount appends and closes. On another, three processes open and read the file while a fourth sets its times.
+Of 18,938 reads, 24 were short and 4 had zeros, which breaks close-to-open consistency. Without `utimensat`, 0 of 7,584 were wrong.
+Release 0.3.0 had 2 short reads in 4,890.
+
+**Cause.** Not traced.
+
+**Test.** `known_issue_sometimes_read_beside_utimensat_returns_each_closed_append`.

@@ -10,3 +10,21 @@ was not printed.
 namespace and of inline files after a loss of all storage nodes.
 
 **Test.** `rollback_without_any_storage_node_needs_an_accepted_data_loss`.
+
+## That fix trusted a single storage node
+
+A second independent test started only the survivor's machine, whose storage node had missed the additions too. The command succeeded without a warning, and
+65 and 66 of 120 files were lost.
+
+**Cause.** One answer sufficed, however many nodes were silent. A restore had the same gap if the backup needed no silent node.
+
+**Fix.** Both need `--accept-data-loss` if the silent nodes are in more than two failure domains, or are a majority of both the nodes and the domains. Slot
+holders that the map lists as down are now asked and counted too.
+
+**Cost.** A cluster of three machines that has lost two for good needs the flag, which `status` does not add; the refusal names it.
+
+**Limits** (from reading the code). Outdated nodes that are themselves such a quorum of their map are still trusted. A node that runs on an empty disk at a listed
+address counts as an answer.
+
+**Tests.** `rollback_with_one_stale_storage_node_is_refused`, `restore_with_one_stale_storage_node_is_refused` and
+`rollback_without_three_storage_nodes_needs_an_accepted_data_loss`.

@@ -14,7 +14,7 @@ use stripefold_protocol::{Address, ClusterMap, Error, RaftGroupId, Result};
 use stripefold_rpc::ClusterClient;
 
 pub use self::advice::{RecoveryStep, advise_group_recovery};
-pub use self::restore::{install_backup_map, restart_group};
+pub use self::restore::{MapWitnesses, install_backup_map, restart_group};
 pub use self::survey::Survey;
 use crate::messages::{DamageResolution, ResolveDamage};
 
@@ -29,8 +29,8 @@ const START_TIMEOUT: Duration = Duration::from_secs(120);
 pub struct RecoveryOptions {
     /// Gives up what only nodes that do not answer have.
     pub should_ignore_unreachable: bool,
-    /// Gives up a shard without any replica, the files of a backup whose stripes are unreadable, or, with
-    /// `should_ignore_unreachable`, the map of the storage nodes.
+    /// Gives up a shard without any replica, the files of a backup whose stripes are unreadable, or the
+    /// map of silent storage nodes. If none answers, `should_ignore_unreachable` is required too.
     pub should_accept_data_loss: bool,
 }
 
@@ -84,7 +84,10 @@ pub async fn recover_groups(
         return Err(cluster.get_last_map_error().unwrap_or_else(default_error));
     }
     let progress = match restore::install_witnessed_map(cluster).await {
-        Ok(progress) => progress,
+        Ok((progress, witnesses)) => {
+            witnesses.check_quorum(options)?;
+            progress
+        }
         Err(error) if options.should_ignore_unreachable && options.should_accept_data_loss => {
             tracing::warn!(%error, "continuing without the map of the storage nodes");
             Progress::default()

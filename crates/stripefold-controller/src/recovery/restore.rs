@@ -1,6 +1,7 @@
 //! Finds the newest map and recreates Raft groups, even if all metadata disks are empty.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 use std::time::Duration;
 
 use futures::future::join_all;
@@ -8,7 +9,9 @@ use stripefold_protocol::history::{
     AdoptMap, GetWitnessedMap, ListAnnouncedStorage, Progress, get_timeline,
 };
 use stripefold_protocol::storage::ProbeStorage;
-use stripefold_protocol::{Address, ClusterMap, Error, NodeId, NodeKind, RaftGroupId, Result};
+use stripefold_protocol::{
+    Address, ClusterMap, Error, Membership, Node, NodeId, NodeKind, RaftGroupId, Result,
+};
 use stripefold_rpc::ClusterClient;
 
 use super::survey::call_nodes;
@@ -18,10 +21,55 @@ const MAP_SAMPLE_COUNT: usize = 8;
 const MAP_TIMEOUT: Duration = Duration::from_secs(5);
 /// How long to wait for storage nodes that the newest map lists as up.
 const WITNESS_TIMEOUT: Duration = Duration::from_secs(30);
+const MAX_SILENT_DOMAIN_COUNT: usize = 2;
+
+/// The storage nodes of the installed map, by whether they have reported their own map.
+#[derive(Debug)]
+pub struct MapWitnesses {
+    answered_nodes: Vec<Arc<Node>>,
+    silent_nodes: Vec<Arc<Node>>,
+}
+
+impl MapWitnesses {
+    /// False if the nodes that have answered can all have missed a newer map.
+    fn has_quorum(&self) -> bool {
+        let [silent_domains, answered_domains] = [&self.silent_nodes, &self.answered_nodes]
+            .map(|nodes| BTreeSet::from_iter(nodes.iter().map(|node| &node.failure_domain)));
+        !self.answered_nodes.is_empty()
+            && silent_domains.len() <= MAX_SILENT_DOMAIN_COUNT
+            && (self.silent_nodes.len() <= self.answered_nodes.len()
+                || silent_domains.len() <= answered_domains.difference(&silent_domains).count())
+    }
+
+    /// Fails if the installed map can be outdated, unless `options` accept data loss.
+    pub fn check_quorum(&self, options: RecoveryOptions) -> Result<()> {
+        if self.has_quorum() {
+            return Ok(());
+        }
+        let names = BTreeSet::from_iter(self.silent_nodes.iter().map(|node| node.name.as_str()));
+        let problem = format!(
+            "{} of {} storage nodes do not answer ({}), and only they may know where fragments \
+             have moved",
+            self.silent_nodes.len(),
+            self.silent_nodes.len() + self.answered_nodes.len(),
+            Vec::from_iter(names).join(", ")
+        );
+        if options.should_accept_data_loss {
+            tracing::warn!("{problem}");
+            return Ok(());
+        }
+        Err(Error::Unavailable(format!(
+            "{problem}; start them, or pass --accept-data-loss if they are lost for good"
+        )))
+    }
+}
 
 /// Installs the newest map of the backup's founding, and changes no replica. Returns a timeline
-/// that no storage node has seen.
-pub async fn install_backup_map(cluster: &ClusterClient, backup_map: &ClusterMap) -> Result<u64> {
+/// that no storage node has seen, and the nodes that were asked.
+pub async fn install_backup_map(
+    cluster: &ClusterClient,
+    backup_map: &ClusterMap,
+) -> Result<(u64, MapWitnesses)> {
     // A restarted storage node answers only after a metadata node has given it a map.
     let (rpc, request) = (cluster.get_rpc(), AdoptMap(backup_map.clone()));
     let options = RecoveryOptions { should_ignore_unreachable: true, ..Default::default() };
@@ -33,8 +81,8 @@ pub async fn install_backup_map(cluster: &ClusterClient, backup_map: &ClusterMap
         return Err(error);
     }
     cluster.install_map(request.0);
-    let progress = install_witnessed_map(cluster).await?;
-    Ok(find_unused_timeline(&cluster.get_map(), &progress))
+    let (progress, witnesses) = install_witnessed_map(cluster).await?;
+    Ok((find_unused_timeline(&cluster.get_map(), &progress), witnesses))
 }
 
 pub(super) fn find_unused_timeline(map: &ClusterMap, progress: &Progress) -> u64 {
@@ -78,23 +126,39 @@ pub(super) async fn install_sampled_map(cluster: &ClusterClient) {
     locate_storage_nodes(cluster).await;
 }
 
+/// Includes the slot holders that are down, because they can have returned since `map`.
+fn list_witness_nodes(map: &ClusterMap) -> Vec<Arc<Node>> {
+    let slots = map.placement_groups.iter().flat_map(|group| &group.slots);
+    let holder_ids = BTreeSet::from_iter(slots.map(|slot| slot.holder));
+    let nodes = map.nodes.values().filter(|node| {
+        node.kind == NodeKind::Storage
+            && (node.is_up
+                || node.membership != Membership::Removed && holder_ids.contains(&node.id))
+    });
+    nodes.cloned().collect()
+}
+
 /// Installs the newest map of the storage nodes. Returns the commits that they have seen.
-pub(super) async fn install_witnessed_map(cluster: &ClusterClient) -> Result<Progress> {
+pub(super) async fn install_witnessed_map(
+    cluster: &ClusterClient,
+) -> Result<(Progress, MapWitnesses)> {
     let runtime = cluster.get_runtime();
     let (deadline, mut answered_ids, mut commits) =
         (runtime.now() + WITNESS_TIMEOUT, BTreeSet::new(), Progress::default());
     loop {
         let (mut nodes, map) = (locate_storage_nodes(cluster).await, cluster.get_map());
-        let live_nodes =
-            map.nodes.values().filter(|node| node.kind == NodeKind::Storage && node.is_up);
-        nodes.extend(live_nodes.clone().map(|node| (node.id, node.address.clone())));
+        let witness_nodes = list_witness_nodes(&map);
+        nodes.extend(witness_nodes.iter().map(|node| (node.id, node.address.clone())));
         nodes.retain(|id, _| !answered_ids.contains(id));
-        if live_nodes.clone().all(|node| answered_ids.contains(&node.id))
+        let (answered_nodes, silent_nodes) =
+            witness_nodes.into_iter().partition(|node| answered_ids.contains(&node.id));
+        let witnesses = MapWitnesses { answered_nodes, silent_nodes };
+        if witnesses.has_quorum() && witnesses.silent_nodes.iter().all(|node| !node.is_up)
             || runtime.now() >= deadline
         {
             return match answered_ids.is_empty() {
                 true => Err(Error::Unavailable("no storage node answers; start them".into())),
-                false => Ok(commits),
+                false => Ok((commits, witnesses)),
             };
         }
         let calls = nodes

@@ -65,13 +65,15 @@ pub async fn restore_backup(
     file.rewind()?;
     let (mut reader, _) = BackupFile::open(file, cluster_id)?;
 
-    let unused_timeline = install_backup_map(cluster, &manifest.map).await?;
+    let (unused_timeline, witnesses) = install_backup_map(cluster, &manifest.map).await?;
     check_retention(&manifest, &read_led_shards(cluster, &manifest).await)?;
     // Empty, rolled-back and restored shards do not know that a backup was released.
     let rows = stripes.iterate_rows().map_ok(|(_, stripe)| stripe);
     let counts = find_lost_stripes(cluster, rows, &abandoned_ids, &mut lost_ids).await;
     if !options.should_accept_data_loss {
         check_stripe_counts(stripes.count_rows(), counts?)?;
+        // The stripes can be readable on outdated nodes, and `recover_groups` would keep their map.
+        witnesses.check_quorum(options)?;
     }
     recover_groups(cluster, RecoveryOptions { should_accept_data_loss: true, ..options }).await?;
     let shards = list_shards(cluster).await?;

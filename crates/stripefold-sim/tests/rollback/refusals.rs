@@ -1,7 +1,7 @@
 //! Combined faults that are beyond the promises, and that the seed search therefore leaves out. The cluster
 //! refuses to serve, names the operator's command, and has lost nothing after it.
 
-use stripefold_metadata::recovery::RecoveryStep;
+use stripefold_metadata::recovery::{RecoveryStep, restore_backup};
 use stripefold_protocol::controller::TrustReplica;
 use stripefold_sim::Operator;
 
@@ -114,5 +114,84 @@ fn rollback_without_any_storage_node_needs_an_accepted_data_loss() {
         stripefold_sim::erase_metadata_disks(&metadata[..2]);
         Operator::new(cluster).follow_advice().await;
         fixture.check_recovery(0..10).await;
+    });
+}
+
+impl Fixture {
+    /// Adds storage nodes while `metadata[2]` and `storage[0]` are down, and then runs only these two.
+    async fn run_only_stale_nodes(&self) {
+        let stale_nodes = [self.metadata[2].clone(), self.storage[0].clone()];
+        self.writer.machine.kill();
+        kill_nodes(&stale_nodes);
+        start_nodes(&self.storage[1..]);
+        (0..8).for_each(|_| _ = self.cluster.add_node(NodeKind::Storage));
+        self.world.sleep(RECOVERY_TIMEOUT).await;
+        kill_nodes(&self.cluster.get_nodes(NodeKind::Storage));
+        kill_nodes(&self.metadata);
+        start_nodes(&stale_nodes);
+        self.world.sleep(3 * SECOND).await;
+    }
+}
+
+#[test]
+fn rollback_with_one_stale_storage_node_is_refused() {
+    let mut options = ClusterOptions::default();
+    options.settings.node_out_timeout = 10 * SECOND;
+    for are_nodes_marked_down in [false, true] {
+        run_scenario_with_options(options.clone(), async |fixture| {
+            let Fixture { world, cluster, metadata, .. } = &fixture;
+            if are_nodes_marked_down {
+                kill_nodes(&fixture.storage[1..]);
+                world.sleep(8 * SECOND).await;
+            }
+            fixture.run_only_stale_nodes().await;
+            let mut operator = Operator::new(cluster);
+            let options = RecoveryOptions { should_ignore_unreachable: true, ..Default::default() };
+            let error = accept_rollback(&operator.start_process(), options).await.unwrap_err();
+            assert!(error.to_string().contains("7 of 8 storage nodes do not answer"), "{error}");
+
+            // Two silent nodes need no further flag.
+            let storage = cluster.get_nodes(NodeKind::Storage);
+            start_nodes(&storage[3..]);
+            accept_rollback(&operator.start_process(), options).await.unwrap();
+            stripefold_sim::erase_metadata_disks(&metadata[..2]);
+            operator.follow_advice().await;
+            fixture.check_recovery(0..10).await;
+        });
+    }
+}
+
+#[test]
+fn rollback_without_three_storage_nodes_needs_an_accepted_data_loss() {
+    run_scenario(async |fixture| {
+        kill_nodes(&fixture.metadata[..2]);
+        kill_nodes(&fixture.storage[..3]);
+        fixture.world.sleep(REFUSAL_DURATION).await;
+        let error = fixture.accept_rollback(true).await.unwrap_err();
+        assert!(error.to_string().contains("3 of 8 storage nodes do not answer"), "{error}");
+        let options =
+            RecoveryOptions { should_ignore_unreachable: true, should_accept_data_loss: true };
+        assert!(!accept_rollback(fixture.cluster.get_admin(), options).await.unwrap().is_empty());
+    });
+}
+
+#[test]
+fn restore_with_one_stale_storage_node_is_refused() {
+    // The backup has only inline files, so the check of its stripes cannot refuse it.
+    let mut options = ClusterOptions::default();
+    options.settings.node_out_timeout = 10 * SECOND;
+    run_scenario_with_options(options, async |fixture| {
+        for number in 0..10 {
+            fixture.writer.unlink(&fixture.locate_file(number)).await.unwrap();
+        }
+        fixture.writer.write_file(&fixture.locate_file(0), b"inline").await.unwrap();
+        fixture.world.sleep(3 * REFUSAL_DURATION).await;
+        let (_, file) = fixture.create_backup().await;
+        fixture.run_only_stale_nodes().await;
+        let admin = Operator::new(&fixture.cluster).start_process();
+        let options = RecoveryOptions { should_ignore_unreachable: true, ..Default::default() };
+        let (scratch, file) = (Default::default(), std::io::Cursor::new(file));
+        let error = restore_backup(&admin, &scratch, file, options).await.map(drop).unwrap_err();
+        assert!(error.to_string().contains("7 of 8 storage nodes do not answer"), "{error}");
     });
 }

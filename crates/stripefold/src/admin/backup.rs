@@ -47,7 +47,7 @@ pub struct LossArguments {
     /// Continue without the metadata nodes that do not answer, and discard their data if they return
     #[arg(long)]
     ignore_unreachable: bool,
-    /// Continue although no disk has a shard, the backup has unreadable files, or a rollback reaches no storage node
+    /// Continue although no disk has a shard, the backup has unreadable files, or too few storage nodes answer
     #[arg(long)]
     accept_data_loss: bool,
 }

@@ -9,3 +9,5 @@ Release 0.3.0 had 2 short reads in 4,890.
 **Cause.** Not traced.
 
 **Test.** `known_issue_sometimes_read_beside_utimensat_returns_each_closed_append`.
+It has not shown the bug yet (0 of 21 runs). It is shorter than the finder's load, and sets an explicit time through a descriptor
+instead of the current time by path.

@@ -419,3 +419,56 @@ fn known_issue_sometimes_read_beside_utimensat_returns_each_closed_append() {
     });
     run_known_issue(SYMPTOM, || assert_eq!(failure_count.into_inner(), 0, "{SYMPTOM}"));
 }
+
+#[test]
+fn known_issue_sometimes_store_to_a_remote_append_is_saved_after_a_local_truncation() {
+    let cluster = TestCluster::start();
+    run_known_issue("lost store", || {
+        for (index, record_length) in [4, 10_000].repeat(2).into_iter().enumerate() {
+            let [a, b] = cluster.get_mounts().map(|mount| mount.join(index.to_string()));
+            save_file(&a, b"head".repeat(record_length)).unwrap();
+            let file = open_read_write(&a);
+            let mapping = SharedMapping::new(&file, 4096, true).unwrap();
+            file.set_len(4).and_then(|()| file.sync_all()).unwrap();
+            append_and_close(&b, &vec![b'B'; record_length]);
+            mapping.store_bytes(5, b"X");
+            mapping.sync_pages().unwrap();
+            assert_eq!(&fs::read(&b).unwrap()[..8], b"headBXBB", "lost store in round {index}");
+        }
+    });
+}
+
+#[test]
+fn known_issue_sometimes_concurrent_stores_to_remote_appends_of_many_files_are_saved() {
+    const FILE_COUNT: usize = 200;
+    let cluster = TestCluster::configure().with_setting("request_timeout=60s").start();
+    let (mounts, barrier) = (cluster.get_mounts(), std::sync::Barrier::new(FILE_COUNT));
+    let source = tempfile::tempfile().unwrap();
+    source.write_all_at(b"headBXBB", 0).unwrap();
+    let store_and_read_file = |index: usize| {
+        let [a, b] = mounts.each_ref().map(|mount| mount.join(index.to_string()));
+        let files = save_file(&b, b"head").and_then(|()| {
+            let file = File::options().read(true).write(true).open(&a)?;
+            Ok((SharedMapping::new(&file, 8, true)?, file, File::options().append(true).open(&b)?))
+        });
+        // Each thread must reach both barriers, even after an error.
+        barrier.wait();
+        let files = files.and_then(|(mapping, file, mut appender)| {
+            appender.write_all(b"BBBB")?;
+            close_file(appender).map(|()| (mapping, file))
+        });
+        barrier.wait();
+        let (mapping, _file) = files.unwrap();
+        // A failed page fault in `read` returns `EFAULT` instead of raising `SIGBUS`.
+        mapping.read_from(&source);
+        mapping.sync_pages().unwrap();
+        fs::read(&b).unwrap()
+    };
+    let results: [_; FILE_COUNT] = std::thread::scope(|scope| {
+        std::array::from_fn(|index| scope.spawn(move || store_and_read_file(index)))
+            .map(|thread| thread.join())
+    });
+    // An overloaded machine can fail a call, which is no silent loss.
+    let loss_count = results.iter().flatten().filter(|content| *content != b"headBXBB").count();
+    run_known_issue("lost stores", || assert_eq!(loss_count, 0, "lost stores"));
+}

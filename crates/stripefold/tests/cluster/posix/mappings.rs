@@ -553,3 +553,67 @@ fn cached_write_after_a_remote_truncation_is_not_zeroed() {
         }
     });
 }
+
+/// Extends `file` from 100 bytes while `remote_file` is truncated to that size, for 4 s or until a call fails.
+fn extend_during_remote_truncations(file: &File, remote_file: &File) -> std::io::Result<()> {
+    let (start, has_failed) = (std::time::Instant::now(), AtomicBool::new(false));
+    let repeat_call = |call: &dyn Fn() -> std::io::Result<()>, delay_millis| {
+        while start.elapsed().as_secs() < 4 && !has_failed.load(Relaxed) {
+            call().inspect_err(|_| has_failed.store(true, Relaxed))?;
+            std::thread::sleep(std::time::Duration::from_millis(delay_millis));
+        }
+        Ok(())
+    };
+    let (write_result, truncation_result) = run_concurrently(
+        || repeat_call(&|| file.write_all_at(&b"2\0".repeat(100), 100), 1),
+        || repeat_call(&|| remote_file.set_len(100), 10),
+    );
+    write_result.and(truncation_result)
+}
+
+#[test]
+fn known_issue_sometimes_page_fault_succeeds_beside_an_extending_write_and_remote_truncations() {
+    const READER_SCRIPT: &str = "
+import mmap, os, resource, select, sys
+resource.setrlimit(resource.RLIMIT_CORE, (0, 0))
+mapping = mmap.mmap(os.open(sys.argv[1], os.O_RDWR), 100)
+print(flush=True)
+while not select.select([0], [], [], 0.0001)[0]: mapping[0]";
+    let cluster = TestCluster::configure().with_setting("request_timeout=5s").start();
+    let [a, b] = cluster.get_mounts().map(|mount| mount.join("log"));
+    // Under load, the short `request_timeout` can expire during the setup.
+    let open_files = || {
+        save_file(&a, [1; 5000])?;
+        let file = File::options().read(true).write(true).open(&a)?;
+        std::io::Result::Ok((file, File::options().write(true).open(&b)?))
+    };
+    let (file, remote_file) = (0..5).find_map(|_| open_files().ok()).unwrap();
+    let mut command = Command::new("python3");
+    command.args(["-c", READER_SCRIPT]).arg(&a);
+    command.stdin(std::process::Stdio::piped()).stdout(std::process::Stdio::piped());
+    let mut reader = command.spawn().unwrap();
+    std::io::Read::read_exact(reader.stdout.as_mut().unwrap(), &mut [0]).unwrap();
+    let result = extend_during_remote_truncations(&file, &remote_file);
+    // `wait` closes the reader's standard input, which ends its loop.
+    let status = reader.wait().unwrap();
+    run_known_issue("failed access", || {
+        assert!(status.success() && result.is_ok(), "failed access: {status}, {result:?}");
+    });
+}
+
+#[test]
+fn known_issue_sometimes_extending_write_succeeds_beside_an_idle_writer_and_remote_truncations() {
+    let cluster = TestCluster::start();
+    let [a, b] = cluster.get_mounts().map(|mount| mount.join("log"));
+    save_file(&a, [1; 5000]).unwrap();
+    let (file, remote_file) = (open_read_write(&a), open_read_write(&b));
+    let reader = File::open(&a).unwrap();
+    let _idle_writer = File::options().write(true).open(&a).unwrap();
+    run_known_issue("failed call", || {
+        repeat_during(
+            2,
+            |_, _| drop(reader.read_at(&mut vec![0; 1 << 16], 0)),
+            || extend_during_remote_truncations(&file, &remote_file).expect("failed call"),
+        );
+    });
+}

@@ -1,0 +1,9 @@
+# An appender from 0.3.0 stalls after remote truncations
+
+Found by an independent test of the mount, run by a model.
+With an `O_RDWR | O_APPEND` descriptor that was opened before the mount's upgrade from 0.3.0, appends and reads waited 20 to 40 s and reads
+failed with `EIO`, in 2 of 2 runs. A descriptor opened after the upgrade works. It is a regression against 0.3.0.
+
+**Cause.** The handed-over handle has `is_direct = false`, so [the fix of that stall](append-stalled-beside-idle-descriptor.md) does not apply.
+
+**Open.** No fix was tried, and there is no test.

@@ -56,7 +56,7 @@ impl Coherence {
         metrics::counter!("stripefold_fuse_delayed_walks_total").increment(1);
         let (runtime, settings) =
             (self.0.client.get_runtime(), self.0.client.get_cluster().get_settings());
-        let max_age = 2 * settings.get_effective_lease_term() + settings.request_timeout;
+        let mut max_age = 2 * settings.get_effective_lease_term() + settings.request_timeout;
         let (mut age, mut verified, mut verification_guard) =
             (Duration::ZERO, FxHashSet::default(), None);
         loop {
@@ -75,6 +75,7 @@ impl Coherence {
             verification_guard.take_if(|_| {
                 !matches!(action, GetattrAction::Verify(_) | GetattrAction::Revalidate)
             });
+            let is_behind_change = matches!(action, GetattrAction::WaitForChange);
             match action {
                 GetattrAction::Pass => return Ok(()),
                 GetattrAction::Verify(hazards) => {
@@ -115,7 +116,12 @@ impl Coherence {
                     (age / 4).clamp(MIN_POLL_INTERVAL.get_value(), MAX_POLL_INTERVAL.get_value());
                 drop(runtime.run_with_timeout(interval, progress).await);
                 // The purge has had no chance while this process was stopped.
-                age += (runtime.now() - start).min(2 * MAX_POLL_INTERVAL.get_value());
+                let delay = (runtime.now() - start).min(2 * MAX_POLL_INTERVAL.get_value());
+                age += delay;
+                // A change has its own deadline, which is later if it waits for space or a silent owner.
+                if is_behind_change {
+                    max_age += delay;
+                }
             }
         }
     }

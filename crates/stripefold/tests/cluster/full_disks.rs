@@ -9,7 +9,7 @@ use rustix::mount::{MountFlags, UnmountFlags};
 use stripefold_protocol::controller::Health;
 
 use crate::harness::*;
-use crate::posix::support::require_root;
+use crate::posix::support::{require_root, warm_caches};
 
 const METADATA_NODES: [&str; 3] = ["metadata-0", "metadata-1", "metadata-2"];
 const XATTR_LENGTH: usize = 60_000;
@@ -165,6 +165,28 @@ fn check_full_metadata_disks(
 #[test]
 fn metadata_disks_full_of_xattrs_accept_deletions_and_return_the_space_needs_root() {
     check_full_metadata_disks([choose_metadata_disk_size(); 3], write_file_with_xattr);
+}
+
+#[test]
+fn path_walk_outlasts_a_change_that_waits_for_space_needs_root() {
+    require_root();
+    let builder = TestCluster::configure().with_storage_nodes(3);
+    let cluster = builder.with_setting("session_timeout=50s").start();
+    let sizes = METADATA_NODES.map(|name| (name, choose_metadata_disk_size()));
+    let _disks = move_to_small_disks(&cluster, &sizes);
+    fill_directory(&cluster, "first", write_file_with_xattr);
+    // The space returns only when the sessions of the killed mounts have expired.
+    cluster.local.kill_all().unwrap();
+    cluster.start_stopped_processes();
+    fs::remove_dir_all(cluster.get_mountpoint(1).join("first")).unwrap();
+    let path = cluster.get_mountpoint(0).join("second");
+    std::thread::sleep(std::time::Duration::from_secs(1));
+    warm_caches(|| assert!(!path.exists()));
+    std::thread::scope(|scope| {
+        let creation = scope.spawn(|| fs::create_dir(&path));
+        wait_until("mkdir has ended", || path.try_exists().unwrap() || creation.is_finished());
+        creation.join().unwrap().unwrap();
+    });
 }
 
 #[test]

@@ -1,7 +1,7 @@
 //! Reads and verifies each fragment of a stripe, without a session or a cache.
 
 use std::cell::RefCell;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
 use futures::future::join_all;
@@ -83,12 +83,15 @@ pub struct StripeChecker<'a> {
     stripe_permits: Semaphore,
     /// For each node that has failed, the time of the next request. Only that one waits for it.
     retry_times: RefCell<BTreeMap<NodeId, Instant>>,
+    /// The nodes with a read that has timed out. A stalled disk does not delay the answer to a probe.
+    timed_out_ids: RefCell<BTreeSet<NodeId>>,
 }
 
 impl<'a> StripeChecker<'a> {
     pub fn new(cluster: &'a ClusterClient, is_quick: bool) -> Self {
         let stripe_permits = Semaphore::new(MAX_CONCURRENT_STRIPE_COUNT);
-        Self { cluster, is_quick, stripe_permits, retry_times: RefCell::default() }
+        let (retry_times, timed_out_ids) = Default::default();
+        Self { cluster, is_quick, stripe_permits, retry_times, timed_out_ids }
     }
 
     /// Makes the next checks ask every node again.
@@ -173,6 +176,7 @@ impl<'a> StripeChecker<'a> {
         let (map, now) = (self.cluster.get_map(), self.cluster.get_runtime().now());
         match self.retry_times.borrow_mut().get_mut(&id) {
             None => return true,
+            Some(_) if self.timed_out_ids.borrow().contains(&id) => return false,
             Some(retry_time) if now < *retry_time => return false,
             Some(retry_time) => *retry_time = now + SKIP_DURATION.get_value(),
         }
@@ -219,7 +223,11 @@ impl<'a> StripeChecker<'a> {
         }
         for _ in 0..MAX_ATTEMPT_COUNT {
             match self.call_node(node, request).await {
-                Err(Error::Timeout | Error::WrongNode) => break,
+                Err(Error::Timeout) => {
+                    self.timed_out_ids.borrow_mut().insert(id);
+                    break;
+                }
+                Err(Error::WrongNode) => break,
                 Err(error) if error.is_transient() => runtime.sleep(RETRY_DELAY.get_value()).await,
                 result => {
                     self.retry_times.borrow_mut().remove(&id);

@@ -55,10 +55,19 @@ fn check_of_a_range_reads_from_nodes_that_have_returned() {
 
 #[test]
 fn check_of_a_range_waits_for_no_node_that_has_failed() {
+    check_range_after_fault(|node| node.machine.pause());
+}
+
+#[test]
+fn check_of_a_range_waits_for_no_stalled_disk() {
+    check_range_after_fault(|node| node.machine.get_disk().stall_reads(600 * SECOND));
+}
+
+fn check_range_after_fault(inject_fault: fn(&SimulatedNode)) {
     run_scenario(async |fixture| {
         let (stripe, nodes) = create_stripe(&fixture).await;
         let checker = StripeChecker::new(fixture.cluster.get_admin(), true);
-        nodes[..3].iter().for_each(|node| node.machine.pause());
+        nodes[..3].iter().for_each(inject_fault);
         let report = checker.check_stripe(&stripe).await.unwrap();
         assert_eq!(report.get_health(), StripeHealth::Unavailable);
         // After this time, the check of a stripe would ask the nodes again.

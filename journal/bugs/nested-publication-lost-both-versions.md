@@ -8,4 +8,8 @@ and neither version of `logs` remained.
 **Fix.** A directory is staged beside the outermost earlier target that contains its own. The check that precedes all replacements looks
 for its parent and its predecessor in that earlier output. It costs one more path resolution per target.
 
-**Test.** `directory_is_published_inside_an_earlier_target`.
+An independent test of that fix showed the same loss with a read-only first output, a replaced working directory, two mounts and a
+symlink that only the old directory had. The check also refused a symlink that the new directory redirects. It now follows the given path, and
+identifies a directory by its name and its parent's inode. It ends at a symlink of the new output, so a dangling one still fails after the first replacement.
+
+**Tests.** `directory_is_published_inside_an_earlier_target`, `another_user_publishes_inside_an_earlier_target_needs_root`.

@@ -38,10 +38,11 @@ pub struct Publication {
 }
 
 /// A target can be inside a directory that an earlier publication replaces.
-struct PublicationPlan<'a> {
-    item: &'a Publication,
-    /// The outermost such publication, or `item`.
-    outermost_item: &'a Publication,
+struct PublicationPlan {
+    /// Such a target is absolute, because the working directory can be replaced too.
+    item: Publication,
+    /// The outermost such directory, or the target.
+    staging_sibling: PathBuf,
     /// The index of the latest such publication, and the target's path in its output.
     enclosing_output: Option<(usize, PathBuf)>,
 }
@@ -62,8 +63,8 @@ pub fn publish_outputs(
     rustix::process::setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum })?;
     let plans = plan_publications(publications)?;
     let stage_outputs = |plans: &[PublicationPlan]| {
-        Vec::from_iter(plans.iter().map(|PublicationPlan { item, outermost_item, .. }| {
-            item.add_context(item.stage_output(view, outermost_item))
+        Vec::from_iter(plans.iter().map(|PublicationPlan { item, staging_sibling, .. }| {
+            item.add_context(item.stage_output(view, staging_sibling))
         }))
     };
     let outputs: Result<Vec<_>> = std::thread::scope(|scope| {
@@ -74,40 +75,70 @@ pub fn publish_outputs(
     check_workspace()?;
     let outputs = outputs?;
     for (PublicationPlan { item, enclosing_output, .. }, output) in plans.iter().zip(&outputs) {
-        let replaced_path = match enclosing_output {
-            Some((index, path)) => outputs[*index].resolve_inner_path(path),
-            None => Ok(item.target.clone()),
-        };
-        item.add_context(replaced_path.and_then(|path| output.check_replaceable(&path)))?;
+        item.add_context(match enclosing_output {
+            Some((index, path)) => outputs[*index]
+                .check_inner_target(path, output)
+                .context("an earlier output replaces the target's parent directory"),
+            None => output.check_replaceable(&item.target),
+        })?;
     }
-    let mut outputs = publications.iter().zip(outputs);
+    let mut outputs = plans.iter().map(|plan| &plan.item).zip(outputs);
     outputs.try_for_each(|(item, output)| item.add_context(item.name_output(output)))
 }
 
-fn plan_publications(publications: &[Publication]) -> Result<Vec<PublicationPlan<'_>>> {
-    let (mut plans, mut indexes) = (Vec::new(), HashMap::<PathBuf, usize>::new());
+fn plan_publications(publications: &[Publication]) -> Result<Vec<PublicationPlan>> {
+    // By name and by the parent's inode number, which is the same on each mount.
+    let (mut plans, mut indexes) = (Vec::new(), HashMap::<OsString, HashMap<u64, usize>>::new());
+    let read_parent_id = |path: &Path| path.with_file_name(".").metadata().map(|data| data.ino());
     for (index, item) in publications.iter().enumerate() {
-        let target = item.add_context(item.resolve_target())?;
-        let ancestors = target.ancestors().skip(1);
-        let enclosing = Vec::from_iter(ancestors.filter_map(|path| indexes.get_key_value(path)));
-        let latest = enclosing.iter().max_by_key(|(_, index)| **index);
-        plans.push(PublicationPlan {
-            item,
-            outermost_item: enclosing.last().map_or(item, |(_, index)| &publications[**index]),
-            enclosing_output: latest
-                .and_then(|(path, index)| Some((**index, target.strip_prefix(path).ok()?.into()))),
-        });
-        indexes.insert(target, index);
+        let resolved_target = item.add_context(item.resolve_target())?;
+        let list_enclosing = |target: &Path| {
+            let ancestors =
+                target.ancestors().skip(1).take_while(|path| path.file_name().is_some());
+            Vec::from_iter(ancestors.filter_map(|path| {
+                let index = indexes.get(path.file_name()?)?.get(&read_parent_id(path).ok()?)?;
+                Some((*index, path.to_owned()))
+            }))
+        };
+        let outermost = list_enclosing(&resolved_target).pop();
+        let staging_sibling = outermost.map_or(item.target.clone(), |(_, path)| path);
+        let mut plan =
+            PublicationPlan { item: item.clone(), staging_sibling, enclosing_output: None };
+        // The new directory can have other symlinks, so the given path comes first.
+        for target in [std::path::absolute(&item.target)?, resolved_target] {
+            if let Some((index, path)) = list_enclosing(&target).into_iter().max() {
+                plan.enclosing_output = Some((index, target.strip_prefix(path)?.into()));
+                plan.item.target = target;
+                break;
+            }
+        }
+        plans.push(plan);
+        let name = item.target.file_name().context("TARGET must end in a name")?;
+        indexes.entry(name.into()).or_default().insert(read_parent_id(&item.target)?, index);
     }
     Ok(plans)
 }
 
+/// Beside a target, so that it has the same quota and group.
+fn create_staging_directory(sibling: &Path) -> Result<TemporaryTree> {
+    let name = format!(".stripefold-publish-{:016x}", rand::random::<u64>());
+    TemporaryTree::create(&sibling.with_file_name(name), None)
+}
+
 impl StagedOutput {
-    /// Fails unless this output has the parent directory of `path`.
-    fn resolve_inner_path(&self, path: &Path) -> Result<PathBuf> {
+    /// Checks that `output` can be named `path` in this one. A symlink has no meaning before that.
+    fn check_inner_target(&self, path: &Path, output: &Self) -> Result<()> {
         let Self::Directory(staging) = self else { return Err(Errno::NOTDIR.into()) };
-        resolve_parent(&staging.path.join(STAGED_NAME).join(path))
-            .context("an earlier output replaces the target's parent directory")
+        let mut parent = staging.path.join(STAGED_NAME);
+        let target = parent.join(path);
+        for name in path.parent().into_iter().flatten() {
+            parent.push(name);
+            if parent.symlink_metadata()?.is_symlink() {
+                return Ok(());
+            }
+        }
+        rustix::fs::accessat(CWD, parent.join("."), Access::WRITE_OK, AtFlags::EACCESS)?;
+        output.check_replaceable(&target)
     }
 
     /// Finds the refusals that would otherwise come after the earlier targets have been replaced.
@@ -162,18 +193,12 @@ impl Publication {
         }))
     }
 
-    /// Beside the target, so that it has the same quota and group.
-    fn create_staging_directory(&self) -> Result<TemporaryTree> {
-        let name = format!(".stripefold-publish-{:016x}", rand::random::<u64>());
-        TemporaryTree::create(&self.target.with_file_name(name), None)
-    }
-
     /// A copy has new inodes. Those of the workspace would retain its whole snapshot.
-    fn stage_output(&self, view: &JobView, outermost_item: &Self) -> Result<StagedOutput> {
+    fn stage_output(&self, view: &JobView, staging_sibling: &Path) -> Result<StagedOutput> {
         let mut source = view.open_file(&self.source)?;
         let metadata = source.metadata()?;
         if metadata.is_dir() {
-            let staging = outermost_item.create_staging_directory()?;
+            let staging = create_staging_directory(staging_sibling)?;
             let (path, copy) = (get_descriptor_path(&source), staging.path.join(STAGED_NAME));
             let result = match metadata.dev() == staging.path.metadata()?.dev() {
                 true => clone_tree(&path, &copy),
@@ -237,7 +262,7 @@ impl Publication {
                     Err(Errno::EXIST) => {}
                     result => return Ok(result?),
                 }
-                let staging = self.create_staging_directory()?;
+                let staging = create_staging_directory(&self.target)?;
                 link_file(&staging.path.join(STAGED_NAME))?;
                 rename_output(&staging, RenameFlags::empty())?;
                 // In an owned tree, the rename of a file is written back.

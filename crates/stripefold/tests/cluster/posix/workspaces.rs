@@ -48,6 +48,13 @@ fn directory_is_published_inside_an_earlier_target() {
 }
 
 #[test]
+fn another_user_publishes_inside_an_earlier_target_needs_root() {
+    require_root();
+    let launcher = "setpriv --reuid 1000 --regid 1000 --clear-groups";
+    run_fixture(&TestCluster::start(), "nested_targets", launcher);
+}
+
+#[test]
 fn published_outputs_do_not_retain_their_snapshot() {
     let cluster = TestCluster::configure().with_setting("garbage_retention=2s").start();
     let script = "mkdir -p base/directory

@@ -17,7 +17,9 @@ learned its link count only from its next commit. A write below a quota now look
 
 The next such test wrote 100 MiB under 8 MiB. Before the first write, it also removed the directory or had moved the file, so nothing led to
 the quota. An open for writing now reads the quotas, and a file without a name keeps them. That moves the first write's lookup into the open, for at most
-100 ms. A file that is moved out of a quota and unlinked before its next write stays limited by it.
+100 ms. A test of that fix showed a request in each warm open of a renamed or linked file, so those are exempt again:
+`open_for_writing_does_not_query_the_names_of_a_linked_file`. A file that is moved and unlinked before its next write has its former quota or none, because
+the shard does not record its last name: `known_issue_sometimes_moved_and_unlinked_file_has_the_quota_of_its_last_name`.
 
 **Open:** other mounts do not see the sum, and `restart-mount` passes on neither it nor those quotas. A file is not in it until a write after the mount has learned that it has no name, which takes a
 commit or a `stat` if another mount has removed the name.

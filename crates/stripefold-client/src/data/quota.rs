@@ -59,6 +59,11 @@ impl OpenFile {
     /// Call at an open for writing. Nothing shows the quotas once the file has lost its name and either
     /// its directory is removed too or it was moved before.
     pub async fn load_quotas(&self) {
+        let inode = self.file.state.lock().inode.clone();
+        // No lease covers the names of such a file, and a warm open sends no request.
+        if self.file.context.metadata.needs_name_counts(&inode) {
+            return;
+        }
         let (runtime, list) = (&self.file.context.runtime, Box::pin(self.file.list_quotas()));
         // The first write repeats a failed attempt.
         drop(runtime.run_with_timeout(REFRESH_TIMEOUT.get_value(), list).await);

@@ -179,16 +179,21 @@ impl Metadata {
         inode.filter(|inode| inode.link_count == 0)
     }
 
+    /// True if the file `inode` can have a name outside `inode.parent`.
+    pub fn needs_name_counts(&self, inode: &Inode) -> bool {
+        // A hard link from an image has never been relinked.
+        inode.is_relinked || inode.link_count > 1 || !self.list_new_directories(inode.id).is_empty()
+    }
+
     /// The quotas above all names of `inode`.
     pub async fn list_inode_quotas(self: &Arc<Self>, inode: &Inode) -> Result<QuotaList> {
         if inode.kind == FileKind::Directory {
             return self.list_directory_quotas(inode.id).await;
         }
-        let new_directories = self.list_new_directories(inode.id);
-        // A hard link from an image has never been relinked.
-        if !inode.is_relinked && inode.link_count <= 1 && new_directories.is_empty() {
+        if !self.needs_name_counts(inode) {
             return self.list_directory_quotas(inode.parent).await;
         }
+        let new_directories = self.list_new_directories(inode.id);
         let (request, mut quotas) = (GetNameCounts { inode: inode.id }, QuotaList::new());
         let reply = Box::pin(self.query_shard(inode.id.get_shard(), &request)).await?;
         // The reply can still have the name that an own rename has removed.

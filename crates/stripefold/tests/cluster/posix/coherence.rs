@@ -455,6 +455,18 @@ fn warm_tree_is_served_without_server_requests() {
 }
 
 #[test]
+fn open_for_writing_does_not_query_the_names_of_a_linked_file() {
+    let cluster = TestCluster::start();
+    let [a, b] = cluster.get_mounts();
+    run_script(&a, "touch file; ln file link");
+    close_file(open_read_write(b.join("file"))).unwrap();
+    let metric = "stripefold_rpc_client_requests_total{method=\"GetNameCounts";
+    assert_eq!(cluster.read_metric("mount-1", metric), 0.0);
+    run_script(&b, "echo text >> file");
+    assert!(cluster.read_metric("mount-1", metric) > 0.0);
+}
+
+#[test]
 fn concurrent_readers_never_see_an_older_version_than_the_last_close() {
     const DIRECTORY_COUNT: usize = 24;
     let cluster = TestCluster::start();

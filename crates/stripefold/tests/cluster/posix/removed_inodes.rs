@@ -9,7 +9,9 @@ use std::process::Command;
 use stripefold_protocol::InodeId;
 
 use super::support::*;
-use crate::harness::{EXECUTABLE, TestCluster, create_directory, run_command, wait_until};
+use crate::harness::{
+    EXECUTABLE, TestCluster, create_directory, run_command, run_known_issue, wait_until,
+};
 
 fn open_with_flags(path: &Path, flags: i32) -> File {
     File::options().read(true).custom_flags(flags).open(path).unwrap()
@@ -164,4 +166,25 @@ fn wait_for_freed_space(cluster: &TestCluster, max_stored_bytes: u64) {
         cluster.get_status().stored_bytes <= max_stored_bytes
     });
     assert!(is_freed, "the removed files keep their space");
+}
+
+/// Opens a file in `source`, moves it to `target` and unlinks it. Returns true if 12 MiB then fit.
+fn write_after_move_and_unlink(source: &str, target: &str) -> bool {
+    let script = format!(
+        "mkdir limited other; stripefold quota set limited --bytes 4MiB >&2
+        exec 3> {source}/file; mv {source}/file {target}; sleep 4; rm {target}/file; sleep 4
+        if head -c 12M /dev/zero >&3; then echo saved; fi"
+    );
+    let cluster = TestCluster::start();
+    run_cli_script(&cluster.get_mountpoint(0), &script).contains("saved")
+}
+
+#[test]
+fn known_issue_sometimes_moved_and_unlinked_file_has_the_quota_of_its_last_name() {
+    run_known_issue("no quota", || {
+        assert!(!write_after_move_and_unlink("other", "limited"), "no quota applies");
+    });
+    run_known_issue("the former quota", || {
+        assert!(write_after_move_and_unlink("limited", "other"), "the former quota applies");
+    });
 }

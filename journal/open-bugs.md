@@ -8,6 +8,7 @@ The [README](../README.md#known-issues) lists the open bugs with their tests. Th
 |---|---|
 | A [cached write](bugs/smaller-size-zeroed-cached-write.md) stalls beside a read and a remote truncation; a read shows a cached append at a wrong offset | Keep the extents of own commits for a blocked READ, or use direct I/O for `O_RDWR`, which removes cached writes |
 | Two mounts mix the bytes of one mapped page | Let the other mount win the bytes that its extents show. Analysed, not built |
+| A [blocked READ](bugs/blocked-read-mixed-two-versions.md) mixes two versions | Direct I/O for `O_RDWR` |
 | A [cached read returns zeros](bugs/read-during-remote-truncation-returns-zeros.md) while another mount truncates and appends | Raise the size only after each reply that lowers it has been applied completely |
 | A restore lists a released backup again | It needs a record of the release outside the metadata disks. Inferring it from missing fragments deleted retained backups twice |
 | A [needless fence](bugs/needless-lock-fences.md) for an unused range of a widened grant | Split expired grants, under a new protocol version |

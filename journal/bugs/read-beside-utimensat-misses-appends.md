@@ -6,7 +6,8 @@
 Of 18,938 reads, 24 were short and 4 had zeros, which breaks close-to-open consistency. Without `utimensat`, 0 of 7,584 were wrong.
 Release 0.3.0 had 2 short reads in 4,890.
 
-**Cause.** Not traced.
+**Cause.** Probably the outdated size in the reply to a SETATTR: the tested binary predates that fix, and with it the same script had no wrong
+read in 8,068. That fix waits only 1 s for a caller without CPU time, which remains open.
 
 **Test.** `known_issue_sometimes_read_beside_utimensat_returns_each_closed_append`.
 It has not shown the bug yet (0 of 21 runs). It is shorter than the finder's load, and sets an explicit time through a descriptor

@@ -6,6 +6,7 @@ The [README](../README.md#known-issues) lists the open bugs with their tests. Th
 
 | Bug | Next attempt |
 |---|---|
+| A store to a remote append is lost after a local truncation, or with hundreds of simultaneous faults | Lower the bound of the kernel's size after a local truncation, and give notifications that wait for a READ their own threads. Neither was tried |
 | A [cached write](bugs/smaller-size-zeroed-cached-write.md) stalls beside a read and a remote truncation; a read shows a cached append at a wrong offset | Keep the extents of own commits for a blocked READ, or use direct I/O for `O_RDWR`, which removes cached writes |
 | Two mounts mix the bytes of one mapped page | Let the other mount win the bytes that its extents show. Analysed, not built |
 | A [blocked READ](bugs/blocked-read-mixed-two-versions.md) mixes two versions | Direct I/O for `O_RDWR` |
@@ -24,6 +25,7 @@ The [README](../README.md#known-issues) lists the open bugs with their tests. Th
 | Test | Failures |
 |---|---|
 | The simulator's slow-link test | 1 of about 58 other seeds; none of 90 with the window for short uploads |
+| A draft of `known_issue_sometimes_concurrent_stores_to_remote_appends_…` | One `ESTALE` from `open` with `O_CREAT`, at a load average of 400. The test now counts only silent losses |
 
 ## Checks that are weaker than they should be
 
@@ -58,3 +60,4 @@ history without those commits.
 | A killed caller that is hidden in `/proc` changes a file after its lock has passed on | Known only by reading, for a [child](bugs/killed-child-outlasted-parents-lock.md) and a [command](bugs/killed-command-outlasted-posix-lock.md) |
 | The kernel's [link count](bugs/kernel-link-count-reached-zero.md) reaches 0 if no helper can run, or the remover is starved for 1 s | Known only by reading |
 | `restart-mount` fails with `EIO` after a restore; nodes log a negative usage during downgrades | Each seen once, and not traced. The manual requires a new mount, and `fsck` was clean |
+| A rollback trusts outdated storage nodes that are a quorum of their own map, or counts a node on an empty disk | Known only by reading; all newer nodes must be stopped |

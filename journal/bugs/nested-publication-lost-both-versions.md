@@ -10,6 +10,10 @@ for its parent and its predecessor in that earlier output. It costs one more pat
 
 An independent test of that fix showed the same loss with a read-only first output, a replaced working directory, two mounts and a
 symlink that only the old directory had. The check also refused a symlink that the new directory redirects. It now follows the given path, and
-identifies a directory by its name and its parent's inode. It ends at a symlink of the new output, so a dangling one still fails after the first replacement.
+identifies a directory by its name and its parent's inode.
+
+**Open**, from the next such test. The check ends at a symlink of the new output, so a mistake behind it fails after the first replacement:
+`known_issue_missing_parent_behind_a_symlink_replaces_no_target`. It should follow symlinks that stay in the output. `../file` from a replaced working
+directory fails in the same way. Inode numbers are also compared across file systems, which refuses independent targets; the comparison should end at the mount's root.
 
 **Tests.** `directory_is_published_inside_an_earlier_target`, `another_user_publishes_inside_an_earlier_target_needs_root`.

@@ -55,6 +55,12 @@ fn another_user_publishes_inside_an_earlier_target_needs_root() {
 }
 
 #[test]
+#[should_panic(expected = "got '0 previous files'")]
+fn known_issue_missing_parent_behind_a_symlink_replaces_no_target() {
+    run_fixture(&TestCluster::start(), "nested_symlink", "");
+}
+
+#[test]
 fn published_outputs_do_not_retain_their_snapshot() {
     let cluster = TestCluster::configure().with_setting("garbage_retention=2s").start();
     let script = "mkdir -p base/directory

@@ -25,6 +25,7 @@ The [README](../README.md#known-issues) lists the open bugs with their tests. Th
 | Test | Failures |
 |---|---|
 | The simulator's slow-link test | 1 of about 58 other seeds; none of 90 with the window for short uploads |
+| `concurrent_changes_of_a_stable_split_directory_…` | Once 6.2 s against its limit of 5 s, on a virtual machine with 49% steal time |
 | A draft of `known_issue_sometimes_concurrent_stores_to_remote_appends_…` | One `ESTALE` from `open` with `O_CREAT`, at a load average of 400. The test now counts only silent losses |
 
 ## Checks that are weaker than they should be

@@ -279,6 +279,13 @@ impl Client {
         take_created_inode(effects, directory, name)
     }
 
+    /// Starts with `directory` itself, and ends at the last one that the certificate can read.
+    pub async fn list_directory_ancestors(&self, directory: InodeId) -> Result<Vec<InodeId>> {
+        let mut ancestors = Vec::new();
+        self.0.metadata.visit_ancestors(directory, |inode| ancestors.push(inode.id)).await?;
+        Ok(ancestors)
+    }
+
     pub async fn link(
         &self,
         inode: InodeId,

@@ -119,7 +119,7 @@ impl Metadata {
     }
 
     /// Starts with `directory` itself.
-    async fn visit_ancestors(
+    pub async fn visit_ancestors(
         self: &Arc<Self>,
         mut directory: InodeId,
         mut visit_inode: impl FnMut(&Inode),

@@ -32,7 +32,7 @@ pub use self::inspection::{InspectLayer, ReleaseLayer};
 pub use self::job_guards::{EndJobGuard, StartJobGuard};
 pub use self::messages::{DirectoryToken, Progress};
 pub use self::ownership::{ChangeOwnership, EndSilentOwnership};
-pub use self::publication::RenameOwnDirectory;
+pub use self::publication::{LocateDirectory, RenameOwnDirectory};
 pub use self::refusal::Refusal;
 pub use self::removal::RemoveTree;
 pub use self::restart::RestartMount;
@@ -87,6 +87,7 @@ fn register_commands(server: &mut CommandServer) {
     server.register_command::<EndJobGuard>();
     server.register_command::<WatchWrites>();
     server.register_command::<RenameOwnDirectory>();
+    server.register_command::<LocateDirectory>();
     server.register_command::<CommitWatchedTree>();
     server.register_command::<ReportUsage>();
     server.register_command::<ReportQuotaUsage>();

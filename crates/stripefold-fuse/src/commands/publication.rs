@@ -1,10 +1,10 @@
-//! Gives a staged directory its name where `rename` would refuse that because of its mode.
+//! The parts of `--publish` that no system call provides.
 
 use anyhow::Result;
 use serde::{Deserialize, Serialize};
 use stripefold_client::{LookupReply, Remover};
 use stripefold_protocol::metadata::RenameMode;
-use stripefold_protocol::{Capability, EXECUTE_ACCESS, Name, WRITE_ACCESS};
+use stripefold_protocol::{Capability, ClusterId, EXECUTE_ACCESS, InodeId, Name, WRITE_ACCESS};
 
 use super::{CommandContext, DirectoryToken, MountCommand};
 
@@ -40,5 +40,31 @@ impl MountCommand for RenameOwnDirectory {
         let result = client.rename_as(names, mode, &remover).await;
         context.adapter.coherence.invalidate_directory(source_directory.into());
         Ok(result.map(drop)?)
+    }
+}
+
+/// Relates the directories of different mounts.
+#[derive(Serialize, Deserialize)]
+pub struct LocateDirectory;
+
+#[derive(Serialize, Deserialize)]
+pub struct DirectoryLocation {
+    pub cluster_id: ClusterId,
+    /// Starts with the directory itself, and continues above the mount's root.
+    pub ancestors: Vec<InodeId>,
+}
+
+impl MountCommand for LocateDirectory {
+    type Reply = DirectoryLocation;
+    const NAME: &'static str = "locate-directory";
+    const IS_MUTATING: bool = false;
+
+    async fn execute(self, context: &CommandContext) -> Result<DirectoryLocation> {
+        let CommandContext { client, directory, .. } = context;
+        let ancestors = client.list_directory_ancestors(*directory).await?;
+        Ok(DirectoryLocation {
+            cluster_id: client.get_cluster().get_config().cluster_id,
+            ancestors,
+        })
     }
 }

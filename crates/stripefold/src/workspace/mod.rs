@@ -10,6 +10,7 @@ mod local;
 mod overlay;
 mod processes;
 mod publication;
+mod target_resolver;
 mod temporary_tree;
 
 use std::ffi::{OsStr, OsString};

@@ -1,6 +1,6 @@
 //! `--publish`. Each output is copied without a visible name, and then named by one atomic call.
 
-use std::collections::HashMap;
+use std::collections::hash_map::{Entry, HashMap};
 use std::ffi::{OsStr, OsString};
 use std::fs::{File, FileTimes};
 use std::io::{Read, Write};
@@ -10,7 +10,9 @@ use std::os::unix::fs::{MetadataExt, fchown};
 use std::path::{Component, Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
-use rustix::fs::{Access, AtFlags, CWD, Mode, OFlags, RenameFlags, StatxFlags, XattrFlags};
+use rustix::fs::{
+    Access, AtFlags, CWD, Mode, OFlags, RenameFlags, StatxAttributes, StatxFlags, XattrFlags,
+};
 use rustix::io::Errno;
 use rustix::process::{Resource, Rlimit, geteuid};
 use stripefold_client::MIN_SHARED_LENGTH;
@@ -19,6 +21,7 @@ use stripefold_protocol::{Name, SecurityXattr};
 
 use super::job::JobView;
 use super::processes::print_message;
+use super::target_resolver::{ResolvedTarget, TargetResolver};
 use super::temporary_tree::TemporaryTree;
 use super::{get_descriptor_path, resolve_parent};
 use crate::import::import_tree;
@@ -37,15 +40,7 @@ pub struct Publication {
     target: PathBuf,
 }
 
-/// A target can be inside a directory that an earlier publication replaces.
-struct PublicationPlan {
-    /// Such a target is absolute, because the working directory can be replaced too.
-    item: Publication,
-    /// The outermost such directory, or the target.
-    staging_sibling: PathBuf,
-    /// The index of the latest such publication, and the target's path in its output.
-    enclosing_output: Option<(usize, PathBuf)>,
-}
+type PublicationPlan<'a> = (&'a Publication, ResolvedTarget);
 
 enum StagedOutput {
     UnnamedFile(OwnedFd),
@@ -61,10 +56,13 @@ pub fn publish_outputs(
     // Each staged output holds a descriptor.
     let maximum = rustix::process::getrlimit(Resource::Nofile).maximum;
     rustix::process::setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum })?;
-    let plans = plan_publications(publications)?;
+    let plans = plan_publications(publications, view).or_else(|error| {
+        check_workspace()?;
+        Err(error)
+    })?;
     let stage_outputs = |plans: &[PublicationPlan]| {
-        Vec::from_iter(plans.iter().map(|PublicationPlan { item, staging_sibling, .. }| {
-            item.add_context(item.stage_output(view, staging_sibling))
+        Vec::from_iter(plans.iter().map(|(item, target)| {
+            item.add_context(item.stage_output(view, &target.staging_sibling))
         }))
     };
     let outputs: Result<Vec<_>> = std::thread::scope(|scope| {
@@ -74,49 +72,41 @@ pub fn publish_outputs(
     });
     check_workspace()?;
     let outputs = outputs?;
-    for (PublicationPlan { item, enclosing_output, .. }, output) in plans.iter().zip(&outputs) {
-        item.add_context(match enclosing_output {
-            Some((index, path)) => outputs[*index]
-                .check_inner_target(path, output)
-                .context("an earlier output replaces the target's parent directory"),
-            None => output.check_replaceable(&item.target),
-        })?;
+    // Only the copies have the final owners, and no other process changes them.
+    let mut get_output_path = |index: usize| Ok(outputs[index].get_path());
+    let mut resolver = TargetResolver::new(&mut get_output_path);
+    for ((item, planned), output) in plans.iter().zip(&outputs) {
+        item.add_context(resolver.add_target(&planned.path).and_then(|target| {
+            ensure!(
+                target.staging_sibling == planned.staging_sibling,
+                "a symlink in the target's path has changed during the copy"
+            );
+            output.check_target(&target)
+        }))?;
     }
-    let mut outputs = plans.iter().map(|plan| &plan.item).zip(outputs);
-    outputs.try_for_each(|(item, output)| item.add_context(item.name_output(output)))
+    let mut outputs = plans.iter().zip(outputs);
+    outputs.try_for_each(|((item, target), output)| {
+        let resolved = Publication { source: item.source.clone(), target: target.path.clone() };
+        item.add_context(resolved.name_output(output))
+    })
 }
 
-fn plan_publications(publications: &[Publication]) -> Result<Vec<PublicationPlan>> {
-    // By name and by the parent's inode number, which is the same on each mount.
-    let (mut plans, mut indexes) = (Vec::new(), HashMap::<OsString, HashMap<u64, usize>>::new());
-    let read_parent_id = |path: &Path| path.with_file_name(".").metadata().map(|data| data.ino());
-    for (index, item) in publications.iter().enumerate() {
-        let resolved_target = item.add_context(item.resolve_target())?;
-        let list_enclosing = |target: &Path| {
-            let ancestors =
-                target.ancestors().skip(1).take_while(|path| path.file_name().is_some());
-            Vec::from_iter(ancestors.filter_map(|path| {
-                let index = indexes.get(path.file_name()?)?.get(&read_parent_id(path).ok()?)?;
-                Some((*index, path.to_owned()))
-            }))
-        };
-        let outermost = list_enclosing(&resolved_target).pop();
-        let staging_sibling = outermost.map_or(item.target.clone(), |(_, path)| path);
-        let mut plan =
-            PublicationPlan { item: item.clone(), staging_sibling, enclosing_output: None };
-        // The new directory can have other symlinks, so the given path comes first.
-        for target in [std::path::absolute(&item.target)?, resolved_target] {
-            if let Some((index, path)) = list_enclosing(&target).into_iter().max() {
-                plan.enclosing_output = Some((index, target.strip_prefix(path)?.into()));
-                plan.item.target = target;
-                break;
-            }
-        }
-        plans.push(plan);
-        let name = item.target.file_name().context("TARGET must end in a name")?;
-        indexes.entry(name.into()).or_default().insert(read_parent_id(&item.target)?, index);
-    }
-    Ok(plans)
+fn plan_publications<'a>(
+    publications: &'a [Publication],
+    view: &JobView,
+) -> Result<Vec<PublicationPlan<'a>>> {
+    let mut sources = HashMap::new();
+    let mut get_output_path = |index: usize| {
+        let item = &publications[index];
+        Ok(get_descriptor_path(match sources.entry(index) {
+            Entry::Occupied(entry) => entry.into_mut(),
+            Entry::Vacant(entry) => entry.insert(item.add_context(view.open_file(&item.source))?),
+        }))
+    };
+    let mut resolver = TargetResolver::new(&mut get_output_path);
+    (publications.iter())
+        .map(|item| Ok((item, item.add_context(resolver.add_target(&item.target))?)))
+        .collect()
 }
 
 /// Beside a target, so that it has the same quota and group.
@@ -125,20 +115,35 @@ fn create_staging_directory(sibling: &Path) -> Result<TemporaryTree> {
     TemporaryTree::create(&sibling.with_file_name(name), None)
 }
 
+fn create_unnamed_file(directory: &Path) -> rustix::io::Result<File> {
+    let flags = OFlags::TMPFILE | OFlags::WRONLY | OFlags::CLOEXEC;
+    rustix::fs::open(directory, flags, Mode::RUSR | Mode::WUSR).map(File::from)
+}
+
+fn is_mountpoint(path: &Path) -> bool {
+    rustix::fs::statx(CWD, path, AtFlags::SYMLINK_NOFOLLOW, StatxFlags::empty())
+        .is_ok_and(|status| status.stx_attributes.contains(StatxAttributes::MOUNT_ROOT))
+}
+
 impl StagedOutput {
-    /// Checks that `output` can be named `path` in this one. A symlink has no meaning before that.
-    fn check_inner_target(&self, path: &Path, output: &Self) -> Result<()> {
-        let Self::Directory(staging) = self else { return Err(Errno::NOTDIR.into()) };
-        let mut parent = staging.path.join(STAGED_NAME);
-        let target = parent.join(path);
-        for name in path.parent().into_iter().flatten() {
-            parent.push(name);
-            if parent.symlink_metadata()?.is_symlink() {
-                return Ok(());
-            }
+    fn get_path(&self) -> PathBuf {
+        match self {
+            Self::UnnamedFile(file) => get_descriptor_path(file),
+            Self::Directory(staging) => staging.path.join(STAGED_NAME),
         }
-        rustix::fs::accessat(CWD, parent.join("."), Access::WRITE_OK, AtFlags::EACCESS)?;
-        output.check_replaceable(&target)
+    }
+
+    fn check_target(&self, target: &ResolvedTarget) -> Result<()> {
+        // The output was staged in any other parent, which proves the permission.
+        if let Some(parent) = &target.parent_in_output {
+            // `access` would succeed for a squashed root.
+            match create_unnamed_file(parent) {
+                Ok(_) | Err(Errno::DQUOT) => Ok(()),
+                Err(errno) => Err(errno),
+            }
+            .context("an earlier output replaces the target's parent directory")?;
+        }
+        self.check_replaceable(&target.predecessor)
     }
 
     /// Finds the refusals that would otherwise come after the earlier targets have been replaced.
@@ -147,6 +152,7 @@ impl StagedOutput {
         let errno = match (self, metadata.is_dir()) {
             (Self::UnnamedFile(_), true) => Errno::ISDIR,
             (Self::Directory(_), false) => Errno::NOTDIR,
+            _ if is_mountpoint(target) => Errno::BUSY,
             _ if geteuid().is_root() => return Ok(()),
             _ if is_protected_by_sticky_bit(target) => Errno::PERM,
             (_, true) if metadata.uid() != geteuid().as_raw() => {
@@ -215,10 +221,7 @@ impl Publication {
             return Ok(StagedOutput::Directory(staging));
         }
         ensure!(metadata.is_file(), "it is neither a regular file nor a directory");
-        let flags = OFlags::TMPFILE | OFlags::WRONLY | OFlags::CLOEXEC;
-        let copy =
-            rustix::fs::open(self.target.with_file_name("."), flags, Mode::RUSR | Mode::WUSR);
-        let mut copy = File::from(copy?);
+        let mut copy = create_unnamed_file(&staging_sibling.with_file_name("."))?;
         // A program that is still open for writing could not be executed.
         let handle = rustix::fs::open(
             get_descriptor_path(&copy),

@@ -55,9 +55,32 @@ fn another_user_publishes_inside_an_earlier_target_needs_root() {
 }
 
 #[test]
-#[should_panic(expected = "got '0 previous files'")]
-fn known_issue_missing_parent_behind_a_symlink_replaces_no_target() {
+fn missing_parent_behind_a_symlink_replaces_no_target() {
     run_fixture(&TestCluster::start(), "nested_symlink", "");
+}
+
+#[test]
+fn target_is_resolved_in_the_state_after_earlier_publications() {
+    run_fixture(&TestCluster::start(), "target_paths", "");
+}
+
+#[test]
+fn equal_inode_numbers_of_two_clusters_do_not_nest_targets() {
+    let clusters = [TestCluster::start(), TestCluster::start()];
+    let other_mount = clusters[1].get_mountpoint(0);
+    let script = format!(
+        "mkdir -p base/bin result {other_mount:?}/result/logs; touch base/file
+        stripefold workspace run $(stripefold snapshot create base main) job --publish bin=result \
+            --publish file={other_mount:?}/result/logs/file -- true"
+    );
+    run_cli_script(&clusters[0].get_mountpoint(0), &script);
+    assert!(other_mount.join("result/logs/file").exists());
+}
+
+#[test]
+fn unusable_target_on_another_mount_replaces_no_target_needs_root() {
+    require_root();
+    run_fixture(&TestCluster::start(), "target_mounts", "");
 }
 
 #[test]

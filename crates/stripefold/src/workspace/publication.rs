@@ -11,7 +11,8 @@ use std::path::{Component, Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
 use rustix::fs::{
-    Access, AtFlags, CWD, Mode, OFlags, RenameFlags, StatxAttributes, StatxFlags, XattrFlags,
+    Access, AtFlags, CWD, Mode, OFlags, RenameFlags, SeekFrom, StatxAttributes, StatxFlags,
+    XattrFlags,
 };
 use rustix::io::Errno;
 use rustix::process::{Resource, Rlimit, geteuid};
@@ -31,6 +32,8 @@ use crate::tree::clone_tree;
 const MAX_THREAD_COUNT: usize = 16;
 /// Linux's limit for a value, and for the list of names.
 const XATTR_BUFFER_LENGTH: usize = 64 << 10;
+/// The unit of `st_blocks`.
+const STAT_BLOCK_LENGTH: u64 = 512;
 /// The name of an output in its staging directory.
 const STAGED_NAME: &str = "output";
 
@@ -201,7 +204,7 @@ impl Publication {
 
     /// A copy has new inodes. Those of the workspace would retain its whole snapshot.
     fn stage_output(&self, view: &JobView, staging_sibling: &Path) -> Result<StagedOutput> {
-        let mut source = view.open_file(&self.source)?;
+        let source = view.open_file(&self.source)?;
         let metadata = source.metadata()?;
         if metadata.is_dir() {
             let staging = create_staging_directory(staging_sibling)?;
@@ -221,21 +224,17 @@ impl Publication {
             return Ok(StagedOutput::Directory(staging));
         }
         ensure!(metadata.is_file(), "it is neither a regular file nor a directory");
-        let mut copy = create_unnamed_file(&staging_sibling.with_file_name("."))?;
+        let copy = create_unnamed_file(&staging_sibling.with_file_name("."))?;
         // A program that is still open for writing could not be executed.
         let handle = rustix::fs::open(
             get_descriptor_path(&copy),
             OFlags::PATH | OFlags::CLOEXEC,
             Mode::empty(),
         )?;
-        if metadata.len() < MIN_SHARED_LENGTH {
-            // `io::copy` would `stat` the copy, which costs a request for a file without a name.
-            let mut bytes = Vec::new();
-            source.read_to_end(&mut bytes)?;
-            copy.write_all(&bytes)?;
-        } else {
-            std::io::copy(&mut source, &mut copy)?;
-        }
+        match metadata.blocks() * STAT_BLOCK_LENGTH < metadata.len() {
+            true => copy_sparse_file(&source, &copy, metadata.len()),
+            false => copy_bytes(&source, &copy, metadata.len()),
+        }?;
         copy_attributes(&source, &copy)?;
         copy.sync_all()?;
         Ok(StagedOutput::UnnamedFile(handle))
@@ -267,9 +266,11 @@ impl Publication {
                 }
                 let staging = create_staging_directory(&self.target)?;
                 link_file(&staging.path.join(STAGED_NAME))?;
+                // The path can pass through the symlink that it replaces.
+                let parent = File::open(self.target.with_file_name("."))?;
                 rename_output(&staging, RenameFlags::empty())?;
                 // In an owned tree, the rename of a file is written back.
-                File::open(self.target.with_file_name("."))?.sync_all()?;
+                parent.sync_all()?;
                 staging
             }
             StagedOutput::Directory(staging) => {
@@ -292,6 +293,33 @@ impl Publication {
         }
         Ok(())
     }
+}
+
+fn copy_bytes(mut source: impl Read, mut target: &File, expected_length: u64) -> Result<()> {
+    if expected_length >= MIN_SHARED_LENGTH {
+        return Ok(std::io::copy(&mut source, &mut target).map(drop)?);
+    }
+    // `io::copy` would `stat` the target, which costs a request for a file without a name.
+    let mut bytes = Vec::new();
+    source.read_to_end(&mut bytes)?;
+    Ok(target.write_all(&bytes)?)
+}
+
+/// `copy_file_range` keeps holes only where it shares extents.
+fn copy_sparse_file(source: &File, target: &File, size: u64) -> Result<()> {
+    let mut end = 0;
+    while end < size {
+        let start = match rustix::fs::seek(source, SeekFrom::Data(end)) {
+            Err(Errno::NXIO) => return Ok(target.set_len(size)?),
+            start => start?,
+        };
+        end = rustix::fs::seek(source, SeekFrom::Hole(start))?.max(start + 1);
+        for file in [source, target] {
+            rustix::fs::seek(file, SeekFrom::Start(start))?;
+        }
+        copy_bytes(source.take(end - start), target, end - start)?;
+    }
+    Ok(())
 }
 
 /// For a mount that may not build images.

@@ -84,6 +84,12 @@ fn unusable_target_on_another_mount_replaces_no_target_needs_root() {
 }
 
 #[test]
+fn published_files_keep_their_holes_needs_root() {
+    require_root();
+    run_fixture(&TestCluster::start(), "sparse_outputs", "");
+}
+
+#[test]
 fn published_outputs_do_not_retain_their_snapshot() {
     let cluster = TestCluster::configure().with_setting("garbage_retention=2s").start();
     let script = "mkdir -p base/directory

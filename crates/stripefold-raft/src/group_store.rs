@@ -11,6 +11,7 @@ use stripefold_platform::{KeyValueReader, ScanVisitor, WriteBatch};
 use stripefold_protocol::{Error, Result};
 
 use crate::CacheMisses;
+use crate::empty_ranges::EmptyRanges;
 use crate::overlay_key::OverlayKey;
 use crate::state_store::{KeySpace, StateStore};
 use crate::value_checksum::{
@@ -52,6 +53,18 @@ enum Backing {
     Removed,
 }
 
+/// Each cache describes a layer merged with those below it. One for all would not suffice: a merge
+/// finds the next live key of the lower layers before it visits a key of the overlay.
+///
+/// Reset whenever the frozen overlay changes. In between, checkpoints change only those keys of the
+/// backing store that an overlay hides.
+#[derive(Default)]
+struct LayerEmptyRanges {
+    active: EmptyRanges,
+    frozen: EmptyRanges,
+    backing: EmptyRanges,
+}
+
 /// The durable state of a [`crate::StateMachine`]. Changes reach the disk at the next checkpoint.
 pub struct GroupStore {
     backing: Backing,
@@ -59,6 +72,7 @@ pub struct GroupStore {
     active_size: usize,
     /// The changes that a checkpoint is writing.
     frozen: Arc<Overlay>,
+    empty_ranges: LayerEmptyRanges,
     /// Checkpoints of the original reach the backing store at any time, so no key counts as new.
     is_copy: bool,
     pub(crate) recorded_changes: Option<Vec<RecordedChange>>,
@@ -143,6 +157,7 @@ impl GroupStore {
             active: Overlay::new(),
             active_size: 0,
             frozen: Arc::default(),
+            empty_ranges: LayerEmptyRanges::default(),
             is_copy: false,
             recorded_changes: None,
             recorded_length: 0,
@@ -195,17 +210,25 @@ impl GroupStore {
         if start >= end {
             return Ok(());
         }
-        let scan_backing = |visitor: CheckedVisitor<'_>| match &self.backing {
-            Backing::Stored(store, key_space) => store.scan(*key_space, start, end, visitor),
-            Backing::Empty => Ok(()),
-            Backing::Removed => Err(Error::NotLeader { leader: None }),
-        };
-        let scan_layers = |visitor: CheckedVisitor<'_>| {
-            scan_overlay(&self.active, start, Some(end), visitor, |visitor| {
-                scan_overlay(&self.frozen, start, Some(end), visitor, scan_backing)
+        let scan_backing =
+            |start: &[u8], end: &[u8], visitor: CheckedVisitor<'_>| match &self.backing {
+                Backing::Stored(store, key_space) => store.scan(*key_space, start, end, visitor),
+                Backing::Empty => Ok(()),
+                Backing::Removed => Err(Error::NotLeader { leader: None }),
+            };
+        let scan_frozen = |start: &[u8], end: &[u8], visitor: CheckedVisitor<'_>| {
+            scan_overlay(&self.frozen, start, Some(end), visitor, |visitor| {
+                self.empty_ranges.backing.scan_keys(start, end, visitor, scan_backing)
             })
         };
-        scan_intact_values(self.find_state_store(), visitor, scan_layers)
+        let scan_active = |start: &[u8], end: &[u8], visitor: CheckedVisitor<'_>| {
+            scan_overlay(&self.active, start, Some(end), visitor, |visitor| {
+                self.empty_ranges.frozen.scan_keys(start, end, visitor, scan_frozen)
+            })
+        };
+        scan_intact_values(self.find_state_store(), visitor, |visitor| {
+            self.empty_ranges.active.scan_keys(start, end, visitor, scan_active)
+        })
     }
 
     fn find_state_store(&self) -> Option<&StateStore> {
@@ -246,6 +269,7 @@ impl GroupStore {
     ) -> Result<()> {
         let changes = self.recorded_changes.as_mut().map(|changes| changes.split_off(savepoint.0));
         for RecordedChange { key, replaced, .. } in changes.into_iter().flatten().rev() {
+            self.empty_ranges.active.exclude_key(&key);
             if let Some(change) = self.active.remove(&OverlayKey::new(&key)) {
                 self.active_size -= compute_change_size(&key, &change.value);
             }
@@ -270,6 +294,9 @@ impl GroupStore {
 
     fn insert_change(&mut self, key: &[u8], change: Change) -> Option<Change> {
         let value = &change.value;
+        if value.is_some() {
+            self.empty_ranges.active.exclude_key(key);
+        }
         self.active_size += compute_change_size(key, value);
         let replaced = match self.active.entry(OverlayKey::new(key)) {
             Entry::Vacant(entry) => {
@@ -331,11 +358,13 @@ impl GroupStore {
     pub(crate) fn freeze(&mut self) -> FrozenChanges {
         self.frozen = Arc::new(std::mem::take(&mut self.active));
         self.active_size = 0;
+        self.empty_ranges = LayerEmptyRanges::default();
         FrozenChanges(self.frozen.clone())
     }
 
     pub(crate) fn release_frozen(&mut self) {
         self.frozen = Arc::default();
+        self.empty_ranges = LayerEmptyRanges::default();
     }
 
     /// Makes every read fail, because the keys are about to be deleted.
@@ -368,6 +397,8 @@ fn scan_overlay(
                 break;
             }
             changes.next();
+            #[cfg(test)]
+            tests::VISITED_CHANGE_COUNT.set(tests::VISITED_CHANGE_COUNT.get() + 1);
             is_replaced = lower.is_some_and(|(lower_key, _)| key == lower_key);
             if let Some(value) = &change.value {
                 visitor(key, change.is_intact(key).then_some(value))?;
@@ -391,9 +422,49 @@ fn scan_overlay(
 
 #[cfg(test)]
 mod tests {
+    use std::cell::Cell;
+
     use proptest::prelude::*;
 
     use super::*;
+
+    thread_local! {
+        pub static VISITED_CHANGE_COUNT: Cell<u32> = const { Cell::new(0) };
+    }
+
+    fn list_keys(store: &GroupStore, start: &[u8], end: &[u8], max_count: usize) -> Vec<Vec<u8>> {
+        let mut keys = Vec::new();
+        let result = store.scan(start, end, &mut |key, _| {
+            keys.push(key.to_vec());
+            if keys.len() < max_count { ControlFlow::Continue(()) } else { ControlFlow::Break(()) }
+        });
+        result.map(|()| keys).unwrap()
+    }
+
+    #[test]
+    fn ascending_scans_visit_each_tombstone_once() {
+        const KEY_COUNT: u32 = 1000;
+        let build_key = |index: u32| index.to_be_bytes().to_vec();
+        for (is_frozen, is_rewritten) in [(false, false), (true, false), (true, true)] {
+            let mut store = GroupStore::new_in_memory();
+            (0..KEY_COUNT).for_each(|index| store.delete(build_key(index)));
+            store.put(build_key(KEY_COUNT), "value");
+            if is_frozen {
+                store.freeze();
+            }
+            VISITED_CHANGE_COUNT.set(0);
+            for index in 0..KEY_COUNT {
+                if is_rewritten {
+                    store.put(build_key(index), "value");
+                }
+                let expected_key = build_key(if is_rewritten { index } else { KEY_COUNT });
+                assert_eq!(list_keys(&store, &build_key(index), &[1], 1), [expected_key]);
+                store.put(build_key(index), "value");
+            }
+            let change_count = VISITED_CHANGE_COUNT.get();
+            assert!(change_count <= 3 * KEY_COUNT, "the scans visited {change_count} changes");
+        }
+    }
 
     #[test]
     fn damaged_value_of_an_overlay_is_not_read() {
@@ -408,7 +479,49 @@ mod tests {
         }
     }
 
+    #[test]
+    fn descending_scans_visit_each_tombstone_once() {
+        let mut store = GroupStore::new_in_memory();
+        (0..200).for_each(|key| store.delete(vec![key]));
+        VISITED_CHANGE_COUNT.set(0);
+        (0..200).rev().for_each(|key| assert!(list_keys(&store, &[key], &[200], 1).is_empty()));
+        assert_eq!(VISITED_CHANGE_COUNT.get(), 200);
+    }
+
     proptest! {
+        #[test]
+        fn scans_between_changes_and_rollbacks_match_a_model(
+            steps in prop::collection::vec((0..32u8, 0..5u8, 0..32u8, 0..33u8, 1..4usize), 0..300),
+            freeze_index in 0..200usize,
+        ) {
+            let (mut store, mut model) = (GroupStore::new_in_memory(), [false; 32]);
+            // Each odd key is the immediate successor of the previous one.
+            let build_key = |index: u8| [index / 2, 0][..=usize::from(index % 2)].to_vec();
+            for (step_index, (index, action, start, end, max_count)) in steps.into_iter().enumerate() {
+                if step_index == freeze_index {
+                    store.freeze();
+                }
+                let scan_range = |store: &GroupStore| list_keys(store, &build_key(start), &build_key(end), max_count);
+                let (is_put, is_rolled_back) = (action < 2, action % 2 == 1);
+                store.record_write_set(|store| {
+                    let savepoint = store.create_savepoint().unwrap();
+                    match (is_put, model[usize::from(index)]) {
+                        (true, false) => store.put_new(build_key(index), "value"),
+                        (true, true) => store.put(build_key(index), "value"),
+                        (false, _) => store.delete(build_key(index)),
+                    }
+                    if is_rolled_back {
+                        scan_range(store);
+                        store.roll_back(savepoint, |_, _| Ok(())).unwrap();
+                    } else {
+                        model[usize::from(index)] = is_put;
+                    }
+                });
+                let expected_keys = (start..end).filter(|index| model[usize::from(*index)]).map(build_key);
+                prop_assert_eq!(scan_range(&store), Vec::from_iter(expected_keys.take(max_count)));
+            }
+        }
+
         #[test]
         fn scans_match_a_model(
             before_freeze in prop::collection::vec((0..16u8, any::<Option<u8>>()), 0..30),

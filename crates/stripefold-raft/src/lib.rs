@@ -12,6 +12,7 @@ mod checksum_backfill;
 mod comparison;
 #[cfg(test)]
 mod election_tests;
+mod empty_ranges;
 mod entry;
 mod entry_log;
 mod executor;

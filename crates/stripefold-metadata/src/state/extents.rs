@@ -41,8 +41,13 @@ impl Reader<'_> {
             return Ok(());
         }
         let Some(extents) = &inode.extents else {
+            // The search for a further extent would iterate over the tombstones after `end`.
+            let mut visit_row = |row: VersionedExtent| {
+                let is_last = row.extent.get_end() >= end;
+                row.extent.offset < end && visitor(row) && !is_last
+            };
             for range in record.list_extent_ranges(start, inode.size) {
-                if !self.scan_extent_range(range, |row| row.extent.offset < end && visitor(row))? {
+                if !self.scan_extent_range(range, &mut visit_row)? {
                     break;
                 }
             }

@@ -88,3 +88,24 @@ fn random_writes_match_the_model_with_any_two_storage_nodes_down() {
         }
     }
 }
+
+/// Each round writes among the tombstones of the previous round's extents.
+#[test]
+fn repeated_scattered_short_writes_are_committed() {
+    const FILE_LENGTH: usize = 60_000;
+    let cluster = TestCluster::configure().with_storage_nodes(3).start();
+    let [path, other_path] = [0, 1].map(|index| cluster.get_mountpoint(index).join("table"));
+    for round in 0..3 {
+        let mut model = generate_bytes(round.into(), FILE_LENGTH);
+        let file = File::options().write(true).create(true).truncate(false).open(&path).unwrap();
+        file.write_all_at(&model, 0).unwrap();
+        file.sync_data().unwrap();
+        for offset in (0..FILE_LENGTH).step_by(3) {
+            file.write_all_at(&[round], offset as u64).unwrap();
+            model[offset] = round;
+        }
+        file.sync_data().unwrap();
+        drop(file);
+        assert!(fs::read(&other_path).unwrap() == model, "wrong bytes after round {round}");
+    }
+}

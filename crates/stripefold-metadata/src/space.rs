@@ -4,7 +4,7 @@
 //! what is left, so that no burst outruns the measurement.
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicI64, Ordering};
+use std::sync::atomic::{AtomicI64, AtomicU64, Ordering};
 use std::time::Duration;
 
 use futures::future::join_all;
@@ -30,6 +30,8 @@ const ROUND_PAUSE_PER_NODE: Tunable = Tunable::from_millis(15);
 const QUERY_TIMEOUT: Tunable = Tunable::from_millis(500);
 /// All nodes together admit this share of the available bytes per round.
 const BUDGET_DIVISOR: u64 = 8;
+/// On full disks, all nodes together materialize directories of this share of a reserve.
+const MATERIALIZATION_DIVISOR: u64 = 4;
 /// An upper estimate of what a create stores, and of what an extent adds.
 const RECORD_BYTES: usize = 512;
 const EXTENT_BYTES: usize = 128;
@@ -41,6 +43,8 @@ pub struct DiskSpaces {
     limits: RwLock<Limits>,
     /// What this node may still admit in this round.
     budget_bytes: AtomicI64,
+    /// The part of `Limits::materialization_bytes` that was used since space was last available.
+    materialized_bytes: AtomicU64,
     last_deletion_time: Mutex<Option<Instant>>,
     round_requested: Notify,
     round_finished: Notify,
@@ -53,6 +57,8 @@ struct Limits {
     available_bytes: u64,
     /// The reserve for granted commits, per shard.
     grant_bytes: u64,
+    /// This node's part of the reserve for deletions, for lazy directories.
+    materialization_bytes: u64,
     is_exhausted: bool,
     /// Deleted space can return until then.
     reclamation_end: Instant,
@@ -69,11 +75,13 @@ impl Limits {
         let reserves = reports
             .iter()
             .map(|report| report.host.grant_reserve_bytes / report.shard_count.max(1));
+        let reserve_bytes = reports.iter().map(|report| report.host.grant_reserve_bytes).min()?;
         let exhausted_count = reports.iter().filter(|report| report.host.is_exhausted).count();
         Some(Self {
             available_bytes: own_sizes.min()?.min(*sizes.get(tolerated_count).or(sizes.last())?),
             // A byte of data needs room for its compaction too.
             grant_bytes: reserves.min()? / 2,
+            materialization_bytes: reserve_bytes / (MATERIALIZATION_DIVISOR * reports.len() as u64),
             is_exhausted: exhausted_count > tolerated_count,
             ..Self::default()
         })
@@ -84,7 +92,15 @@ impl DiskSpaces {
     pub fn new(runtime: Runtime) -> Self {
         let (limits, budget_bytes, last_deletion_time, round_requested, round_finished) =
             Default::default();
-        Self { runtime, limits, budget_bytes, last_deletion_time, round_requested, round_finished }
+        Self {
+            runtime,
+            limits,
+            budget_bytes,
+            materialized_bytes: AtomicU64::new(0),
+            last_deletion_time,
+            round_requested,
+            round_finished,
+        }
     }
 
     pub fn is_full(&self) -> bool {
@@ -125,19 +141,43 @@ impl DiskSpaces {
             }
             _ => (0, false),
         };
-        if !is_granted || self.limits.read().is_exhausted {
+        self.admit_bytes(RECORD_BYTES + length, is_granted).await
+    }
+
+    /// Admits the materialization of a name with `byte_count` bytes of metadata. It may use the
+    /// reserves, because it precedes the deletion of that name.
+    pub async fn admit_name(&self, byte_count: usize) -> Result<()> {
+        self.admit_bytes(RECORD_BYTES + byte_count, true).await
+    }
+
+    async fn admit_bytes(&self, byte_count: usize, may_use_reserve: bool) -> Result<()> {
+        if !may_use_reserve || self.limits.read().is_exhausted {
             self.wait_for_budget().await?;
         }
-        self.budget_bytes.fetch_sub((RECORD_BYTES + length) as i64, Ordering::Relaxed);
+        self.budget_bytes.fetch_sub(byte_count as i64, Ordering::Relaxed);
         Ok(())
     }
 
-    /// Like `admit_operation`, for `record_count` new files with `byte_count` bytes of metadata.
+    /// Admits the materialization of `record_count` files with `byte_count` bytes of metadata. A
+    /// recursive deletion needs that for its listings, so it may use a limited part of the reserves.
     pub async fn admit_records(&self, record_count: usize, byte_count: usize) -> Result<()> {
-        self.wait_for_budget().await?;
         let byte_count = record_count * RECORD_BYTES + byte_count;
-        self.budget_bytes.fetch_sub(byte_count as i64, Ordering::Relaxed);
-        Ok(())
+        let is_reserved = self.take_materialization_bytes(byte_count as u64);
+        match self.admit_bytes(byte_count, is_reserved).await {
+            // The disks can have become full during the wait.
+            Err(_) if self.take_materialization_bytes(byte_count as u64) => Ok(()),
+            result => result,
+        }
+    }
+
+    /// Returns false unless the disks are full and `byte_count` fits into `materialization_bytes`.
+    fn take_materialization_bytes(&self, byte_count: u64) -> bool {
+        let Limits { materialization_bytes, is_exhausted, .. } = *self.limits.read();
+        let add_bytes = |sum| Some(sum + byte_count).filter(|sum| *sum <= materialization_bytes);
+        let (counter, ordering) = (&self.materialized_bytes, Ordering::Relaxed);
+        self.is_full()
+            && !is_exhausted
+            && counter.fetch_update(ordering, ordering, add_bytes).is_ok()
     }
 
     /// Their calls have returned, and the session's grant covers the creates among them.
@@ -184,6 +224,9 @@ impl DiskSpaces {
             false => current.reclamation_end,
         };
         *current = limits;
+        if limits.available_bytes > 0 {
+            self.materialized_bytes.store(0, Ordering::Relaxed);
+        }
         let budget_bytes = limits.available_bytes.div_ceil(BUDGET_DIVISOR * node_count as u64);
         self.budget_bytes.store(budget_bytes as i64, Ordering::Relaxed);
         drop(current);

@@ -168,6 +168,33 @@ fn metadata_disks_full_of_xattrs_accept_deletions_and_return_the_space_needs_roo
 }
 
 #[test]
+fn clones_on_full_metadata_disks_can_be_checked_and_removed_needs_root() {
+    require_root();
+    let cluster = TestCluster::configure().with_storage_nodes(3).start();
+    let _disks = move_to_small_disks(&cluster, &METADATA_NODES.map(|name| (name, 64)));
+    let run_script = |mount_index: usize, script: &str| {
+        let mut command = std::process::Command::new("sh");
+        command.args(["-ec", script, EXECUTABLE]).current_dir(cluster.get_mountpoint(mount_index));
+        run_command(&mut command)
+    };
+    run_script(
+        0,
+        r#"mkdir -p source/nested
+        for name in $(seq 10); do echo data | tee source/$name > source/nested/$name; done
+        ln source/9 source/nested/link
+        for name in a b c d; do "$0" tree clone source $name; done
+        rm a/1"#,
+    );
+    fill_directory(&cluster, "first", write_file_with_xattr);
+    fill_directory(&cluster, "second", write_file_with_xattr);
+
+    run_command(&mut cluster.create_command(&["admin", "fsck"]));
+    let script = r#"rm b/1; rm -r c; "$0" tree remove d/nested; ls b | wc -l; stat -c %h d/9"#;
+    assert_eq!(Vec::from_iter(run_script(1, script).lines()), ["10", "1"]);
+    assert_no_metadata_node_exited(&cluster);
+}
+
+#[test]
 fn path_walk_outlasts_a_change_that_waits_for_space_needs_root() {
     require_root();
     let builder = TestCluster::configure().with_storage_nodes(3);

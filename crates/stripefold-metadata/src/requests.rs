@@ -2,7 +2,10 @@
 
 use serde::{Deserialize, Serialize};
 use stripefold_protocol::metadata::{Renewal, SessionHandle};
-use stripefold_protocol::{CacheId, InodeId, Result, Role, ShardId, Timestamp, define_request};
+use stripefold_protocol::storage::DeleteStripes;
+use stripefold_protocol::{
+    CacheId, InodeId, NodeId, Result, Role, ShardId, Timestamp, define_request,
+};
 use stripefold_raft::HostSpace;
 
 use crate::state::{PartitionSummary, Step, StepId, StepOutput};
@@ -84,6 +87,15 @@ pub struct RenewNodeSession {
     pub pin_request: u64,
 }
 define_request!(1045, RenewNodeSession => Renewal, Role::NODE);
+
+/// Makes a metadata node send `deletion` to a storage node that the sender cannot reach. Needs
+/// protocol version 4.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct RelayDeletion {
+    pub node: NodeId,
+    pub deletion: DeleteStripes,
+}
+define_request!(402, RelayDeletion => (), Role::NODE);
 
 /// Answered by any metadata node that has a replica of a shard.
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -16,11 +16,11 @@ use stripefold_protocol::usage::{
 use stripefold_protocol::{Errno, Error, Inode, InodeId, Peer, Request, Result, Role, ShardId};
 use stripefold_rpc::Router;
 
-use crate::leader::Leader;
+use crate::leader::{Leader, send_deletion};
 use crate::node::Shards;
 use crate::requests::{
     ChargeHolds, CountSnapshotExtents, ExecuteStep, GetMetadataSpace, GetUsageIdleTime,
-    PushSummaries, PushUsage, RenewNodeSession,
+    PushSummaries, PushUsage, RelayDeletion, RenewNodeSession,
 };
 use crate::scope_routes::grant_permitted_leases;
 use crate::state::{
@@ -132,6 +132,11 @@ fn add_space_routes(routes: &mut Routes<'_>) {
     routes.router.route(move |_, _: GetMetadataSpace| {
         let shards = shards.clone();
         async move { shards.report_space().await }
+    });
+    let shards = routes.shards.clone();
+    routes.router.route(move |_, request: RelayDeletion| {
+        let shards = shards.clone();
+        async move { send_deletion(shards.member.get_cluster(), &request).await }
     });
     routes.add(
         |request: &CollectGarbage| request.shard,

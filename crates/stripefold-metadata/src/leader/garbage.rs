@@ -3,16 +3,22 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use futures::future::join_all;
+use futures::StreamExt;
+use futures::future::{join_all, ready};
+use futures::stream::FuturesUnordered;
 use serde::de::DeserializeOwned;
 use stripefold_platform::Instant;
 use stripefold_protocol::metadata::{StripeState, Versioned};
 use stripefold_protocol::storage::DeleteStripes;
 use stripefold_protocol::timing::{MIN_UNLINKED_AGE, Tunable};
-use stripefold_protocol::{ClusterMap, InodeId, NodeId, Result, Slot, Stripe, StripeId};
+use stripefold_protocol::{
+    Address, ClusterMap, Error, InodeId, NodeId, Result, Slot, Stripe, StripeId,
+};
+use stripefold_rpc::ClusterClient;
 
 use super::Leader;
 use super::index_clock::IndexClock;
+use crate::requests::RelayDeletion;
 use crate::state::{Command, GarbageItem, GarbageQueue, Prefetch};
 use crate::stripe_states::{ReadImageStates, confirm_unused};
 
@@ -20,6 +26,7 @@ const IDLE_INTERVAL: Tunable = Tunable::from_millis(250);
 /// Each request makes a mount of release 0.2.0 pin all its open files.
 const PIN_REQUESTS_PER_RETENTION: u32 = 4;
 const DELETE_TIMEOUT: Tunable = Tunable::from_secs(5);
+const SUSPICION_POLL_INTERVAL: Tunable = Tunable::from_millis(200);
 /// Small, because client requests wait while one batch is applied.
 const ENTRY_ITEM_COUNT: usize = 256;
 /// Large, because a batch costs one request and one sync on each storage node that it touches.
@@ -122,16 +129,57 @@ impl Leader {
                 }
             }
         }
-        let rpc = self.cluster.get_rpc();
         let deletions = batches.into_iter().map(|(id, stripes)| async move {
             let node = map.nodes.get(&id).filter(|node| node.is_up)?;
-            rpc.call(&node.address, &DeleteStripes { stripes }, DELETE_TIMEOUT.get_value())
-                .await
-                .ok()
-                .map(|()| id)
+            let request = RelayDeletion { node: id, deletion: DeleteStripes { stripes } };
+            self.deliver_deletion(map, &node.address, &request).await.then_some(id)
         });
         join_all(deletions).await.into_iter().flatten().collect()
     }
+
+    /// Returns true if the storage node at `address` has confirmed `request`. A broken link to it
+    /// ends no leadership, so the followers relay the request in that case.
+    async fn deliver_deletion(
+        &self,
+        map: &ClusterMap,
+        address: &Address,
+        request: &RelayDeletion,
+    ) -> bool {
+        let (rpc, can_relay) = (self.cluster.get_rpc(), map.is_version_active(4));
+        let relay_after_suspicion = async {
+            self.runtime.sleep(SUSPICION_POLL_INTERVAL.get_value()).await;
+            while !rpc.is_suspected(address) {
+                self.runtime.sleep(SUSPICION_POLL_INTERVAL.get_value()).await;
+            }
+            self.relay_deletion(map, request).await
+        };
+        tokio::select! {
+            biased;
+            result = send_deletion(&self.cluster, request) => match result {
+                Err(Error::Unreachable(_)) if can_relay => self.relay_deletion(map, request).await,
+                result => result.is_ok(),
+            },
+            true = relay_after_suspicion, if can_relay => true,
+        }
+    }
+
+    async fn relay_deletion(&self, map: &ClusterMap, request: &RelayDeletion) -> bool {
+        let (leader, calls) = (self.leadership.borrow().leader, FuturesUnordered::new());
+        for id in map.get_replicas(self.shard.into()).iter() {
+            if Some(*id) != leader && map.nodes.get(id).is_some_and(|node| node.is_up) {
+                calls.push(self.cluster.call_node(*id, request, DELETE_TIMEOUT.get_value()));
+            }
+        }
+        calls.any(|result| ready(result.is_ok())).await
+    }
+}
+
+pub async fn send_deletion(cluster: &ClusterClient, request: &RelayDeletion) -> Result<()> {
+    let (map, id) = (cluster.get_map(), request.node);
+    let node = map.nodes.get(&id).ok_or_else(|| {
+        Error::Unreachable(format!("storage node {id} is not in the cluster map"))
+    })?;
+    cluster.get_rpc().call(&node.address, &request.deletion, DELETE_TIMEOUT.get_value()).await
 }
 
 impl Collector {

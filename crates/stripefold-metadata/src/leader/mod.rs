@@ -63,6 +63,7 @@ use self::contention::ContentionTracker;
 use self::early_collection::EarlyCollection;
 use self::early_replies::EarlyReplies;
 use self::file_leases::FileLeases;
+pub use self::garbage::send_deletion;
 use self::lock_queues::LockQueues;
 use self::materialization::Materializations;
 use self::packing::Packing;

@@ -90,6 +90,27 @@ fn write_is_refused_quickly_and_works_again_right_after_a_deletion() {
 }
 
 #[test]
+fn space_returns_although_a_metadata_node_reaches_no_storage_node() {
+    for node_index in 0..3 {
+        run_test(2, limit_capacity, async |fixture| {
+            let mount = fixture.cluster.add_mount("mount").await;
+            let file_count = fill_cluster(&mount, "first").await.len();
+            let machine = fixture.cluster.get_nodes(NodeKind::Metadata)[node_index].machine.clone();
+            let storage_machines =
+                Vec::from_iter(fixture.storage_nodes.iter().map(|node| node.machine.clone()));
+            fixture.world.get_network().partition_machines(&[machine], &storage_machines);
+            for index in 0..file_count {
+                mount
+                    .unlink(&create_location(InodeId::ROOT, format!("first-{index}")))
+                    .await
+                    .unwrap();
+            }
+            fixture.write_file(4 * MIB).await;
+        });
+    }
+}
+
+#[test]
 fn imports_wait_for_the_space_of_removed_trees() {
     run_test(2, limit_capacity, async |fixture| {
         let mount = fixture.cluster.add_mount("mount").await;

@@ -15,7 +15,11 @@ conflict, quota credits, immediate pins, the lease of a mapped file and `statfs`
 
 **Cost.** A timer for each such wait. Not measured.
 
-**What remains,** by reading: the deadlines of a snapshot's capture, of the wait for a removed tree's deletion, of waits for space and of a contended
+The simulator then showed that a pause also failed `tree remove` of a tree with hard links, and a snapshot of a changing tree. The first now repeats its
+poll, and each counts only a bounded time per poll or round. A capture therefore times out only after four rounds without a new inode.
+Tests: `pause_fails_no_removal_of_a_tree_with_a_hard_link`, `pause_fails_no_snapshot_of_a_tree_that_changes_meanwhile`.
+
+**What remains,** by reading: the deadlines of waits for space, for an image's memory and for another client's creation of `/.snapshots`, and that of a contended
 write-back count a pause.
 
 The finder's three scripts pass with the fix. In its mixed load, one `chmod` under a quota still failed with `EIO` in 18 pauses. That is not traced.

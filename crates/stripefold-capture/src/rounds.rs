@@ -21,6 +21,8 @@ const MAX_ATTEMPT_COUNT: usize = 16;
 const OPTIMISTIC_ROUND_COUNT: usize = 2;
 /// Writers can keep adding subtrees in other shards, so that the tree is never completely read.
 const MAX_UNFROZEN_ROUND_COUNT: usize = 32;
+/// A timeout needs this many rounds without a new inode, because one can contain a pause of the process.
+const MIN_STALLED_ROUND_COUNT: u32 = 4;
 const MIN_FREEZE_DURATION: Tunable = Tunable::from_millis(250);
 const MAX_ROUND_DELAY: Tunable = Tunable::from_millis(20);
 
@@ -84,8 +86,9 @@ impl<C: CaptureContext> Capture<'_, '_, C> {
         let (runtime, timeout) =
             (cluster.get_runtime(), cluster.get_settings().get_mutation_timeout());
         let mut freeze = FreezeSchedule { end: runtime.now(), duration: Duration::ZERO };
-        let (mut complete_round_count, mut deadline, mut backoff) = (0, None, Backoff::FOREGROUND);
-        let mut max_inode_count = 0;
+        let (mut complete_round_count, mut backoff) = (0, Backoff::FOREGROUND);
+        let (mut max_inode_count, mut stall_duration, mut round_end) =
+            (0, Duration::ZERO, runtime.now());
         for round in 1.. {
             let mut roots = std::mem::take(&mut self.tree.lock().await.unread_roots);
             for shard in self.next_sequences.lock().keys() {
@@ -103,10 +106,12 @@ impl<C: CaptureContext> Capture<'_, '_, C> {
                 tree.hold_new_stripes().await?;
                 (tree.unread_roots.is_empty(), tree.count_inodes())
             };
+            let round_start = std::mem::replace(&mut round_end, runtime.now());
+            stall_duration += (round_end - round_start).min(timeout / MIN_STALLED_ROUND_COUNT);
             if inode_count > max_inode_count {
                 max_inode_count = inode_count;
-                deadline = Some(runtime.now() + timeout);
-            } else if deadline.is_some_and(|deadline| runtime.now() > deadline) {
+                stall_duration = Duration::ZERO;
+            } else if max_inode_count > 0 && stall_duration >= timeout {
                 return Err(Error::Unavailable(
                     "operations in the tree have not ended within request_timeout".into(),
                 ));

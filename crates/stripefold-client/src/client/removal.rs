@@ -1,5 +1,7 @@
 //! Removal of a whole tree.
 
+use std::time::Duration;
+
 use futures::TryStreamExt;
 use futures::stream::FuturesUnordered;
 use stripefold_protocol::metadata::{DeleteRemovedTree, GetShardStatistics, Operation};
@@ -11,6 +13,7 @@ use stripefold_rpc::ClusterClient;
 
 use super::Client;
 use crate::LookupReply;
+use crate::pauses::retry_after_pauses;
 
 const DELETION_TIMEOUT: Tunable = Tunable::from_secs(600);
 const DELETION_POLL_INTERVAL: Tunable = Tunable::from_millis(100);
@@ -70,8 +73,7 @@ pub async fn wait_for_removals(cluster: &ClusterClient) -> Result<()> {
 async fn wait_for_deletion(cluster: &ClusterClient, root: Option<InodeId>) -> Result<()> {
     let (runtime, root) =
         (cluster.get_runtime(), root.filter(|_| cluster.get_map().is_version_active(4)));
-    let is_deleted = |shard| async move {
-        let deadline = runtime.now() + cluster.get_settings().request_timeout;
+    let is_deleted = |shard, deadline| async move {
         if let Some(root) = root {
             return cluster.call_leader(shard, &DeleteRemovedTree { shard, root }, deadline).await;
         }
@@ -83,13 +85,19 @@ async fn wait_for_deletion(cluster: &ClusterClient, root: Option<InodeId>) -> Re
         }
         Ok(statistics.pending_removal_count == 0)
     };
-    let deadline = runtime.now() + DELETION_TIMEOUT.get_value();
     let wait_for_shard = |shard| async move {
-        while runtime.now() < deadline {
-            if is_deleted(shard).await? {
+        let (request_timeout, mut duration) =
+            (cluster.get_settings().request_timeout, Duration::ZERO);
+        while duration < DELETION_TIMEOUT.get_value() {
+            let (start, mut deadline) = (runtime.now(), runtime.now() + request_timeout);
+            if retry_after_pauses(runtime, &mut deadline, |deadline| is_deleted(shard, deadline))
+                .await?
+            {
                 return Ok(());
             }
             runtime.sleep(runtime.add_jitter(DELETION_POLL_INTERVAL.get_value())).await;
+            // The rest of a longer poll was a pause of this process.
+            duration += (runtime.now() - start).min(request_timeout);
         }
         Err(Error::Unavailable(format!("shard {shard} is still deleting removed trees")))
     };

@@ -3,8 +3,8 @@
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 
-use stripefold_protocol::Result;
-use stripefold_protocol::metadata::OwnershipChange;
+use stripefold_protocol::metadata::{OwnershipChange, SnapshotKey};
+use stripefold_protocol::{Result, UserCredentials};
 use stripefold_sim::resolve_path;
 
 use crate::images::{attach_clone, create_model};
@@ -59,6 +59,49 @@ fn pause_fails_no_lookup_in_a_clone() {
             scenario.sleep(Duration::from_micros(200) * index).await;
             pause_mount(scenario, b).await;
             assert_eq!(lookup.await, Ok(()), "round {index}");
+        }
+    });
+}
+
+#[test]
+fn pause_fails_no_removal_of_a_tree_with_a_hard_link() {
+    run_default_scenario(async |scenario @ Scenario { a, b, .. }| {
+        let file = a.make_node(&create_location(ROOT, "kept"), FileKind::Regular).await.unwrap();
+        for index in 0..20 {
+            let (tree, mount) = (a.make_directory(ROOT, "tree").await.unwrap(), a.clone());
+            a.link(file, &create_location(tree, "link")).await.unwrap();
+            let removal = a.client.get_runtime().spawn_scoped(async move {
+                mount.remove_tree(&create_location(ROOT, "tree"), &UserCredentials::ROOT).await
+            });
+            scenario.sleep(Duration::from_micros(100) * index * index).await;
+            pause_mount(scenario, a).await;
+            assert_eq!(removal.await, Ok(()), "round {index}");
+            assert_eq!(b.get_attributes(file).await.unwrap().link_count, 1);
+        }
+    });
+}
+
+#[test]
+fn pause_fails_no_snapshot_of_a_tree_that_changes_meanwhile() {
+    run_default_scenario(async |scenario @ Scenario { a, b, .. }| {
+        let location = create_location(a.make_directory(ROOT, "source").await.unwrap(), "file");
+        let file = a.make_node(&location, FileKind::Regular).await.unwrap();
+        // Most rounds of a capture then find a change.
+        a.world.get_network().set_send_delay(&b.machine, 1.0, Duration::from_millis(5));
+        for index in 0..20 {
+            let [source, name] =
+                ["source", &index.to_string()].map(|name| create_location(ROOT, name).1);
+            let (key, client) = (SnapshotKey { source: vec![source], name }, b.client.clone());
+            let snapshot = b.client.get_runtime().spawn_scoped(async move {
+                let prepared =
+                    client.prepare_snapshot(key, None, &UserCredentials::ROOT, &drop).await?;
+                client.publish_snapshot(prepared).await.map(drop)
+            });
+            for size in 0..2 * index {
+                a.client.set_attributes(file, Some(size), Default::default()).await.unwrap();
+            }
+            pause_mount(scenario, b).await;
+            assert_eq!(snapshot.await, Ok(()), "round {index}");
         }
     });
 }

@@ -18,11 +18,14 @@ learned its link count only from its next commit. A write below a quota now look
 The next such test wrote 100 MiB under 8 MiB. Before the first write, it also removed the directory or had moved the file, so nothing led to
 the quota. An open for writing now reads the quotas, and a file without a name keeps them. That moves the first write's lookup into the open, for at most
 100 ms. A test of that fix showed a request in each warm open of a renamed or linked file, so those are exempt again:
-`open_for_writing_does_not_query_the_names_of_a_linked_file`. A file that is moved and unlinked before its next write has its former quota or none, because
-the shard does not record its last name: `known_issue_sometimes_moved_and_unlinked_file_has_the_quota_of_its_last_name`.
+`open_for_writing_does_not_query_the_names_of_a_linked_file`.
 
-**Open:** other mounts do not see the sum, and `restart-mount` passes on neither it nor those quotas. A file is not in it until a write after the mount has learned that it has no name, which takes a
-commit or a `stat` if another mount has removed the name.
+Two more independent tests showed that a moved and unlinked file then had its former quota or none, because no shard records its last name. The mount
+that removes a name of an open file now records the directory and its cached ancestors. The file has the quotas of the nearest one that still has a path.
+That costs one cache lookup per removal or rename, and no request. A file also joins the sum when the reply to its commit shows that it has no name.
+
+**Open:** other mounts do not see the sum, and `restart-mount` passes on neither it nor those quotas. A moved file still has its former quota or none if
+another mount or `tree remove` removes it before its next write. The shard would have to record the last directory, under a new version.
 
 | Option | Why it was not built |
 |---|---|
@@ -32,8 +35,11 @@ commit or a `stat` if another mount has removed the name.
 
 Tests: `open_file_without_a_name_stays_within_its_quota`, `open_file_without_a_name_leaves_no_room_for_another_file_until_its_close`,
 `holes_of_an_open_file_without_a_name_are_filled_only_up_to_its_quota`, `single_write_after_an_unlink_leaves_no_room_for_another_file`,
-`open_file_of_a_removed_directory_stays_within_its_quota`, and for the open part `known_issue_open_file_without_a_name_stays_within_its_quota_after_a_restart`,
-`known_issue_single_write_after_an_unlink_by_another_mount_leaves_no_room_for_another_file` and
+`open_file_of_a_removed_directory_stays_within_its_quota`,
+`moved_and_unlinked_file_has_the_quota_of_its_last_name`, `file_that_was_moved_before_its_open_keeps_the_quota_of_its_last_name`,
+`open_file_without_a_name_leaves_a_quota_with_its_last_directory`, `single_write_after_an_unlink_by_another_mount_leaves_no_room_for_another_file`,
+and for the open part `known_issue_open_file_without_a_name_stays_within_its_quota_after_a_restart`,
+`known_issue_moved_file_that_another_mount_unlinks_keeps_the_quota_of_its_last_name` and
 `known_issue_open_file_without_a_name_leaves_no_room_for_another_mount`.
 
 ## The last file of a clone

@@ -330,14 +330,19 @@ impl Client {
         metadata.record_usage_release();
         if let Some(inode) = metadata.log_removal(directory, name, is_directory).await {
             metadata.forget_moved_name(inode.id, directory);
+            self.0.files.record_removed_name(directory, [inode.id]);
             return Ok(vec![Arc::unwrap_or_clone(inode)]);
         }
         let create_operation = || match is_directory {
             true => Operation::RemoveDirectory { directory, name: name.clone() },
             false => Operation::Unlink { directory, name: name.clone() },
         };
+        let guess = self.guess_named_inode((directory, name));
         let inodes = self.mutate_name(directory, name, create_operation).await?.inodes;
         inodes.iter().for_each(|inode| metadata.forget_moved_name(inode.id, directory));
+        self.0
+            .files
+            .record_removed_name(directory, inodes.iter().map(|inode| inode.id).chain(guess));
         Ok(inodes)
     }
 }

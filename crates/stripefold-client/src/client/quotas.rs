@@ -156,6 +156,16 @@ impl Client {
         Ok((charge, moves))
     }
 
+    /// The reply to the removal of `name` can lack its inode.
+    pub(super) fn guess_named_inode(&self, (directory, name): (InodeId, &Name)) -> Option<InodeId> {
+        let shard = self.0.metadata.locate_name(directory, name).shard;
+        let entry = self
+            .0
+            .metadata
+            .access_cache(shard, |cache| cache.get_last_known_entry(directory, name));
+        entry.map(|entry| entry.inode)
+    }
+
     async fn get_name_usage(&self, (directory, name): (InodeId, &Name)) -> Result<Usage> {
         let LookupReply::Found(reply) = self.lookup(directory, name).await? else {
             return Ok(Usage::ZERO);
@@ -175,7 +185,7 @@ impl Client {
         }
         let quotas = metadata.list_inode_quotas(&*metadata.get_inode(inode).await?).await?;
         let mut min_available = Usage::UNLIMITED;
-        for (directory, (limit, _)) in quotas {
+        for (directory, (limit, _)) in quotas.unwrap_or_default() {
             let available = match self.get_quota_usage(directory).await {
                 // The quota was above the scope of the certificate, and has just been removed.
                 Err(error) if error.to_errno() == Errno::AccessDenied => continue,

@@ -50,9 +50,11 @@ impl Client {
         let (_quota_charge, moves) =
             OptionFuture::from(reservation).await.transpose()?.unwrap_or_default();
         metadata.record_usage_release();
+        let replaced_id = self.guess_named_inode(names[1]).filter(|_| mode != RenameMode::Exchange);
         let is_conditional = expected != [None; 2] && self.can_expect_entries();
         if !is_conditional && metadata.log_rename(names, mode).is_some() {
             metadata.record_moved_names(moves);
+            self.0.files.record_removed_name(target_directory, replaced_id);
             return Ok(None);
         }
         let create_operation = || {
@@ -80,6 +82,9 @@ impl Client {
         }
         let moved_ids = effects.entries.iter().filter_map(|change| Some(change.entry?.inode));
         let named_ids: Vec<_> = moved_ids.chain([source_directory, target_directory]).collect();
-        Ok(effects.inodes.into_iter().find(|inode| !named_ids.contains(&inode.id)))
+        let replaced = effects.inodes.into_iter().find(|inode| !named_ids.contains(&inode.id));
+        let replaced_id = replaced.as_ref().map(|inode| inode.id).or(replaced_id);
+        self.0.files.record_removed_name(target_directory, replaced_id);
+        Ok(replaced)
     }
 }

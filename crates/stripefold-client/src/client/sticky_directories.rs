@@ -119,7 +119,9 @@ impl Client {
             (name, FileKind::Directory) => Operation::RemoveDirectory { directory, name },
             (name, _) => Operation::Unlink { directory, name },
         };
-        Ok(self.mutate_name(directory, name, create_operation).await?.inodes)
+        let inodes = self.mutate_name(directory, name, create_operation).await?.inodes;
+        self.0.files.record_removed_name(directory, [entry.inode]);
+        Ok(inodes)
     }
 
     pub(super) fn can_expect_entries(&self) -> bool {

@@ -94,6 +94,9 @@ impl File {
             }
             let is_done = state.batches.is_empty();
             drop(state);
+            if batches.iter().any(|batch| !batch.quota_charge.is_empty()) {
+                self.count_if_unnamed();
+            }
             for waiter in batches.into_iter().flat_map(|batch| batch.waiters) {
                 let _ = waiter.send(result.clone());
             }

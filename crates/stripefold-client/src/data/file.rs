@@ -49,6 +49,8 @@ pub(super) struct FileState {
     pub streams: StreamDetector,
     pub should_cache_short_reads: bool,
     pub quotas: Option<super::quota::FileQuotas>,
+    /// The directory from which this client has last removed a name of the file, and its ancestors.
+    pub former_ancestors: Vec<InodeId>,
 }
 
 impl FileState {
@@ -85,6 +87,7 @@ impl File {
                 streams: StreamDetector::default(),
                 should_cache_short_reads: false,
                 quotas: None,
+                former_ancestors: Vec::new(),
             }),
             context,
         }

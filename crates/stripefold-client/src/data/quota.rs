@@ -8,7 +8,7 @@ use rustc_hash::FxHashMap;
 use stripefold_platform::Instant;
 use stripefold_protocol::timing::{MAX_USAGE_DELAY, Tunable};
 use stripefold_protocol::usage::Usage;
-use stripefold_protocol::{Errno, Error, InodeId, Result};
+use stripefold_protocol::{Errno, Error, Inode, InodeId, Result};
 
 use super::Files;
 use super::batch::Change;
@@ -53,11 +53,19 @@ impl Files {
     pub fn sum_unnamed_bytes(&self, directory: InodeId) -> u64 {
         self.0.unnamed_files.sum_bytes(directory)
     }
+
+    /// No shard records where the last name of a file was. `ids` can include inodes that are not open.
+    pub fn record_removed_name(&self, directory: InodeId, ids: impl IntoIterator<Item = InodeId>) {
+        for file in ids.into_iter().filter_map(|id| self.find_file(id)) {
+            let ancestors = self.0.metadata.list_cached_ancestors(directory);
+            file.state.lock().former_ancestors = ancestors;
+        }
+    }
 }
 
 impl OpenFile {
-    /// Call at an open for writing. Nothing shows the quotas once the file has lost its name and either
-    /// its directory is removed too or it was moved before.
+    /// Call at an open for writing. Nothing shows the quotas once another client has removed the file
+    /// and either its directory is removed too or it was moved before.
     pub async fn load_quotas(&self) {
         let inode = self.file.state.lock().inode.clone();
         // No lease covers the names of such a file, and a warm open sends no request.
@@ -136,6 +144,37 @@ impl File {
         Ok(hole_bytes)
     }
 
+    /// A file without a name has the quotas of its last directory, or of the nearest ancestor of that
+    /// which still exists. Returns `None` if that is unknown.
+    async fn fetch_quotas(&self, inode: Arc<Inode>) -> Result<Option<QuotaList>> {
+        let metadata = &self.context.metadata;
+        // The cached state of an `O_TMPFILE` can precede its link.
+        let inode = metadata
+            .find_unnamed_inode(self.id)
+            .filter(|cached| cached.is_relinked || !inode.is_relinked)
+            .unwrap_or(inode);
+        let mut directories = self.state.lock().former_ancestors.clone();
+        let is_removed = inode.link_count == 0 && !directories.is_empty();
+        if metadata.needs_name_counts(&inode) {
+            if !is_removed && let Some(list) = metadata.list_inode_quotas(&inode).await? {
+                return Ok(Some(list));
+            }
+        } else if directories.is_empty() {
+            if inode.link_count > 0 {
+                return metadata.list_inode_quotas(&inode).await;
+            }
+            directories.push(inode.parent);
+        }
+        metadata.find_remaining_quotas(&directories).await
+    }
+
+    /// Call after a commit below a quota. Its reply can be the first sign of another client's removal.
+    pub fn count_if_unnamed(self: &Arc<Self>) {
+        if self.state.lock().inode.link_count == 0 {
+            self.context.unnamed_files.0.lock().insert(self.id, Arc::downgrade(self));
+        }
+    }
+
     async fn list_quotas(&self) -> Result<QuotaList> {
         let (runtime, now) = (&self.context.runtime, self.context.runtime.now());
         let move_count = self.context.metadata.get_move_count();
@@ -148,19 +187,16 @@ impl File {
                 quotas => (state.inode.clone(), quotas.as_ref().map(|quotas| quotas.list.clone())),
             }
         };
-        let refresh = Box::pin(self.context.metadata.list_inode_quotas(&inode));
+        let refresh = Box::pin(self.fetch_quotas(inode));
         let list = match previous_list {
             Some(list) => {
-                let is_moved = !self.context.metadata.list_new_directories(self.id).is_empty();
+                let is_moved = !self.context.metadata.list_new_directories(self.id).is_empty()
+                    || !self.state.lock().former_ancestors.is_empty();
                 let timeout = if is_moved { MAX_USAGE_DELAY } else { REFRESH_TIMEOUT.get_value() };
                 let result = runtime.run_until(now + timeout, refresh).await;
-                // A file without a name keeps the quotas of its last one.
-                let has_name = inode.link_count > 0
-                    && self.context.metadata.find_unnamed_inode(self.id).is_none();
-                let is_current = |list: &QuotaList| has_name || !list.is_empty();
-                result.ok().and_then(Result::ok).filter(is_current).unwrap_or(list)
+                result.ok().and_then(Result::ok).flatten().unwrap_or(list)
             }
-            None => refresh.await?,
+            None => refresh.await?.unwrap_or_default(),
         };
         let refresh_time = runtime.now() + REFRESH_INTERVAL.get_value();
         self.state.lock().quotas =

@@ -5,7 +5,7 @@
 
 mod credit;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::SeqCst;
@@ -173,10 +173,13 @@ impl Metadata {
 
     /// The last known state of `id`, even without a valid lease, if its link count is 0.
     pub fn find_unnamed_inode(self: &Arc<Self>, id: InodeId) -> Option<Arc<Inode>> {
-        let inode = self.access_cache(id.get_shard(), |cache| {
+        self.find_last_known_inode(id).filter(|inode| inode.link_count == 0)
+    }
+
+    fn find_last_known_inode(self: &Arc<Self>, id: InodeId) -> Option<Arc<Inode>> {
+        self.access_cache(id.get_shard(), |cache| {
             cache.find_inode(id).or_else(|| cache.find_stale_inode(id))
-        });
-        inode.filter(|inode| inode.link_count == 0)
+        })
     }
 
     /// True if the file `inode` can have a name outside `inode.parent`.
@@ -185,13 +188,39 @@ impl Metadata {
         inode.is_relinked || inode.link_count > 1 || !self.list_new_directories(inode.id).is_empty()
     }
 
-    /// The quotas above all names of `inode`.
-    pub async fn list_inode_quotas(self: &Arc<Self>, inode: &Inode) -> Result<QuotaList> {
+    /// `directory` and its last known ancestors, as far as they are cached.
+    pub fn list_cached_ancestors(self: &Arc<Self>, directory: InodeId) -> Vec<InodeId> {
+        let find_parent = |id: &InodeId| {
+            self.find_last_known_inode(*id).map(|inode| inode.parent).filter(|parent| parent != id)
+        };
+        let mut visited_ids = BTreeSet::new();
+        let ancestors = std::iter::successors(Some(directory), find_parent);
+        ancestors.take_while(|id| visited_ids.insert(*id)).collect()
+    }
+
+    /// The quotas of the first of `directories` that is not in a removed tree.
+    pub async fn find_remaining_quotas(
+        self: &Arc<Self>,
+        directories: &[InodeId],
+    ) -> Result<Option<QuotaList>> {
+        let root = self.get_cluster().get_rpc().get_scope().root;
+        for directory in directories {
+            let mut has_path = false;
+            self.visit_ancestors(*directory, |inode| has_path |= inode.id == root).await?;
+            if has_path {
+                return self.list_directory_quotas(*directory).await.map(Some);
+            }
+        }
+        Ok(None)
+    }
+
+    /// The quotas above all names of `inode`, or `None` if no directory of it is known.
+    pub async fn list_inode_quotas(self: &Arc<Self>, inode: &Inode) -> Result<Option<QuotaList>> {
         if inode.kind == FileKind::Directory {
-            return self.list_directory_quotas(inode.id).await;
+            return self.list_directory_quotas(inode.id).await.map(Some);
         }
         if !self.needs_name_counts(inode) {
-            return self.list_directory_quotas(inode.parent).await;
+            return self.list_directory_quotas(inode.parent).await.map(Some);
         }
         let new_directories = self.list_new_directories(inode.id);
         let (request, mut quotas) = (GetNameCounts { inode: inode.id }, QuotaList::new());
@@ -201,13 +230,16 @@ impl Metadata {
             if new_directories.is_empty() { u64::MAX } else { inode.link_count.max(1).into() };
         let mut name_counts = BTreeMap::from_iter(new_directories.into_iter().map(|id| (id, 1)));
         name_counts.extend(reply.value);
+        if name_counts.is_empty() {
+            return Ok(None);
+        }
         for (directory, name_count) in name_counts {
             for (id, (limit, _)) in self.list_directory_quotas(directory).await? {
                 let (_, count) = quotas.entry(id).or_insert((limit, 0));
                 *count = max_count.min(*count + name_count as u64);
             }
         }
-        Ok(quotas)
+        Ok(Some(quotas))
     }
 
     /// Fails with `QuotaExceeded`. Calls `start_commits` before it waits for other charges to end

@@ -465,8 +465,7 @@ fn single_write_after_an_unlink_leaves_no_room_for_another_file() {
 }
 
 #[test]
-#[should_panic(expected = "the files exceed the quota")]
-fn known_issue_single_write_after_an_unlink_by_another_mount_leaves_no_room_for_another_file() {
+fn single_write_after_an_unlink_by_another_mount_leaves_no_room_for_another_file() {
     run_default_scenario(async |scenario @ Scenario { b, .. }| {
         check_single_write_after_unlink(scenario, b, false).await;
     });
@@ -544,6 +543,68 @@ fn open_file_of_a_removed_directory_stays_within_its_quota() {
             check_limit_of_one_block(scenario, a, file.handle).await;
         });
     }
+}
+
+/// Opens a file that was moved below a quota of one block before.
+async fn open_moved_file(scenario: &Scenario, parent: InodeId) -> (Location, OpenHandle) {
+    let a = &scenario.a;
+    let directory = make_limited_directory(a, parent, build_block_limit(1)).await;
+    let source = create_location(ROOT, "file");
+    let target = create_location(a.make_directory(directory, "inner").await.unwrap(), "file");
+    let inode = a.make_node(&source, FileKind::Regular).await.unwrap();
+    a.rename(&source, &target, RenameMode::Replace).await.unwrap();
+    scenario.sleep(3 * MAX_USAGE_DELAY).await;
+    (target, a.open_for_writing(inode).await.unwrap())
+}
+
+#[test]
+fn file_that_was_moved_before_its_open_keeps_the_quota_of_its_last_name() {
+    run_default_scenario(async |scenario @ Scenario { a, .. }| {
+        // The directories are in different shards.
+        for index in 0..8 {
+            let parent = a.make_directory(ROOT, index.to_string()).await.unwrap();
+            let (location, file) = open_moved_file(scenario, parent).await;
+            a.lookup(&location).await.unwrap();
+            if index % 2 == 1 {
+                let source = create_location(location.0, "replacement");
+                a.make_node(&source, FileKind::Regular).await.unwrap();
+                a.rename(&source, &location, RenameMode::Replace).await.unwrap();
+            } else {
+                a.unlink(&location).await.unwrap();
+                let parent = a.get_attributes(location.0).await.unwrap().parent;
+                a.client
+                    .remove_directory(parent, &create_location(parent, "inner").1)
+                    .await
+                    .unwrap();
+            }
+            check_limit_of_one_block(scenario, a, file.handle).await;
+        }
+    });
+}
+
+#[test]
+#[should_panic(expected = "the file exceeds the quota")]
+fn known_issue_moved_file_that_another_mount_unlinks_keeps_the_quota_of_its_last_name() {
+    run_default_scenario(async |scenario @ Scenario { a, b, .. }| {
+        let (location, file) = open_moved_file(scenario, ROOT).await;
+        b.unlink(&location).await.unwrap();
+        scenario.sleep(3 * MAX_USAGE_DELAY).await;
+        check_limit_of_one_block(scenario, a, file.handle).await;
+    });
+}
+
+#[test]
+fn open_file_without_a_name_leaves_a_quota_with_its_last_directory() {
+    run_default_scenario(async |scenario @ Scenario { a, .. }| {
+        let directory = make_limited_directory(a, ROOT, build_block_limit(1)).await;
+        let location = create_location(a.make_directory(directory, "inner").await.unwrap(), "file");
+        let file = a.create_file(&location).await.unwrap();
+        let [source, target] = [directory, ROOT].map(|parent| create_location(parent, "inner"));
+        a.rename(&source, &target, RenameMode::Replace).await.unwrap();
+        a.unlink(&location).await.unwrap();
+        scenario.sleep(3 * MAX_USAGE_DELAY).await;
+        assert_eq!(a.client.append(file.handle, &BLOCK.repeat(3)).await, Ok(()));
+    });
 }
 
 #[test]

@@ -9,9 +9,7 @@ use std::process::Command;
 use stripefold_protocol::InodeId;
 
 use super::support::*;
-use crate::harness::{
-    EXECUTABLE, TestCluster, create_directory, run_command, run_known_issue, wait_until,
-};
+use crate::harness::{EXECUTABLE, TestCluster, create_directory, run_command, wait_until};
 
 fn open_with_flags(path: &Path, flags: i32) -> File {
     File::options().read(true).custom_flags(flags).open(path).unwrap()
@@ -180,11 +178,7 @@ fn write_after_move_and_unlink(source: &str, target: &str) -> bool {
 }
 
 #[test]
-fn known_issue_sometimes_moved_and_unlinked_file_has_the_quota_of_its_last_name() {
-    run_known_issue("no quota", || {
-        assert!(!write_after_move_and_unlink("other", "limited"), "no quota applies");
-    });
-    run_known_issue("the former quota", || {
-        assert!(write_after_move_and_unlink("limited", "other"), "the former quota applies");
-    });
+fn moved_and_unlinked_file_has_the_quota_of_its_last_name() {
+    assert!(!write_after_move_and_unlink("other", "limited"), "no quota applies");
+    assert!(write_after_move_and_unlink("limited", "other"), "the former quota applies");
 }

@@ -13,6 +13,9 @@ use stripefold_protocol::{EXECUTE_ACCESS, FileKind, READ_ACCESS, Timestamp};
 use super::{CommandContext, MountCommand};
 
 const CONCURRENT_READ_COUNT: usize = 16;
+/// An overlay refuses to move a directory whose path in the lower layer is longer than this parameter.
+const REDIRECT_LIMIT_PATH: &str = "/sys/module/overlay/parameters/redirect_max";
+const DEFAULT_REDIRECT_LIMIT: usize = 256;
 
 /// Fails unless the command's directory can be the lower layer of an overlay with an index. Its view
 /// then counts as used until [`ReleaseLayer`].
@@ -104,12 +107,27 @@ fn check_inode(context: &CommandContext, inode: &ImageInode) -> Result<()> {
 async fn inspect_tree(context: &CommandContext, tree: ImageTree) -> Result<Timestamp> {
     let (reader, inspected_trees) =
         (context.client.get_image_reader(), &context.adapter.snapshots.inspected_trees);
+    let redirect_limit = (std::fs::read_to_string(REDIRECT_LIMIT_PATH).ok())
+        .and_then(|text| text.trim().parse().ok())
+        .unwrap_or(DEFAULT_REDIRECT_LIMIT);
     let read_directory = |(path, directory): (PathBuf, ImageDirectory)| async move {
+        // A redirect lacks the leading `.`.
+        let spare_length =
+            (redirect_limit.checked_sub(path.as_os_str().len() - 1)).with_context(|| {
+                format!(
+                    "{path:?} is longer than the {redirect_limit} bytes of {REDIRECT_LIMIT_PATH}"
+                )
+            })?;
         let index = reader.read_index(tree.image, directory.range.clone()).await?;
         let digest = reader.read_trailer(&index).await?.map(|trailer| trailer.digest);
         anyhow::Ok(match digest.and_then(|digest| inspected_trees.get(&digest)) {
-            Some(ctime) => (path, Vec::new(), None, Some(ctime)),
-            None => (path, reader.read_entries(tree.image, directory.range).await?, digest, None),
+            Some((ctime, max_length)) if max_length <= spare_length => {
+                (path, Vec::new(), None, Some(ctime))
+            }
+            _ => {
+                let entries = reader.read_entries(tree.image, directory.range).await?;
+                (path, entries, digest.map(|digest| (digest, spare_length)), None)
+            }
         })
     };
     check_inode(context, &tree.root)?;
@@ -132,6 +150,8 @@ async fn inspect_tree(context: &CommandContext, tree: ImageTree) -> Result<Times
         }
     }
     // The root's digest is first, and the most useful.
-    digests.into_iter().rev().for_each(|digest| inspected_trees.insert(digest, newest_ctime));
+    for (digest, max_length) in digests.into_iter().rev() {
+        inspected_trees.insert(digest, (newest_ctime, max_length));
+    }
     Ok(newest_ctime)
 }

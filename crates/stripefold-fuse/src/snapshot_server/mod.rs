@@ -33,7 +33,8 @@ pub struct SnapshotServer {
     connections: Arc<Mutex<Vec<Arc<Connection>>>>,
     start_lock: Arc<Mutex<()>>,
     /// By digest, the subtrees that an overlay shows exactly, with a bound of their ctimes.
-    pub inspected_trees: Arc<Cache<u128, Timestamp>>,
+    /// The second value is an upper bound for the length of the paths of its subdirectories.
+    pub inspected_trees: Arc<Cache<u128, (Timestamp, usize)>>,
 }
 
 #[derive(Clone)]

@@ -25,6 +25,7 @@ use crate::tree::create_progress_reporter;
 
 const WARNING_TIMEOUT: Duration = Duration::from_secs(1);
 const MAX_WARNING_COUNT: usize = 10;
+const MAX_RESOLUTION_COUNT: usize = 16;
 
 #[derive(clap::Subcommand)]
 pub enum SnapshotCommand {
@@ -182,6 +183,29 @@ impl TreeReference {
             return result.with_context(|| format!("cannot resolve {path:?}"));
         }
         Ok(path.into())
+    }
+
+    /// Calls `attempt` with the resolved `path`. Repeats a failed call while `can_retry` is true and a
+    /// newer snapshot has replaced the resolved one, as `--keep` does.
+    pub fn use_newest<T>(
+        path: &Path,
+        can_retry: impl Fn() -> bool,
+        mut attempt: impl FnMut(&Self) -> Result<T>,
+    ) -> Result<T> {
+        let mut reference = Self::resolve_path(path)?;
+        for _ in 1..MAX_RESOLUTION_COUNT {
+            let error = match attempt(&reference) {
+                Err(error) if can_retry() => error,
+                result => return result,
+            };
+            match Self::resolve_path(path) {
+                Ok(newest) if newest.path != reference.path && !reference.path.exists() => {
+                    reference = newest
+                }
+                _ => return Err(error),
+            }
+        }
+        attempt(&reference)
     }
 
     /// `inner_names` lead to a path within the snapshot.

@@ -16,7 +16,7 @@ use stripefold_protocol::Name;
 use stripefold_protocol::metadata::OwnershipChange;
 
 use crate::refusals::add_refused_path;
-use crate::snapshot::{TreeReference, resolve_snapshot_path};
+use crate::snapshot::TreeReference;
 use crate::submounts::find_submount;
 
 #[derive(clap::Subcommand)]
@@ -62,9 +62,11 @@ impl TreeCommand {
                 drop(end_silent_ownership(&path));
                 change_ownership(&path, OwnershipChange::TakeOver)
             }
-            Self::Import { source, target } => {
-                crate::import::import_tree(&resolve_snapshot_path(&source)?, &target)
-            }
+            Self::Import { source, target } => TreeReference::use_newest(
+                &source,
+                || true,
+                |source| crate::import::import_tree(source.get_visible_path()?, &target),
+            ),
             Self::Remove { path } => remove_tree(&path),
             Self::Usage(arguments) => arguments.run(),
         }
@@ -85,12 +87,15 @@ fn parse_owner(text: &str) -> Result<(u32, u32)> {
 }
 
 fn run_clone(source: &Path, target: &Path, owner: Option<(u32, u32)>) -> Result<()> {
-    let source = TreeReference::resolve_path(source)?;
+    TreeReference::use_newest(source, || true, |source| clone_to_target(source, target, owner))
+}
+
+fn clone_to_target(source: &TreeReference, target: &Path, owner: Option<(u32, u32)>) -> Result<()> {
     if !target.symlink_metadata().is_ok_and(|metadata| metadata.is_dir()) {
-        return clone_reference(&source, target, owner);
+        return clone_reference(source, target, owner);
     }
     let channel = CommandChannel::open_directory(target)?;
-    send_clone_command(&source, (&channel, None), owner)?;
+    send_clone_command(source, (&channel, None), owner)?;
     if let Some((uid, gid)) = owner {
         std::os::unix::fs::fchown(&channel, Some(uid), Some(gid))?;
     }

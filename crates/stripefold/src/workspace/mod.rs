@@ -80,11 +80,15 @@ impl WorkspaceCommand {
 }
 
 impl RunArguments {
-    /// Returns the exit status.
-    fn run_in_workspace(&self, supervisor: &Supervisor) -> Result<i32> {
-        let (mut snapshot, path) =
-            (TreeReference::resolve_path(&self.snapshot)?, resolve_parent(&self.workspace)?);
-        snapshot.path = resolve_path(&snapshot.path)?;
+    /// Also returns the job's path.
+    fn prepare_workspace(
+        &self,
+        supervisor: &Supervisor,
+        snapshot: &TreeReference,
+    ) -> Result<(Box<dyn Workspace>, PathBuf)> {
+        let (path, snapshot_name) =
+            (resolve_parent(&self.workspace)?, snapshot.snapshot_name.clone());
+        let snapshot = TreeReference { path: resolve_path(&snapshot.path)?, snapshot_name };
         let mountpoint = match &self.at {
             Some(path) => path.clone(),
             None if snapshot.snapshot_name.is_some() => snapshot.path.clone(),
@@ -103,6 +107,16 @@ impl RunArguments {
             .with_context(|| {
                 format!("cannot create workspace {path:?} from {:?}", self.snapshot)
             })?;
+        Ok((workspace, mountpoint))
+    }
+
+    /// Returns the exit status.
+    fn run_in_workspace(&self, supervisor: &Supervisor) -> Result<i32> {
+        let (workspace, mountpoint) = TreeReference::use_newest(
+            &self.snapshot,
+            || !supervisor.has_signaled_child(),
+            |snapshot| self.prepare_workspace(supervisor, snapshot),
+        )?;
         let result = self.run_and_publish(supervisor, &*workspace, &mountpoint);
         match workspace.release_resources() {
             Err(error) if self.keep && matches!(result, Ok(0)) => return Err(error),

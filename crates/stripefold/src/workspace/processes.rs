@@ -30,6 +30,7 @@ pub struct Supervisor {
     caller_group: Option<Pid>,
     /// The only child in the caller's process group.
     job: Cell<Option<Pid>>,
+    has_signaled_child: Cell<bool>,
     caller_mask: SigSet,
     signals: SignalFd,
 }
@@ -95,7 +96,14 @@ fn forward_signals(action: impl FnOnce(&Supervisor) -> Result<i32>) -> Result<i3
         prctl::set_child_subreaper(true)?;
         prctl::set_pdeathsig(SIGCHLD)?;
         let signals = SignalFd::with_flags(&mask, SfdFlags::SFD_CLOEXEC | SfdFlags::SFD_NONBLOCK)?;
-        action(&Supervisor { caller, caller_group, job: Cell::new(None), caller_mask, signals })
+        action(&Supervisor {
+            caller,
+            has_signaled_child: Cell::default(),
+            caller_group,
+            job: Cell::new(None),
+            caller_mask,
+            signals,
+        })
     })?;
     let signals = SignalFd::new(&mask)?;
     loop {
@@ -152,6 +160,11 @@ impl Supervisor {
         self.wait_for_child(child, Vec::new(), || Ok(()))
     }
 
+    /// True once a signal or the caller's death has been passed on to a child.
+    pub fn has_signaled_child(&self) -> bool {
+        self.has_signaled_child.get()
+    }
+
     /// Calls `check_child` regularly and after each of `events`. Kills all descendants when
     /// that fails or `child` has ended.
     pub fn wait_for_child<'a>(
@@ -180,10 +193,12 @@ impl Supervisor {
             let signal = Signal::try_from(info.ssi_signo as i32)?;
             if signal != SIGCHLD && (!receives_terminal_signals || info.ssi_code != libc::SI_QUEUE)
             {
+                self.has_signaled_child.set(true);
                 kill(child, signal).ok();
             }
         }
         if Pid::parent() != self.caller {
+            self.has_signaled_child.set(true);
             kill(child, SIGKILL).ok();
         }
         Ok(())

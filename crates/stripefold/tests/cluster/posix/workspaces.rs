@@ -90,6 +90,11 @@ fn published_files_keep_their_holes_needs_root() {
 }
 
 #[test]
+fn reference_is_resolved_again_after_the_deletion_of_its_snapshot() {
+    run_fixture(&TestCluster::start(), "replaced_snapshot", "");
+}
+
+#[test]
 fn published_outputs_do_not_retain_their_snapshot() {
     let cluster = TestCluster::configure().with_setting("garbage_retention=2s").start();
     let script = "mkdir -p base/directory

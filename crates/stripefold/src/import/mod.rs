@@ -6,8 +6,9 @@ mod compression;
 mod directory;
 
 use std::fs::File;
-use std::os::fd::AsFd;
-use std::path::Path;
+use std::os::fd::{AsFd, AsRawFd};
+use std::os::unix::fs::MetadataExt;
+use std::path::{Path, PathBuf};
 use std::sync::OnceLock;
 use std::sync::mpsc::{Receiver, SyncSender, sync_channel};
 use std::thread::JoinHandle;
@@ -16,6 +17,7 @@ use anyhow::{Context, Result, ensure};
 use bytes::Bytes;
 use indicatif::ProgressBar;
 use rustix::fs::Mode;
+use rustix::io::Errno;
 use stripefold_client::ImportRecord;
 use stripefold_fuse::commands::{CommandChannel, ImportTree};
 use stripefold_protocol::image::ImageInode;
@@ -115,11 +117,28 @@ impl SourceReader {
 }
 
 pub fn import_tree(source: &Path, target: &Path) -> Result<()> {
-    (stream_source(open_source(source)?, target))
+    (stream_source(open_source(source)?, source, target))
         .with_context(|| format!("cannot import {source:?} as {target:?}"))
 }
 
-fn stream_source(source: File, target: &Path) -> Result<()> {
+/// A removed tree or snapshot first loses its path and then its entries, without an error of `readdir`.
+fn check_not_removed(source: &File, path: &Path) -> Result<()> {
+    let expected = source.metadata()?;
+    let is_gone = |path: PathBuf| match rustix::fs::stat(path) {
+        Ok(status) => (status.st_dev, status.st_ino) != (expected.dev(), expected.ino()),
+        Err(errno) => matches!(errno, Errno::NOENT | Errno::STALE),
+    };
+    // The link of the descriptor follows a rename.
+    let is_removed = is_gone(std::path::absolute(path)?)
+        && std::fs::read_link(format!("/proc/self/fd/{}", source.as_raw_fd()))
+            .map_or(true, is_gone);
+    ensure!(!is_removed, "it was removed or replaced during the import");
+    Ok(())
+}
+
+fn stream_source(source: File, source_path: &Path, target: &Path) -> Result<()> {
+    let is_named_directory = source_path != Path::new("-") && source.metadata()?.is_dir();
+    let directory = is_named_directory.then(|| source.try_clone()).transpose()?;
     let (channel, name) = CommandChannel::open_parent(target)?;
     channel.start_command(&ImportTree { name, umask: take_umask() })?;
     let reader = SourceReader::spawn_thread(source)?;
@@ -131,6 +150,7 @@ fn stream_source(source: File, target: &Path) -> Result<()> {
     if is_accepted {
         // After an error the channel closes before the end of the input, which cancels the import.
         reader.join_thread()?;
+        directory.iter().try_for_each(|directory| check_not_removed(directory, source_path))?;
     }
     channel.wait_for_reply::<ImportTree>(|_| progress.tick())?;
     ensure!(is_accepted, "the mount has ended the import early");

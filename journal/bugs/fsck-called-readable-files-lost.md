@@ -13,8 +13,8 @@ restores its redundancy.
 **Regression.** With three paused nodes, the first version waited for a timeout per file of a lazy tree, and an independent test of the fix saw it not finish in
 240 s. The second version never asked a failed node again, and the next such test got up to 1,386 of 6,000 readable files as `unavailable` after a restart of 1 s.
 A failed node now gets a probe of 200 ms once per second: `check_of_a_range_waits_for_no_node_that_has_failed`, `check_of_a_range_reads_from_nodes_that_have_returned`.
-A third test showed that a stalled disk passes the probe, which brought the timeouts back. So a node whose read has timed out gets none, and
-counts as unreachable for the remaining extents of that run: `check_of_a_range_waits_for_no_stalled_disk`.
+A third test showed that a stalled disk passes the probe, which brought the timeouts back. The probe is now
+[a read](fsck-kept-paused-node-unreachable.md): `check_of_a_range_waits_for_no_stalled_disk`.
 
 **Cost.** One more read from each holder per such extent. An extent with some unreadable bytes still counts in full.
 

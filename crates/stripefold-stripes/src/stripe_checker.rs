@@ -1,8 +1,9 @@
 //! Reads and verifies each fragment of a stripe, without a session or a cache.
 
 use std::cell::RefCell;
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::ops::Range;
+use std::time::Duration;
 
 use futures::future::join_all;
 use serde::{Deserialize, Serialize};
@@ -83,15 +84,29 @@ pub struct StripeChecker<'a> {
     stripe_permits: Semaphore,
     /// For each node that has failed, the time of the next request. Only that one waits for it.
     retry_times: RefCell<BTreeMap<NodeId, Instant>>,
-    /// The nodes with a read that has timed out. A stalled disk does not delay the answer to a probe.
-    timed_out_ids: RefCell<BTreeSet<NodeId>>,
+    probe_backoffs: RefCell<BTreeMap<NodeId, ProbeBackoff>>,
+}
+
+/// Limits the share of timeouts in a run, because the page cache of a stalled disk can answer probes.
+#[derive(Default)]
+struct ProbeBackoff {
+    delay: Duration,
+    end_time: Instant,
+}
+
+impl ProbeBackoff {
+    fn record_timeout(&mut self, now: Instant) {
+        self.delay =
+            (2 * self.delay).max(SKIP_DURATION.get_value()).min(FRAGMENT_TIMEOUT.get_value());
+        self.end_time = now + self.delay;
+    }
 }
 
 impl<'a> StripeChecker<'a> {
     pub fn new(cluster: &'a ClusterClient, is_quick: bool) -> Self {
         let stripe_permits = Semaphore::new(MAX_CONCURRENT_STRIPE_COUNT);
-        let (retry_times, timed_out_ids) = Default::default();
-        Self { cluster, is_quick, stripe_permits, retry_times, timed_out_ids }
+        let (retry_times, probe_backoffs) = Default::default();
+        Self { cluster, is_quick, stripe_permits, retry_times, probe_backoffs }
     }
 
     /// Makes the next checks ask every node again.
@@ -152,7 +167,7 @@ impl<'a> StripeChecker<'a> {
             let mut best =
                 FragmentReport { slot, node: holders.holder, state: FragmentState::Missing };
             for &node in [&holders.holder].into_iter().chain(&holders.previous_holders) {
-                let state = match should_retry_nodes || self.is_responsive(node).await {
+                let state = match should_retry_nodes || self.is_responsive(node, &request).await {
                     true => self.check_fragment(node, &request, &decoder).await,
                     false => FragmentState::Unreachable,
                 };
@@ -171,19 +186,24 @@ impl<'a> StripeChecker<'a> {
         Ok((StripeReport { fragments, missing_source_count }, decoder))
     }
 
-    /// Probes a node that has failed at most once per `SKIP_DURATION`.
-    async fn is_responsive(&self, id: NodeId) -> bool {
+    /// Probes a node that has failed at most once per `SKIP_DURATION`. The probe reads the first block
+    /// of `request`, because a stalled disk delays no other answer.
+    async fn is_responsive(&self, id: NodeId, request: &ReadFragment) -> bool {
         let (map, now) = (self.cluster.get_map(), self.cluster.get_runtime().now());
+        let backoff_end = self.probe_backoffs.borrow().get(&id).map(|backoff| backoff.end_time);
         match self.retry_times.borrow_mut().get_mut(&id) {
             None => return true,
-            Some(_) if self.timed_out_ids.borrow().contains(&id) => return false,
+            Some(_) if backoff_end.is_some_and(|end_time| now < end_time) => return false,
             Some(retry_time) if now < *retry_time => return false,
             Some(retry_time) => *retry_time = now + SKIP_DURATION.get_value(),
         }
         let Some(node) = map.nodes.get(&id) else { return false };
-        let probe =
-            self.cluster.get_rpc().call(&node.address, &ProbeStorage, PROBE_TIMEOUT.get_value());
-        let is_responsive = probe.await == Ok(id);
+        let blocks = request.first_block..request.first_block + 1;
+        let probe = ReadFragment::new(request.stripe, request.fragment_index, blocks);
+        let is_responsive = matches!(
+            self.call_node(node, &probe, PROBE_TIMEOUT.get_value()).await,
+            Ok(_) | Err(Error::FragmentNotFound | Error::Corrupt(_) | Error::Disk(_))
+        );
         if is_responsive {
             self.retry_times.borrow_mut().remove(&id);
         }
@@ -222,9 +242,13 @@ impl<'a> StripeChecker<'a> {
             *retry_time = runtime.now() + FRAGMENT_TIMEOUT.get_value();
         }
         for _ in 0..MAX_ATTEMPT_COUNT {
-            match self.call_node(node, request).await {
+            match self.call_node(node, request, FRAGMENT_TIMEOUT.get_value()).await {
                 Err(Error::Timeout) => {
-                    self.timed_out_ids.borrow_mut().insert(id);
+                    // All timeouts until the node answers again count as one.
+                    if !self.retry_times.borrow().contains_key(&id) {
+                        let mut backoffs = self.probe_backoffs.borrow_mut();
+                        backoffs.entry(id).or_default().record_timeout(runtime.now());
+                    }
                     break;
                 }
                 Err(Error::WrongNode) => break,
@@ -239,8 +263,13 @@ impl<'a> StripeChecker<'a> {
         Err(Error::Timeout)
     }
 
-    async fn call_node(&self, node: &Node, request: &ReadFragment) -> Result<FragmentBlocks> {
-        let (rpc, timeout) = (self.cluster.get_rpc(), FRAGMENT_TIMEOUT.get_value());
+    async fn call_node(
+        &self,
+        node: &Node,
+        request: &ReadFragment,
+        timeout: Duration,
+    ) -> Result<FragmentBlocks> {
+        let rpc = self.cluster.get_rpc();
         let result = rpc.call_with_payload(&node.address, request, Vec::new(), timeout).await;
         // A process on an empty mount point has the address, and none of the fragments.
         if matches!(result, Err(Error::FragmentNotFound))

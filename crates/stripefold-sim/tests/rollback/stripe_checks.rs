@@ -54,6 +54,47 @@ fn check_of_a_range_reads_from_nodes_that_have_returned() {
 }
 
 #[test]
+fn check_of_a_range_reads_from_nodes_that_have_recovered_from_a_timeout() {
+    for is_paused in [true, false] {
+        run_scenario(async |fixture| {
+            let (stripe, nodes) = create_stripe(&fixture).await;
+            let checker = StripeChecker::new(fixture.cluster.get_admin(), true);
+            let check_range = || checker.check_range(&stripe, 0..stripe.length);
+            for node in &nodes {
+                match is_paused {
+                    true => node.machine.pause(),
+                    false => node.machine.get_disk().stall_reads(12 * SECOND),
+                }
+            }
+            assert_eq!(check_range().await, Ok(StripeHealth::Unavailable));
+            nodes.iter().filter(|_| is_paused).for_each(|node| node.machine.resume());
+            fixture.world.sleep(5 * SECOND).await;
+            assert_eq!(check_range().await, Ok(StripeHealth::Intact));
+        });
+    }
+}
+
+/// The page cache can answer the probes of a node whose disk is stalled.
+#[test]
+fn check_of_a_range_backs_off_from_a_node_that_answers_between_timeouts() {
+    run_scenario(async |fixture| {
+        let (stripe, nodes) = create_stripe(&fixture).await;
+        let checker = StripeChecker::new(fixture.cluster.get_admin(), true);
+        let check_range = || checker.check_range(&stripe, 0..1);
+        for timeout_count in 1..=6 {
+            nodes[0].machine.pause();
+            assert_eq!(check_range().await, Ok(StripeHealth::Degraded));
+            nodes[0].machine.resume();
+            fixture.world.sleep(5 * SECOND).await;
+            let is_skipped = check_range().await == Ok(StripeHealth::Degraded);
+            assert_eq!(is_skipped, timeout_count > 3, "timeout_count is {timeout_count}");
+            fixture.world.sleep(6 * SECOND).await;
+            assert_eq!(check_range().await, Ok(StripeHealth::Intact));
+        }
+    });
+}
+
+#[test]
 fn check_of_a_range_waits_for_no_node_that_has_failed() {
     check_range_after_fault(|node| node.machine.pause());
 }

@@ -14,8 +14,10 @@ could then wait for a stripe of which only that node had a fragment.
 **Open.** The released backup is listed until it is released again; the restore names it. Telling a deletion from a loss needs a record of the release outside
 the metadata disks: `known_issue_restore_on_empty_disks_releases_again_the_backups_whose_stripes_are_deleted`.
 
-An independent test, run by a model, showed that the stall remains for a stripe of 2+2 if two of its nodes are down during the restore, and one has
-missed the release. The health is `degraded` until the second release. Counting silent nodes as missing was rejected, because an abandonment is permanent. The rebuild
-could abandon a stripe that only backups use once all its slots have answered: `known_issue_no_rebuild_waits_for_a_released_backup_after_a_restore_without_two_nodes`.
+**The stall with two silent nodes.** An independent test, run by a model, showed that it remained for a stripe of 2+2 if two of its nodes were down
+during the restore, and one had missed the release. The restore now marks a stripe as unverified if it lacks a fragment and is unreadable. Its shard abandons
+it once all sources have listed their slots, fewer than k have it, and only backups keep it. Nothing is deleted. Counting silent nodes as missing was rejected,
+because a rebuild would drop their fragments. Abandoning without the mark was rejected, because it would hide a later loss in a retained backup.
 
-**Test.** `no_rebuild_waits_for_a_released_backup_that_a_restore_lists_again` in the simulator.
+**Tests.** `no_rebuild_waits_for_a_released_backup_that_a_restore_lists_again`, `no_rebuild_waits_for_a_released_backup_after_a_restore_without_two_nodes`
+and `rebuild_waits_for_silent_nodes_that_complete_a_stripe_of_a_retained_backup` in the simulator.

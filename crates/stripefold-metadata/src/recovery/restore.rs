@@ -51,7 +51,7 @@ pub async fn restore_backup(
             if let Some((stripe, ids)) = records.add_record(&key, &value)? {
                 backup_stripes.insert(&stripe.id, &(stripe, ids))?;
             }
-            if let Some(id) = BackupRecords::parse_abandonment(&key) {
+            if let Some(id) = BackupRecords::parse_abandonment(&key, &value) {
                 abandoned_ids.insert(&id, &())?;
             }
             for stripe in list_referenced_stripes(shard, &key, &value)? {
@@ -164,13 +164,14 @@ fn has_lost_storage_node(cluster: &ClusterClient) -> bool {
 }
 
 /// Reads the first block of each fragment, except for `abandoned_ids`, whose loss was accepted before
-/// the backup. Returns the numbers of lost and of unavailable stripes. `lost_ids` gets only those that
-/// lack more fragments than they have parity, because a read error can be temporary.
+/// the backup. Returns the numbers of lost and of unavailable stripes. `lost_ids` gets `true` only for
+/// those that lack more fragments than they have parity, because a read error can be temporary. It
+/// gets `false` for those that lack a fragment, and of which silent nodes can lack the others.
 async fn find_lost_stripes(
     cluster: &ClusterClient,
     stripes: impl Iterator<Item = Result<Stripe>>,
     abandoned_ids: &ScratchMap<StripeId>,
-    lost_ids: &mut ScratchMap<StripeId>,
+    lost_ids: &mut ScratchMap<StripeId, bool>,
 ) -> Result<(u64, u64)> {
     let checker = StripeChecker::new(cluster, true);
     let checks = stream::iter(stripes).map(async |stripe| {
@@ -178,31 +179,38 @@ async fn find_lost_stripes(
         if abandoned_ids.contains_key(&stripe.id)? {
             return Ok::<_, Error>(None);
         }
-        let lacks_fragments = |report: &StripeReport| {
-            report.count_fragments(FragmentState::Missing) > usize::from(stripe.parity_count)
+        let find_loss = |report: &StripeReport| {
+            let parity_count = usize::from(stripe.parity_count);
+            let missing_count = report.count_fragments(FragmentState::Missing);
+            let absent_count = missing_count + report.count_fragments(FragmentState::Unreachable);
+            (missing_count > 0 && absent_count > parity_count)
+                .then_some((stripe.id, missing_count > parity_count))
         };
         let mut report = checker.check_stripe(&stripe).await?;
         // Fragments can have moved between the reads from a slot's holder and from its previous one.
-        if lacks_fragments(&report) {
+        if find_loss(&report).is_some() {
             report = checker.check_stripe(&stripe).await?;
         }
-        Ok(Some((report.get_health(), lacks_fragments(&report).then_some(stripe.id))))
+        Ok(Some((report.get_health(), find_loss(&report))))
     });
     let mut checks = checks.buffer_unordered(MAX_CONCURRENT_CHECK_COUNT);
     let (mut lost_count, mut unavailable_count) = (0, 0);
     while let Some(check) = checks.try_next().await? {
-        let Some((health, lost_id)) = check else { continue };
+        let Some((health, loss)) = check else { continue };
         lost_count += u64::from(health == StripeHealth::Lost);
         unavailable_count += u64::from(health == StripeHealth::Unavailable);
-        lost_id.map(|id| lost_ids.insert(&id, &())).transpose()?;
+        loss.map(|(id, is_verified)| lost_ids.insert(&id, &is_verified)).transpose()?;
     }
     Ok((lost_count, unavailable_count))
 }
 
-async fn abandon_stripes(rewriter: &mut Rewriter<'_>, ids: &ScratchMap<StripeId>) -> Result<()> {
+async fn abandon_stripes(
+    rewriter: &mut Rewriter<'_>,
+    ids: &ScratchMap<StripeId, bool>,
+) -> Result<()> {
     let shard = rewriter.shard;
-    let ids = ids.iterate_keys().filter_ok(|id| id.shard == shard);
-    let pairs = ids.map_ok(BackupRecords::build_abandonment);
+    let rows = ids.iterate_rows().filter_ok(|(id, _)| id.shard == shard);
+    let pairs = rows.map_ok(|(id, is_verified)| BackupRecords::build_abandonment(id, is_verified));
     rewriter.write_keys(pairs.map_ok(|(key, value)| (key.into(), Some(value.into())))).await
 }
 

@@ -7,7 +7,9 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use parking_lot::Mutex;
-use stripefold_protocol::metadata::{FindAbandonedStripes, MAX_BATCH_LENGTH, Versioned};
+use stripefold_protocol::metadata::{
+    AbandonmentScope, FindAbandonedStripes, MAX_BATCH_LENGTH, Versioned,
+};
 use stripefold_protocol::{Error, NodeId, Result, ShardId, StripeId, encode};
 use stripefold_raft::CapturedRange;
 use tokio::sync::OwnedMutexGuard;
@@ -128,17 +130,33 @@ async fn update_recovery(
 
 async fn find_abandoned_stripes(
     leader: Arc<Leader>,
-    FindAbandonedStripes { stripes, should_abandon, .. }: FindAbandonedStripes,
+    FindAbandonedStripes { stripes, scope, .. }: FindAbandonedStripes,
 ) -> Result<Vec<StripeId>> {
     check_length("stripes", stripes.len(), MAX_BATCH_LENGTH)?;
-    if should_abandon {
-        leader.propose(Command::AbandonStripes(stripes.clone())).await?;
+    let lost_stripes = match scope {
+        AbandonmentScope::None => Vec::new(),
+        AbandonmentScope::Committed => stripes.clone(),
+        AbandonmentScope::Unverified => {
+            select_stripes(&leader, stripes.clone(), |reader, id| reader.is_stripe_unverified(id))
+                .await?
+        }
+    };
+    if !lost_stripes.is_empty() {
+        leader.propose(Command::AbandonStripes(lost_stripes)).await?;
     }
-    let select_abandoned = move |reader: Reader<'_>| {
-        let find_id = |id: &StripeId| Ok(reader.is_stripe_abandoned(*id)?.then_some(*id));
+    select_stripes(&leader, stripes, |reader, id| reader.is_stripe_abandoned(id)).await
+}
+
+async fn select_stripes(
+    leader: &Arc<Leader>,
+    stripes: Vec<StripeId>,
+    predicate: fn(&Reader<'_>, StripeId) -> Result<bool>,
+) -> Result<Vec<StripeId>> {
+    let filter_stripes = move |reader: Reader<'_>| {
+        let find_id = |id: &StripeId| Ok(predicate(&reader, *id)?.then_some(*id));
         Ok(collect_reads(stripes.iter().map(find_id))?.into_iter().flatten().collect())
     };
-    Ok(leader.query_in_pool(select_abandoned).await?.value)
+    Ok(leader.query_in_pool(filter_stripes).await?.value)
 }
 
 fn create_lost_capture_error(shard: ShardId) -> Error {

@@ -83,14 +83,15 @@ fn build_shard_count_key(backup: u64) -> Vec<u8> {
 pub struct BackupRecords(pub BTreeMap<u64, Backup>);
 
 impl BackupRecords {
-    /// Returns the stripe if `key` marks one as abandoned.
-    pub fn parse_abandonment(key: &[u8]) -> Option<StripeId> {
+    /// Returns the stripe if the record marks one as abandoned.
+    pub fn parse_abandonment(key: &[u8], value: &[u8]) -> Option<StripeId> {
         StripeId::from_bytes(key.strip_prefix(&[Prefix::AbandonedStripes as u8])?)
+            .filter(|_| decode(value) == Ok(true))
     }
 
-    /// The key and value that mark `stripe` as abandoned.
-    pub fn build_abandonment(stripe: StripeId) -> (Vec<u8>, Vec<u8>) {
-        (super::stripes::build_abandonment_key(stripe), encode(&true))
+    /// The key and value that mark `stripe` as abandoned if `is_verified`, and otherwise as unverified.
+    pub fn build_abandonment(stripe: StripeId, is_verified: bool) -> (Vec<u8>, Vec<u8>) {
+        (super::stripes::build_abandonment_key(stripe), encode(&is_verified))
     }
 
     /// Returns the stripe if the record is a backup's reference to one, with the backups that keep it.

@@ -154,7 +154,17 @@ impl Reader<'_> {
 
     /// True if the operator has removed nodes without which the stripe cannot be rebuilt.
     pub fn is_stripe_abandoned(&self, stripe: StripeId) -> Result<bool> {
-        Ok(self.store.get_record::<bool>(&build_abandonment_key(stripe))?.is_some())
+        Ok(self.read_abandonment(stripe)? == Some(true))
+    }
+
+    /// True if only backups keep the stripe, and silent nodes kept a restore from proving its loss.
+    pub fn is_stripe_unverified(&self, stripe: StripeId) -> Result<bool> {
+        Ok(self.read_abandonment(stripe)? == Some(false) && self.has_backup_reference(stripe)?)
+    }
+
+    /// The record is `false` until the loss of the stripe is verified.
+    fn read_abandonment(&self, stripe: StripeId) -> Result<Option<bool>> {
+        self.store.get_record(&build_abandonment_key(stripe))
     }
 
     pub(super) fn count_miscounted_stripes(&self) -> u64 {
@@ -273,7 +283,7 @@ impl Applier<'_> {
         if is_deleted {
             self.state.header.stripe_count = self.state.header.stripe_count.saturating_sub(1);
             self.store.delete(build_stripe_key(stripe.id));
-            if self.get_reader().is_stripe_abandoned(stripe.id)? {
+            if self.get_reader().read_abandonment(stripe.id)?.is_some() {
                 self.store.delete(build_abandonment_key(stripe.id));
             }
             if stripe.id.is_pack() {

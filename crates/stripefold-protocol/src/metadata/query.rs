@@ -234,10 +234,18 @@ impl StripeState {
 pub struct FindAbandonedStripes {
     pub shard: ShardId,
     pub stripes: Vec<StripeId>,
-    /// First records the committed ones as abandoned.
-    pub should_abandon: bool,
+    pub scope: AbandonmentScope,
 }
 define_request!(3703, FindAbandonedStripes => Vec<StripeId>, Role::NODE);
+
+/// The stripes of a [`FindAbandonedStripes`] that the shard first records as abandoned.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum AbandonmentScope {
+    None,
+    Committed,
+    /// Those that only backups keep, and that lacked a fragment and were unreadable during a restore.
+    Unverified,
+}
 
 /// Lists a shard's inodes in id order. An empty result is the end.
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -251,8 +251,7 @@ fn no_rebuild_waits_for_a_released_backup_that_a_restore_lists_again() {
 }
 
 #[test]
-#[should_panic(expected = "the rebuild has not finished")]
-fn known_issue_no_rebuild_waits_for_a_released_backup_after_a_restore_without_two_nodes() {
+fn no_rebuild_waits_for_a_released_backup_after_a_restore_without_two_nodes() {
     let options = ClusterOptions { storage_node_count: 4, ..Default::default() };
     run_scenario_with_options(options, async |fixture| {
         let Fixture { world, cluster, writer, .. } = &fixture;
@@ -274,6 +273,41 @@ fn known_issue_no_rebuild_waits_for_a_released_backup_after_a_restore_without_tw
         release_backup(cluster.get_admin(), older_id).await.unwrap();
         fixture.check_recovery(0..10).await;
         assert_eq!(health, Health::Ok, "the rebuild has not finished");
+    });
+}
+
+#[test]
+fn rebuild_waits_for_silent_nodes_that_complete_a_stripe_of_a_retained_backup() {
+    let mut options = ClusterOptions::default();
+    options.settings.node_out_timeout = 4 * SECOND;
+    options.settings.erasure_code = Some(ErasureCode { data_count: 2, parity_count: 2 });
+    run_scenario_with_options(options, async |fixture| {
+        let Fixture { world, cluster, writer, storage, .. } = &fixture;
+        let old_disks = copy_disks(storage);
+        let ((stripe, nodes), (_, older_file)) =
+            (create_stripe(&fixture).await, fixture.create_backup().await);
+        writer.unlink(&create_location(InodeId::ROOT, "large")).await.unwrap();
+        world.sleep(3 * REFUSAL_DURATION).await;
+        let (_, file) = fixture.create_backup().await;
+        let outdated_id = cluster.find_node_id(&nodes[2]);
+        let index =
+            storage.iter().position(|node| cluster.find_node_id(node) == outdated_id).unwrap();
+        kill_nodes(&fixture.metadata);
+        kill_nodes(&nodes[..2]);
+        restore_disks(&nodes[2..3], &old_disks[index..=index]);
+        stripefold_sim::erase_metadata_disks(&fixture.metadata);
+        nodes[2].start();
+        fixture.restore_backup(&file).await.unwrap();
+        fixture.check_clean_repair().await;
+        world.sleep(RECOVERY_TIMEOUT).await;
+        start_nodes(&nodes[..2]);
+        // The audit verifies no slot that is still moving to the nodes that have returned.
+        world.sleep(RECOVERY_TIMEOUT).await;
+        fixture.check_recovery(0..10).await;
+        let checker = StripeChecker::new(cluster.get_admin(), false);
+        let report = checker.check_stripe(&stripe).await.unwrap();
+        assert_eq!(report.get_health(), StripeHealth::Intact);
+        fixture.restore_backup(&older_file).await.unwrap();
     });
 }
 

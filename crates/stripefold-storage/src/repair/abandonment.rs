@@ -4,7 +4,9 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use stripefold_protocol::metadata::{FindAbandonedStripes, MAX_PAGE_LENGTH, StripeState};
+use stripefold_protocol::metadata::{
+    AbandonmentScope, FindAbandonedStripes, MAX_PAGE_LENGTH, StripeState,
+};
 use stripefold_protocol::{Result, StripeId};
 
 use super::listing::ListedFragment;
@@ -14,7 +16,9 @@ const REQUEST_TIMEOUT: Duration = Duration::from_secs(5);
 
 /// Abandons the stripes of `unrestored` that only removed nodes could complete.
 pub async fn abandon_lost_stripes(node: &Node, unrestored: &[ListedFragment]) -> Result<()> {
-    let lost = unrestored.iter().filter(|listed| listed.is_partial && listed.is_loss_accepted);
+    let lost = (unrestored.iter()).filter(|listed| {
+        listed.is_partial && listed.abandonment_scope == AbandonmentScope::Committed
+    });
     let mut fragments = Vec::from_iter(lost.map(|listed| listed.fragment));
     if fragments.is_empty() {
         return Ok(());
@@ -24,7 +28,7 @@ pub async fn abandon_lost_stripes(node: &Node, unrestored: &[ListedFragment]) ->
     fragments.retain(|item| states.get(&item.stripe.id) == Some(&StripeState::Committed));
     let absent = node.store.run_reader(|reader| reader.select_absent(fragments)).await?;
     let ids = absent.iter().map(|fragment| fragment.stripe.id).collect();
-    let stripe_count = call_shards(node, &ids, true).await.len();
+    let stripe_count = call_shards(node, &ids, AbandonmentScope::Committed).await.len();
     tracing::warn!(
         stripe_count,
         "the stripes are lost with removed nodes; `fsck` names their files"
@@ -33,15 +37,21 @@ pub async fn abandon_lost_stripes(node: &Node, unrestored: &[ListedFragment]) ->
 }
 
 /// Leaves out the stripes of a shard that does not answer, and those whose fragments have returned.
+/// A listing by all sources also completes the checks that silent nodes prevented during a restore.
 pub async fn select_abandoned(node: &Node, listing: &[ListedFragment]) -> BTreeSet<StripeId> {
     let partial = listing.iter().filter(|listed| listed.is_partial);
-    call_shards(node, &partial.map(|listed| listed.fragment.stripe.id).collect(), false).await
+    let scope =
+        match listing.iter().all(|listed| listed.abandonment_scope != AbandonmentScope::None) {
+            true => AbandonmentScope::Unverified,
+            false => AbandonmentScope::None,
+        };
+    call_shards(node, &partial.map(|listed| listed.fragment.stripe.id).collect(), scope).await
 }
 
 async fn call_shards(
     node: &Node,
     ids: &BTreeSet<StripeId>,
-    should_abandon: bool,
+    scope: AbandonmentScope,
 ) -> BTreeSet<StripeId> {
     let mut abandoned_ids = BTreeSet::new();
     if !node.cluster.get_map().is_version_active(4) {
@@ -51,7 +61,7 @@ async fn call_shards(
     let shards = ids.chunk_by(|left, right| left.shard == right.shard);
     for stripes in Vec::from_iter(shards.flat_map(|stripes| stripes.chunks(MAX_PAGE_LENGTH))) {
         let (shard, deadline) = (stripes[0].shard, node.runtime.now() + REQUEST_TIMEOUT);
-        let request = FindAbandonedStripes { shard, stripes: stripes.to_vec(), should_abandon };
+        let request = FindAbandonedStripes { shard, stripes: stripes.to_vec(), scope };
         abandoned_ids
             .extend(node.cluster.call_leader(shard, &request, deadline).await.unwrap_or_default());
     }

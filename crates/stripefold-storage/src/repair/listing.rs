@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
+use stripefold_protocol::metadata::AbandonmentScope;
 use stripefold_protocol::{Error, Membership, PlacementGroup, Result, StripeId};
 
 use super::source::{FragmentPage, ListFragments, Source, list_sources};
@@ -24,8 +25,9 @@ pub struct ListedFragment {
     /// listed ones. If it is uncommitted, then either the fence has failed its write for good, or
     /// that write has this epoch and goes to the target itself.
     pub is_partial: bool,
-    /// More than m slots are missing, and every source that has not listed its slot is removed.
-    pub is_loss_accepted: bool,
+    /// `None` unless every source that has not listed its slot is removed. `Committed` if there is such
+    /// a source, and more than m slots are missing.
+    pub abandonment_scope: AbandonmentScope,
 }
 
 pub struct GroupListing<'a> {
@@ -68,7 +70,7 @@ impl<'a> GroupListing<'a> {
             return Ok(None);
         }
         let pages = self.collect_pages(may_skip_late_source).await;
-        let is_loss_accepted = self.check_coverage(&pages)?;
+        let abandonment_scope = self.check_coverage(&pages)?;
 
         let end = pages.iter().filter_map(|(_, page)| page.end).min();
         // A skipped source probably has the fragments, so it remains a spare for the pulls.
@@ -90,7 +92,7 @@ impl<'a> GroupListing<'a> {
                     fragment,
                     sources: skipped_sources.clone(),
                     is_partial: false,
-                    is_loss_accepted,
+                    abandonment_scope,
                 };
                 fragments.entry(fragment.stripe.id).or_insert(listed).sources.push(source);
             }
@@ -138,8 +140,8 @@ impl<'a> GroupListing<'a> {
     }
 
     /// A committed stripe has fragments in more than m slots, so it is in every union of listings
-    /// that misses at most m. Returns [`ListedFragment::is_loss_accepted`].
-    fn check_coverage(&self, pages: &[(Source, FragmentPage)]) -> Result<bool> {
+    /// that misses at most m. Returns [`ListedFragment::abandonment_scope`].
+    fn check_coverage(&self, pages: &[(Source, FragmentPage)]) -> Result<AbandonmentScope> {
         let absent_sources = select_without_page(list_sources(&self.group), pages);
         let missed_slots = (0..).zip(&self.group.slots).filter(|(index, slot)| {
             slot.has_lost_fragments
@@ -152,9 +154,15 @@ impl<'a> GroupListing<'a> {
             map.nodes.get(&source.node).is_some_and(|node| node.membership == Membership::Removed)
         };
         let is_beyond_parity = missed_count > self.group.code.parity_count.into();
-        let is_covered = !is_beyond_parity || absent_sources.iter().all(is_retired);
-        if is_covered && !absent_sources.contains(&self.target) {
-            return Ok(is_beyond_parity && !absent_sources.is_empty());
+        let is_exhaustive = absent_sources.iter().all(is_retired);
+        if (is_exhaustive || !is_beyond_parity) && !absent_sources.contains(&self.target) {
+            return Ok(match is_exhaustive {
+                false => AbandonmentScope::None,
+                true if is_beyond_parity && !absent_sources.is_empty() => {
+                    AbandonmentScope::Committed
+                }
+                true => AbandonmentScope::Unverified,
+            });
         }
         let group = self.group.id;
         Err(Error::Unavailable(format!("listings of group {group} miss {missed_count} slots")))

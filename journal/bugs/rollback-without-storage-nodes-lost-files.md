@@ -23,8 +23,7 @@ holders that the map lists as down are now asked and counted too.
 
 **Cost.** A cluster of three machines that has lost two for good needs the flag, which `status` does not add; the refusal names it.
 
-**Limits** (from reading the code). Outdated nodes that are themselves such a quorum of their map are still trusted. A node that runs on an empty disk at a listed
-address counts as an answer.
+**Limits.** Outdated nodes that are themselves such a quorum of their map are [still trusted](rollback-counted-empty-storage-disks.md).
 
 **Tests.** `rollback_with_one_stale_storage_node_is_refused`, `restore_with_one_stale_storage_node_is_refused` and
 `rollback_without_three_storage_nodes_needs_an_accepted_data_loss`.

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
-use futures::future::join_all;
+use futures::future::{join_all, try_join};
 use stripefold_protocol::history::{
     AdoptMap, GetWitnessedMap, ListAnnouncedStorage, Progress, get_timeline,
 };
@@ -28,6 +28,8 @@ const MAX_SILENT_DOMAIN_COUNT: usize = 2;
 pub struct MapWitnesses {
     answered_nodes: Vec<Arc<Node>>,
     silent_nodes: Vec<Arc<Node>>,
+    /// The nodes at whose address another identity has answered, as on an unmounted disk.
+    replaced_ids: BTreeSet<NodeId>,
 }
 
 impl MapWitnesses {
@@ -46,7 +48,11 @@ impl MapWitnesses {
         if self.has_quorum() {
             return Ok(());
         }
-        let names = BTreeSet::from_iter(self.silent_nodes.iter().map(|node| node.name.as_str()));
+        let describe_node = |node: &Arc<Node>| match self.replaced_ids.contains(&node.id) {
+            true => format!("{} runs on another data directory", node.name),
+            false => node.name.clone(),
+        };
+        let names = BTreeSet::from_iter(self.silent_nodes.iter().map(describe_node));
         let problem = format!(
             "{} of {} storage nodes do not answer ({}), and only they may know where fragments \
              have moved",
@@ -145,6 +151,7 @@ pub(super) async fn install_witnessed_map(
     let runtime = cluster.get_runtime();
     let (deadline, mut answered_ids, mut commits) =
         (runtime.now() + WITNESS_TIMEOUT, BTreeSet::new(), Progress::default());
+    let mut replaced_ids = BTreeSet::new();
     loop {
         let (mut nodes, map) = (locate_storage_nodes(cluster).await, cluster.get_map());
         let witness_nodes = list_witness_nodes(&map);
@@ -152,8 +159,10 @@ pub(super) async fn install_witnessed_map(
         nodes.retain(|id, _| !answered_ids.contains(id));
         let (answered_nodes, silent_nodes) =
             witness_nodes.into_iter().partition(|node| answered_ids.contains(&node.id));
-        let witnesses = MapWitnesses { answered_nodes, silent_nodes };
-        if witnesses.has_quorum() && witnesses.silent_nodes.iter().all(|node| !node.is_up)
+        let witnesses =
+            MapWitnesses { answered_nodes, silent_nodes, replaced_ids: replaced_ids.clone() };
+        let is_down = |node: &Arc<Node>| !node.is_up || replaced_ids.contains(&node.id);
+        if witnesses.has_quorum() && witnesses.silent_nodes.iter().all(is_down)
             || runtime.now() >= deadline
         {
             return match answered_ids.is_empty() {
@@ -161,14 +170,20 @@ pub(super) async fn install_witnessed_map(
                 false => Ok((commits, witnesses)),
             };
         }
-        let calls = nodes
-            .values()
-            .map(|address| cluster.get_rpc().call(address, &GetWitnessedMap, MAP_TIMEOUT));
-        for (id, answer) in nodes.keys().zip(join_all(calls).await) {
-            if let Ok((witnessed_map, progress)) = answer
+        let calls = nodes.values().map(|address| {
+            let rpc = cluster.get_rpc();
+            try_join(
+                rpc.call(address, &ProbeStorage, MAP_TIMEOUT),
+                rpc.call(address, &GetWitnessedMap, MAP_TIMEOUT),
+            )
+        });
+        for (&expected_id, answer) in nodes.keys().zip(join_all(calls).await) {
+            if let Ok((id, (witnessed_map, progress))) = answer
                 && witnessed_map.replica_plan.founding_id == map.replica_plan.founding_id
             {
-                answered_ids.insert(*id);
+                // A node on an empty disk has only the map that the outdated metadata nodes gave it.
+                answered_ids.insert(id);
+                replaced_ids.extend((id != expected_id).then_some(expected_id));
                 commits.merge(&progress);
                 cluster.install_map(witnessed_map);
             }

@@ -162,6 +162,65 @@ fn rollback_with_one_stale_storage_node_is_refused() {
 }
 
 #[test]
+fn rollback_counts_no_storage_node_on_an_empty_disk_as_a_witness() {
+    let mut options = ClusterOptions::default();
+    options.settings.node_out_timeout = 10 * SECOND;
+    run_scenario_with_options(options, async |fixture| {
+        let Fixture { world, cluster, metadata, storage, .. } = &fixture;
+        fixture.run_only_stale_nodes().await;
+        let unmounted_disks = copy_disks(&storage[1..]);
+        storage[1..].iter().for_each(|node| node.machine.get_disk().wipe());
+        start_nodes(&storage[1..]);
+        world.sleep(3 * SECOND).await;
+        let mut operator = Operator::new(cluster);
+        let options = RecoveryOptions { should_ignore_unreachable: true, ..Default::default() };
+        let result = accept_rollback(&operator.start_process(), options).await;
+
+        restore_disks(&storage[1..], &unmounted_disks);
+        start_nodes(&cluster.get_nodes(NodeKind::Storage));
+        accept_rollback(&operator.start_process(), options).await.unwrap();
+        stripefold_sim::erase_metadata_disks(&metadata[..2]);
+        operator.follow_advice().await;
+        fixture.check_recovery(0..10).await;
+        let error = result.unwrap_err();
+        assert!(error.to_string().contains("7 of 8 storage nodes do not answer"), "{error}");
+    });
+}
+
+/// Nodes that have missed a map have also missed the release of their slots.
+#[test]
+fn rollback_with_a_quorum_of_stale_storage_nodes_keeps_the_files() {
+    let mut options = ClusterOptions::default();
+    options.settings.node_out_timeout = 10 * SECOND;
+    for is_staggered in [false, true] {
+        run_scenario_with_options(options.clone(), async |fixture| {
+            let Fixture { world, cluster, metadata, storage, .. } = &fixture;
+            fixture.writer.machine.kill();
+            metadata[2].machine.kill();
+            for node in &storage[2..] {
+                node.machine.kill();
+                world.sleep(REFUSAL_DURATION * u32::from(is_staggered)).await;
+            }
+            (0..8).for_each(|_| _ = cluster.add_node(NodeKind::Storage));
+            world.sleep(RECOVERY_TIMEOUT).await;
+            kill_nodes(&cluster.get_nodes(NodeKind::Storage));
+            kill_nodes(metadata);
+            metadata[2].start();
+            start_nodes(&storage[2..]);
+            world.sleep(3 * SECOND).await;
+            let mut operator = Operator::new(cluster);
+            let options = RecoveryOptions { should_ignore_unreachable: true, ..Default::default() };
+            accept_rollback(&operator.start_process(), options).await.unwrap();
+
+            start_nodes(&cluster.get_nodes(NodeKind::Storage));
+            stripefold_sim::erase_metadata_disks(&metadata[..2]);
+            operator.follow_advice().await;
+            fixture.check_recovery(0..10).await;
+        });
+    }
+}
+
+#[test]
 fn rollback_without_three_storage_nodes_needs_an_accepted_data_loss() {
     run_scenario(async |fixture| {
         kill_nodes(&fixture.metadata[..2]);

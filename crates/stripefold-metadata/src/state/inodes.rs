@@ -77,6 +77,13 @@ impl Reader<'_> {
     }
 }
 
+/// Each timeline skips inode numbers, in case the clock was set back together with the state. The first
+/// 64 skip those of 203 days, and later ones those of 19 hours, so that the numbers last.
+fn compute_timeline_offset(timeline: u64) -> u64 {
+    let early_count = timeline.min(64);
+    (early_count << 40) + ((timeline - early_count) << 32)
+}
+
 impl Applier<'_> {
     /// Like `/tmp`, the root of a new cluster is writable by every user.
     pub(super) fn create_root(&mut self) {
@@ -89,7 +96,10 @@ impl Applier<'_> {
     pub(super) fn skip_inode_numbers(&mut self) {
         let (number, header) = (self.compute_present_number(), &mut self.state.header);
         // The root directory, which the first configuration creates, has number 1.
-        if header.configuration.shard_count > 0 {
+        // A restore removes the configuration of a shard that its backup lacks.
+        let can_be_cleared =
+            get_timeline(self.index) > 0 && self.state.id != InodeId::ROOT.get_shard();
+        if header.configuration.shard_count > 0 || can_be_cleared {
             header.last_inode_number = header.last_inode_number.max(number);
         }
     }
@@ -100,12 +110,18 @@ impl Applier<'_> {
         /// Allows a shard a mean of 62,500 numbers per second, and lasts for 35 years.
         const NANOSECONDS_PER_NUMBER: i128 = 16_000;
         /// Leaves half of the numbers if a clock is far ahead.
-        const MAX_SKIPPED_NUMBER: i128 = 1 << 46;
-        /// The numbers of 203 days, in case the clock was set back together with the state.
-        const NUMBERS_PER_TIMELINE: i128 = 1 << 40;
-        let number = ((self.time.0 - START_TIME) / NANOSECONDS_PER_NUMBER).max(0)
-            + i128::from(get_timeline(self.index)) * NUMBERS_PER_TIMELINE;
-        number.min(MAX_SKIPPED_NUMBER) as u64
+        const MAX_TIME_OFFSET: i128 = 1 << 46;
+        const MAX_SKIPPED_NUMBER: u64 = 3 << 45;
+        let time_offset =
+            ((self.time.0 - START_TIME) / NANOSECONDS_PER_NUMBER).clamp(0, MAX_TIME_OFFSET);
+        (time_offset as u64 + compute_timeline_offset(get_timeline(self.index)))
+            .min(MAX_SKIPPED_NUMBER)
+    }
+
+    /// How far reservations can run ahead of the time. Half of what a rollback skips.
+    pub(super) fn compute_max_number_lead(&self) -> u64 {
+        let timeline = get_timeline(self.index);
+        (compute_timeline_offset(timeline + 1) - compute_timeline_offset(timeline)) / 2
     }
 
     pub(super) fn allocate_inode_id(&mut self) -> InodeId {

@@ -18,8 +18,6 @@ use super::keys::{Prefix, build_key, parse_key};
 use super::materialization::ImageSource;
 use super::{Applier, Prefetch, Reader};
 
-/// How far reservations can run ahead of the time. Half of what a rollback skips.
-const MAX_NUMBER_LEAD: u64 = 1 << 39;
 const MAX_ABSENT_ITEM_COUNT: usize = 16_384;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -243,7 +241,7 @@ impl Applier<'_> {
     pub(super) fn reserve_image_ids(&mut self, descendant_count: u64) -> Range<u64> {
         let last_number = self.state.header.last_inode_number;
         if descendant_count > MAX_IMAGE_ENTRY_COUNT as u64
-            || last_number > self.compute_present_number() + MAX_NUMBER_LEAD
+            || last_number > self.compute_present_number() + self.compute_max_number_lead()
         {
             return 0..0;
         }

@@ -45,7 +45,7 @@ fn accepted_rollback_skips_the_lost_inode_numbers_although_the_clock_is_set_back
             reply => panic!("{reply:?}"),
         }
     };
-    let ranges = [0, 1, 2].map(reserve_numbers);
+    let ranges = [0, 1, 2, 63, 64, 65, 66, 4000, 4001].map(reserve_numbers);
     assert!(ranges.is_sorted_by(|lost, next| lost.end <= next.start), "{ranges:?}");
 }
 

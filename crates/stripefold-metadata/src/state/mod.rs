@@ -530,6 +530,10 @@ impl<'a> Applier<'a> {
         let previous = std::mem::replace(&mut self.state.header.configuration, configuration);
         if previous.shard_count == 0 && self.state.id == InodeId::ROOT.get_shard() {
             self.create_root();
+            // The shard was recreated after the loss of all its replicas.
+            if self.state.timeline_start > 0 {
+                self.skip_inode_numbers();
+            }
         }
         self.advance_backfill()
     }

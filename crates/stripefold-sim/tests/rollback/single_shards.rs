@@ -236,6 +236,50 @@ fn restore_keeps_a_backup_that_is_older_than_the_intact_shards() {
     });
 }
 
+/// Creates directories, whose ids must not be in `used_ids`, and then restores `file`.
+async fn create_directories_and_restore(
+    fixture: &Fixture,
+    file: &[u8],
+    count: usize,
+    used_ids: &mut BTreeSet<InodeId>,
+) {
+    let mount = fixture.start_mount().await.unwrap();
+    for index in 0..count {
+        let id = mount.make_directory(InodeId::ROOT, format!("new-{index}")).await.unwrap();
+        assert!(used_ids.insert(id), "inode {id} is reused after {} others", used_ids.len());
+    }
+    mount.machine.kill();
+    fixture.restore_backup(file).await.unwrap();
+    fixture.check_clean_repair().await;
+}
+
+#[test]
+fn restore_reuses_no_inode_number_of_a_shard_that_its_backup_lacks() {
+    let mut options = ClusterOptions::default();
+    options.settings.shard_count = Some(2);
+    run_scenario_with_options(options, async |fixture| {
+        let ((_, file), mut used_ids) = (fixture.create_backup().await, BTreeSet::new());
+        fixture.cluster.administer(Administer::SetShardCount(6)).await.unwrap();
+        fixture.world.sleep(REFUSAL_DURATION).await;
+        for _ in 0..3 {
+            create_directories_and_restore(&fixture, &file, 40, &mut used_ids).await;
+        }
+        assert!(used_ids.iter().any(|id| id.get_shard().0 >= 2));
+    });
+}
+
+#[test]
+fn repeated_restores_reuse_no_inode_number() {
+    let mut options = ClusterOptions::default();
+    options.settings.shard_count = Some(2);
+    run_scenario_with_options(options, async |fixture| {
+        let ((_, file), mut used_ids) = (fixture.create_backup().await, BTreeSet::new());
+        for _ in 0..40 {
+            create_directories_and_restore(&fixture, &file, 1, &mut used_ids).await;
+        }
+    });
+}
+
 #[test]
 fn restricted_mount_is_served_after_a_rollback_has_lost_the_capability_key() {
     run_on_six_nodes(1000, async |fixture| {

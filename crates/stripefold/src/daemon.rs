@@ -12,6 +12,7 @@ use tokio::signal::unix::{SignalKind, signal};
 use tracing_subscriber::EnvFilter;
 
 use crate::log_filter::parse_log_filter;
+use crate::log_output::{LogOutput, wait_until_writable};
 use crate::monitoring::serve_metrics;
 
 /// Printed on standard output when the process serves requests.
@@ -19,6 +20,7 @@ pub const READY_MESSAGE: &str = "ready";
 const MAX_DEFAULT_THREAD_COUNT: usize = 8;
 const MAX_BLOCKING_THREAD_COUNT: usize = 64;
 const MAX_BUSY_POLL_DURATION: Duration = Duration::from_millis(10);
+const PANIC_MESSAGE_TIMEOUT: Duration = Duration::from_secs(1);
 
 #[derive(Clone, Copy, clap::ValueEnum)]
 enum LogFormat {
@@ -103,7 +105,8 @@ impl DaemonOptions {
 
     fn install_logger(&self) {
         let filter = EnvFilter::new(&self.log_level);
-        let logger = tracing_subscriber::fmt().with_env_filter(filter).with_writer(std::io::stderr);
+        let output = std::sync::Mutex::new(LogOutput::new(std::io::stderr()));
+        let logger = tracing_subscriber::fmt().with_env_filter(filter).with_writer(output);
         // The report of a failed write would go to the same descriptor, and panic.
         let logger = logger.log_internal_errors(false);
         match self.log_format {
@@ -113,7 +116,9 @@ impl DaemonOptions {
         // Also where panics unwind, a process must not continue without one of its tasks.
         let print_panic = std::panic::take_hook();
         std::panic::set_hook(Box::new(move |panic| {
-            print_panic(panic);
+            if wait_until_writable(std::io::stderr(), PANIC_MESSAGE_TIMEOUT) {
+                print_panic(panic);
+            }
             std::process::abort();
         }));
     }

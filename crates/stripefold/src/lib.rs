@@ -30,6 +30,7 @@ mod import;
 mod init;
 mod interrupt;
 mod log_filter;
+mod log_output;
 mod mount;
 mod mount_helper;
 mod mount_restart;

@@ -20,6 +20,7 @@ pub fn list_event_counters(role: &str) -> &'static [&'static str] {
     match role {
         "metadata" => &[
             "stripefold_controller_identity_replacements_total",
+            "stripefold_dropped_log_lines_total",
             "stripefold_metadata_file_lease_waits_total",
             "stripefold_metadata_materialized_records_total",
             "stripefold_metadata_pack_failures_total",
@@ -36,6 +37,7 @@ pub fn list_event_counters(role: &str) -> &'static [&'static str] {
             "stripefold_rpc_server_rejected_connections_total",
         ],
         "storage" => &[
+            "stripefold_dropped_log_lines_total",
             "stripefold_rpc_server_refused_requests_total",
             "stripefold_rpc_server_rejected_connections_total",
             "stripefold_storage_compacted_segments_total",
@@ -43,6 +45,7 @@ pub fn list_event_counters(role: &str) -> &'static [&'static str] {
             "stripefold_storage_scrubbed_bytes_total",
         ],
         "mount" => &[
+            "stripefold_dropped_log_lines_total",
             "stripefold_client_damaged_fragments_total",
             "stripefold_client_decoded_reads_total",
             "stripefold_client_deferred_creates_total",

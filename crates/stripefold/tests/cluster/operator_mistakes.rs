@@ -62,6 +62,30 @@ fn full_log_disk_ends_no_node() {
 }
 
 #[test]
+fn stalled_log_reader_blocks_no_node() {
+    let cluster = start_small_cluster();
+    for name in ["metadata-0", "storage-0"] {
+        let mut command =
+            create_node_command(&cluster, name, &cluster.get_process(name).data_directory);
+        cluster.kill_process(name);
+        let (_log_reader, mut log_writer) = std::io::pipe().unwrap();
+        rustix::io::ioctl_fionbio(&log_writer, true).unwrap();
+        while log_writer.write(&[b'\n'; 4096]).is_ok() {}
+        rustix::io::ioctl_fionbio(&log_writer, false).unwrap();
+        command.env("STRIPEFOLD_LOG", "info").stderr(log_writer).stdout(Stdio::piped());
+        let mut child = command.spawn().unwrap();
+        let output = BufReader::new(child.stdout.take().unwrap());
+        let (sender, receiver) = std::sync::mpsc::channel();
+        std::thread::spawn(move || sender.send(output.lines().next().map(Result::unwrap)));
+        let first_line = receiver.recv_timeout(std::time::Duration::from_secs(60));
+        child.kill().unwrap();
+        child.wait().unwrap();
+        assert_eq!(first_line, Ok(Some("ready".into())));
+        cluster.start_process(name);
+    }
+}
+
+#[test]
 fn relative_subtree_outside_a_recognized_mount_is_refused() {
     let cluster = TestCluster::configure().with_mounts(1).with_storage_nodes(3).start();
     let (directory, output) =

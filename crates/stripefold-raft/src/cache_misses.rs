@@ -88,6 +88,7 @@ impl CacheMisses {
     /// Blocks until the recorded reads are in memory, and forgets them. The repeated read reports
     /// any error.
     pub(crate) fn load(&mut self, store: &StateStore) {
+        let _read = store.watchdog.start_read();
         self.may_start_reads = true;
         let mut keys = self.keys.take();
         for _ in 0..MAX_LOAD_PASS_COUNT {

@@ -143,6 +143,11 @@ impl RaftHost {
         self.0.node.lifecycle.wait_until_stopped().await
     }
 
+    /// True while a write of the log, also to a full disk, or a read of the store does not return.
+    pub fn is_disk_hung(&self) -> bool {
+        self.0.node.store.watchdog.is_disk_hung()
+    }
+
     pub async fn measure_space(&self) -> Result<HostSpace> {
         self.0.node.measure_space().await
     }
@@ -226,6 +231,7 @@ async fn recover_node(
         runtime: runtime.clone(),
         lifecycle: lifecycle.clone(),
         recent_misses: Default::default(),
+        watchdog: Default::default(),
         is_version_4_active: Default::default(),
     });
     let checkpoints = store.load_checkpoints()?;

@@ -10,6 +10,7 @@ mod change_feed;
 mod checkpoint;
 mod checksum_backfill;
 mod comparison;
+mod disk_watchdog;
 #[cfg(test)]
 mod election_tests;
 mod empty_ranges;

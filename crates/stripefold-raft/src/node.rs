@@ -196,6 +196,8 @@ impl Node {
             deadline = self.timing.get_next_tick(now);
             if std::mem::replace(&mut period_end, deadline) < deadline {
                 self.rpc.get_congestion().end_period(self.measure_queue_delay(now));
+                let write_start = self.log_queue.get_write_start();
+                self.store.watchdog.advance_tick(self.timing.heartbeat_interval, write_start);
             }
             for group in self.list_groups() {
                 let campaign_time =

@@ -22,6 +22,7 @@ use stripefold_protocol::{Error, RaftGroupId, Result, decode, encode};
 
 use crate::GroupMembers;
 use crate::cache_misses::RecentMisses;
+use crate::disk_watchdog::DiskWatchdog;
 use crate::entry::EntryId;
 use crate::lifecycle::Lifecycle;
 use crate::packed_pairs::PackedPairs;
@@ -80,6 +81,7 @@ pub(crate) struct StateStore {
     pub runtime: Runtime,
     pub lifecycle: Arc<Lifecycle>,
     pub recent_misses: RecentMisses,
+    pub watchdog: DiskWatchdog,
     /// Earlier programs cannot read a value with a trailer.
     pub is_version_4_active: AtomicBool,
 }
@@ -143,6 +145,7 @@ impl StateStore {
     }
 
     pub fn get(&self, prefixed_key: &[u8]) -> Result<Option<Bytes>> {
+        let _read = self.watchdog.start_read();
         let stored = self.access_store(prefixed_key, |store| store.get(prefixed_key));
         self.remove_trailer(prefixed_key, self.convert_result(stored)?)
     }
@@ -168,6 +171,7 @@ impl StateStore {
         visitor: CheckedVisitor<'_>,
     ) -> Result<()> {
         let range = key_space.add_prefix(start)..key_space.add_prefix(end);
+        let _read = self.watchdog.start_read();
         self.access_key_space(key_space, |store| self.scan_range(store, key_space, range, visitor))
     }
 

@@ -140,7 +140,11 @@ impl<S: StateMachine> Incarnation<S> {
         });
         let incarnation = self.clone();
         router.route(move |_, _: ProbeMetadata| {
-            std::future::ready(Ok((incarnation.node_id, incarnation.build_reports())))
+            std::future::ready(match incarnation.host.is_disk_hung() {
+                // An answer would count as a heartbeat.
+                true => Err(Error::Busy),
+                false => Ok((incarnation.node_id, incarnation.build_reports())),
+            })
         });
         let incarnation = self.clone();
         router.route(move |_, request: ExchangeProgress| {
@@ -270,6 +274,7 @@ impl<S: StateMachine> Incarnation<S> {
             space: None,
         };
         loop {
+            self.wait_for_working_disk().await;
             heartbeat.process = cluster.describe_process(&self.member.config);
             heartbeat.led_groups = self.build_reports();
             heartbeat.space = self.host.measure_space().await.ok();
@@ -295,6 +300,17 @@ impl<S: StateMachine> Incarnation<S> {
                 }
             };
             runtime.run_until(deadline, wait_for_change).await.ok();
+        }
+    }
+
+    /// Without heartbeats, the controller treats this node like a dead one, and moves its replicas.
+    async fn wait_for_working_disk(&self) {
+        if self.host.is_disk_hung() {
+            tracing::error!("the disk hangs or is full; the node is down until it works again");
+            while self.host.is_disk_hung() {
+                self.member.platform.runtime.sleep(MIN_HEARTBEAT_INTERVAL).await;
+            }
+            tracing::info!("the disk works again");
         }
     }
 

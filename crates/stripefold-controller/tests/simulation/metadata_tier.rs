@@ -85,6 +85,49 @@ fn a_second_failure_of_a_node_during_its_replacement_stops_no_group() {
     }
 }
 
+/// The requests for the status probe the node, which must not keep it up.
+#[test]
+fn a_node_with_a_hung_disk_is_replaced_and_joins_again_when_the_disk_works() {
+    run_scenario(4, 6, async |cluster| {
+        cluster.wait_until_settled(30 * SECOND).await;
+        let hung_node = cluster.world.choose_item(&cluster.metadata);
+        let id = cluster.find_id(hung_node).await;
+        hung_node.get_disk().stall_syncs(120 * SECOND);
+        cluster.check_and_raise_shards(0).await;
+        let is_replaced = |status: &ClusterStatus| {
+            status.health == Health::Ok && count_assignments(status, id) == 0
+        };
+        cluster.wait_for_status(NODE_OUT_TIMEOUT + 40 * SECOND, is_replaced).await;
+
+        let mut nodes = cluster.metadata.iter();
+        nodes.find(|other| other.get_name() != hung_node.get_name()).unwrap().kill();
+        cluster.check_and_raise_shards(1).await;
+        let has_joined = |status: &ClusterStatus| {
+            status.health == Health::Ok && count_assignments(status, id) > 0
+        };
+        cluster.wait_for_status(150 * SECOND, has_joined).await;
+        cluster.check_and_raise_shards(2).await;
+    });
+}
+
+#[test]
+fn hung_disks_of_all_nodes_replace_no_node() {
+    run_scenario(3, 6, async |cluster| {
+        cluster.check_and_raise_shards(0).await;
+        let get_versions = || {
+            let map = cluster.admin.get_map();
+            let nodes = map.nodes.values().filter(|node| node.kind == NodeKind::Metadata);
+            Vec::from_iter(nodes.map(|node| node.version))
+        };
+        let expected_versions = get_versions();
+        cluster.metadata.iter().for_each(|node| node.get_disk().stall_syncs(60 * SECOND));
+        cluster.storage[0].machine.kill();
+        cluster.world.sleep(70 * SECOND).await;
+        cluster.check_and_raise_shards(1).await;
+        assert_eq!(get_versions(), expected_versions);
+    });
+}
+
 #[test]
 fn corrupt_identity_and_map_files_keep_the_identity() {
     run_scenario(3, 6, async |cluster| {

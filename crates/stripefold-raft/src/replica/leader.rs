@@ -20,8 +20,8 @@ use crate::entry::{EntryId, Payload, get_entry_size};
 use crate::node::Node;
 
 const MAX_PENDING_READ_COUNT: usize = 1 << 16;
-/// A leader hands over to a follower when a log write or a full log window lasts this many election
-/// timeouts.
+/// A leader hands over to a follower when a log write, a read of the store or a full log window lasts
+/// this many election timeouts.
 const STALLED_LOG_FACTOR: u32 = 10;
 
 /// Receives the outcome of a proposal.
@@ -60,6 +60,7 @@ pub(super) struct LeaderState {
     lease_end: Instant,
     /// Set for the rest of the term: a delayed `TimeoutNow` could override the lease at any time.
     transfer_deadline: Option<Instant>,
+    start_time: Instant,
     /// The quorum is not checked before then.
     grace_end: Instant,
     proposals: VecDeque<Proposal>,
@@ -100,6 +101,7 @@ impl Replica {
             self.leader = Some(LeaderState {
                 term,
                 first_index: self.raft.raft_log.last_index(),
+                start_time: node.runtime.now(),
                 grace_end: node.runtime.now() + self.election.get_timeout(node, node.runtime.now()),
                 ..Default::default()
             });
@@ -304,26 +306,32 @@ impl Replica {
         if now < leader.grace_end {
             return;
         }
+        let max_stall_duration = node.timing.election_timeout * STALLED_LOG_FACTOR;
+        // The successor's reads can hang too, so each leader waits for the whole duration.
+        let read_stall_duration =
+            node.store.watchdog.get_read_stall_duration().min(now - leader.start_time);
+        let write_stall_starts =
+            [node.log_queue.get_write_start(), node.log_window.get_stall_start()];
         if last_contact.is_none_or(|time| now - time > timeout) {
             self.election.record_contact_loss(now);
             self.step_down(node, self.raft.term, "no quorum");
         } else if leader.transfer_deadline.is_some_and(|deadline| now >= deadline) {
             self.step_down(node, self.raft.term, "leadership transfer timed out");
-        } else if let Some(start) = node
-            .log_queue
-            .get_write_start()
-            .into_iter()
-            .chain(node.log_window.get_stall_start())
-            .min()
-            && now - start > node.timing.election_timeout * STALLED_LOG_FACTOR
+        } else if read_stall_duration > max_stall_duration
+            || write_stall_starts
+                .into_iter()
+                .flatten()
+                .any(|start| now - start > max_stall_duration)
         {
             let last_index = Some(self.raft.raft_log.last_index());
             let has_whole_log = |id: &&NodeId| {
                 self.get_follower_status(node, **id).map(|status| status.matched_index)
                     == last_index
             };
-            if let Some(&target) = self.members.voters.iter().find(has_whole_log) {
-                let _ = self.transfer_leadership(node, target);
+            // A fixed choice could alternate between two nodes whose reads hang.
+            let targets = Vec::from_iter(self.members.voters.iter().filter(has_whole_log).copied());
+            if let Some(index) = (node.runtime.generate_u64() as usize).checked_rem(targets.len()) {
+                let _ = self.transfer_leadership(node, targets[index]);
             }
         }
     }

@@ -5,6 +5,8 @@
 //! only after some milliseconds, so the following invalidations use the pool.
 
 use std::cell::RefCell;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
@@ -13,6 +15,11 @@ use stripefold_platform::Runtime;
 const STALL_DURATION: Duration = Duration::from_millis(2);
 /// The number of notifications after a stall that use the pool.
 const STALL_PENALTY: u32 = 1024;
+/// Half of the pool's threads.
+const MAX_POOLED_COUNT: usize = 32;
+
+/// The notifications that are running or queued in the pool.
+static POOLED_COUNT: AtomicUsize = AtomicUsize::new(0);
 
 pub type NotificationJob = Box<dyn FnOnce() + Send>;
 
@@ -25,8 +32,28 @@ thread_local! {
 pub fn schedule_notification(runtime: &Runtime, notification: NotificationJob) {
     COLLECTED.with_borrow_mut(|collected| match collected {
         Some(notifications) => notifications.push(notification),
-        None => runtime.spawn_blocking(notification),
+        None => spawn_notification(runtime, notification),
     });
+}
+
+pub fn queue_notification(runtime: &Runtime, notification: NotificationJob) {
+    POOLED_COUNT.fetch_add(1, Relaxed);
+    runtime.spawn_blocking(Box::new(move || {
+        notification();
+        POOLED_COUNT.fetch_sub(1, Relaxed);
+    }));
+}
+
+/// Does not queue `notification` behind others, which can wait for the page of a READ that waits for it.
+fn spawn_notification(runtime: &Runtime, notification: NotificationJob) {
+    if POOLED_COUNT.load(Relaxed) < MAX_POOLED_COUNT {
+        return queue_notification(runtime, notification);
+    }
+    let notification = Arc::new(Mutex::new(Some(notification)));
+    let send = move || notification.lock().take().map_or((), |notification| notification());
+    if std::thread::Builder::new().name("fuse-notifier".to_owned()).spawn(send.clone()).is_err() {
+        queue_notification(runtime, Box::new(send));
+    }
 }
 
 /// The remaining penalty. It is locked during a notification, so that at most one reader blocks.
@@ -55,7 +82,7 @@ impl InlineNotifications {
                 }
                 penalty => {
                     penalty.into_iter().for_each(|penalty| *penalty -= 1);
-                    runtime.spawn_blocking(notification);
+                    spawn_notification(runtime, notification);
                 }
             }
         }
@@ -70,6 +97,21 @@ mod tests {
     use std::thread;
 
     use super::*;
+
+    #[test]
+    fn blocked_notifications_do_not_delay_a_later_one() {
+        let mut builder = tokio::runtime::Builder::new_multi_thread();
+        let tokio =
+            builder.max_blocking_threads(2 * MAX_POOLED_COUNT).enable_all().build().unwrap();
+        let (runtime, page_lock) =
+            (Runtime::from_tokio(tokio.handle().clone()), Arc::new(Mutex::new(())));
+        let (_guard, (sender, receiver)) = (page_lock.lock(), mpsc::channel());
+        for page_lock in std::iter::repeat_n(page_lock.clone(), 3 * MAX_POOLED_COUNT) {
+            schedule_notification(&runtime, Box::new(move || drop(page_lock.lock())));
+        }
+        schedule_notification(&runtime, Box::new(move || _ = sender.send(())));
+        receiver.recv_timeout(Duration::from_secs(60)).unwrap();
+    }
 
     #[test]
     fn pool_is_used_after_a_stall_and_without_a_replacement_thread() {

@@ -23,7 +23,7 @@ use stripefold_platform::{BoxFuture, Instant, Runtime};
 use crate::adapter::Adapter;
 use crate::filesystem::RequestHandler;
 use crate::helper_threads::run_helper;
-use crate::inline_notifications::schedule_notification;
+use crate::inline_notifications::{queue_notification, schedule_notification};
 use crate::kernel::{Device, Host, Notification, NotificationCallback};
 use crate::readers::Readers;
 use crate::request_barrier::RequestBarrier;
@@ -134,7 +134,7 @@ impl Device for LinuxDevice {
             runtime.run_woken_tasks(|| callback(result));
         });
         match has_names {
-            true => self.runtime.spawn_blocking(job),
+            true => queue_notification(&self.runtime, job),
             false => schedule_notification(&self.runtime, job),
         }
     }

@@ -6,4 +6,7 @@ failed with `EIO`, in 2 of 2 runs. A descriptor opened after the upgrade works. 
 
 **Cause.** The handed-over handle has `is_direct = false`, so [the fix of that stall](append-stalled-beside-idle-descriptor.md) does not apply.
 
-**Open.** No fix was tried, and there is no test.
+**Fix.** The first direct append through a handle marks it as direct. If that append itself waits for a READ, the size is
+[lowered after 1.5 s](page-fault-fails-beside-extending-write.md). The longest call of the script then took 0.24 s.
+
+**Test.** `appender_from_a_state_without_direct_handles_does_not_wait_for_a_read`.

@@ -10,7 +10,7 @@ raises the kernel's size again from its outdated offset, so later reads got ther
 Otherwise a GETATTR lowers the size, and the READ waits 1.5 s for that. The script then failed in 0 of 84 rounds.
 
 **What remains.** In those cases and after that timeout, a read can return the present bytes followed by truncated ones. During an extending
-cached write the kernel takes no smaller size, so the alternatives are padding or an error. Direct I/O for `O_RDWR` would end it.
+cached write the kernel takes no smaller size, so the alternatives are padding or an error. Direct I/O for `O_RDWR` would end it, but [loses data](page-fault-fails-beside-extending-write.md).
 
 **Cost.** An extending cached write beside a direct descriptor waits 1.5 s in such a cycle, instead of 100 ms.
 

@@ -7,4 +7,9 @@ After a completed `chmod` by a process that is still running, and another mount'
 
 **Cause.** The GETATTR of the permission check holds the inode lock, so the `LockInode` helper times out.
 
-**Open.** No fix was tried, and there is no test.
+**Fix.** The GETATTR of a call that sets or removes an extended attribute leaves the size alone, and the kernel is made to ignore its reply.
+The call then took 0.01 s.
+
+**What remains.** A hidden caller and `setxattrat` still wait.
+
+**Test.** `setxattr_does_not_wait_for_its_own_inode_lock_after_an_earlier_chmod`.

@@ -14,10 +14,10 @@ earlier. A truncation fetches the extents for that, and so does a `read` of a fi
 `read`, and another thread could have read the zeros.
 
 **What remains.** A READ of one page still waits if the client never had the extents of that version, typically when it stems from an own write.
-The finder's script with `write`, `cat` and a remote `O_TRUNC` still stalled with this fix.
+The finder's script with `write`, `cat` and a remote `O_TRUNC` still stalled with this fix. A [later one](page-fault-fails-beside-extending-write.md) keeps more extents.
 
 **Cost.** Each such cycle takes 100 ms. The truncation of a file with readers and such a `read` after a commit take one more query if its extents do not fit into the inode.
 
 **Tests.** `truncation_does_not_wait_for_a_read_that_another_mount_has_made_short` in the kernel model,
 `truncation_does_not_wait_for_a_page_fault_that_another_mount_has_made_short`, and for what remains
-`known_issue_write_does_not_wait_for_a_read_that_another_mount_has_made_short`.
+`known_issue_write_at_the_end_does_not_wait_for_a_first_read_that_another_mount_has_made_short`.

@@ -84,6 +84,10 @@ impl Adapter {
                 self.client.record_access(reply.handle)?;
             }
             self.client.record_reader_thread(inode, caller.thread_id);
+            // No request precedes the READ of a page fault, which a cached write can wait for.
+            if flags.0 & (libc::O_ACCMODE | libc::O_APPEND) == libc::O_RDWR {
+                Box::pin(self.client.keep_current_version(inode)).await;
+            }
             drop(self.raise_size(inode).await);
         }
         // The reply to a CREATE sets the size itself.

@@ -92,7 +92,10 @@ struct Lowering {
     unlocked_sizes: Vec<u64>,
     /// That of the last READ that has failed because the size could not be lowered.
     refused_offset: Option<u64>,
+    has_direct_appends: bool,
     can_use_getattr: bool,
+    /// A helper has read a size that is too large, so `max_size` is not merely outdated.
+    is_required: bool,
     /// The helpers whose GETATTR can still be lowering the size.
     getattr_threads: Vec<u32>,
 }
@@ -338,7 +341,7 @@ impl Adapter {
         size: u64,
     ) -> bool {
         let stalled_loads = self.access_size(inode, |kernel| kernel.lowering.stalled_loads.clone());
-        if stalled_loads.strong_count() == 0 || !self.client.can_have_direct_writes(inode) {
+        if stalled_loads.strong_count() == 0 {
             return false;
         }
         self.access_size(inode, |kernel| kernel.lowering.unlocked_sizes.push(size));
@@ -395,6 +398,19 @@ impl Adapter {
         self.client.get_runtime().spawn(async move { drop(adapter.lower_size(inode).await) });
     }
 
+    /// A truncation leaves `max_size` too large until a helper reads the size. This waits for that, but not
+    /// for a smaller size, which can depend on the caller's READ.
+    pub async fn refresh_max_size(self: &Arc<Self>, inode: InodeId) {
+        while (self.has_shrunk(inode) || self.is_lowering_size(inode))
+            && !self.access_size(inode, |kernel| kernel.lowering.is_required)
+        {
+            if !self.is_lowering_size(inode) {
+                self.start_lowering_size(inode);
+            }
+            self.client.get_runtime().sleep(MIN_RETRY_DELAY.get_value()).await;
+        }
+    }
+
     /// A READ of pages. It is short only if the kernel's size ends there too.
     pub async fn load_pages(
         self: &Arc<Self>,
@@ -403,14 +419,15 @@ impl Adapter {
         offset: u64,
         length: usize,
     ) -> Result<Bytes> {
-        let mut can_raise_size = self.client.is_mappable(inode) && !self.can_size_fall(inode);
+        let mut can_raise_size = self.client.is_mappable(inode);
         for _ in 0..MAX_LOAD_ATTEMPTS {
             let data = self.client.load_pages(thread_id, handle, offset, length).await?;
             let pages = offset..offset + length as u64;
-            if std::mem::take(&mut can_raise_size)
+            if can_raise_size
                 && let Some(growth) = self.client.find_growth(inode)
                 && pages.contains(&growth.start)
             {
+                can_raise_size = false;
                 Box::pin(self.raise_size_during_load(inode, pages.end, growth.end)).await;
                 continue;
             }
@@ -438,17 +455,20 @@ impl Adapter {
         length: usize,
     ) -> Result<Bytes> {
         let (start, mut stalled_load) = (self.client.get_runtime().now(), None);
-        // A direct append raises the size again, so even a read after the truncation would get its old bytes.
-        let has_only_cached_writes =
-            self.client.can_have_cached_writes(inode) && !self.client.can_have_direct_writes(inode);
+        let has_cached_writes = self.client.can_have_cached_writes(inode);
+        let has_direct_writes = self.client.can_have_direct_writes(inode);
         loop {
             self.client.get_runtime().sleep(BLOCKED_LOAD_TIMEOUT).await;
             let (range, size) = (offset..offset + length as u64, self.get_max_size(inode));
-            let needs_outdated_pages = has_only_cached_writes
+            let has_timed_out = self.client.get_runtime().now() - start >= STALLED_LOAD_TIMEOUT;
+            let needs_outdated_pages = has_cached_writes && !has_direct_writes
                 || self.find_size_reply(inode).is_some()
-                || self.client.get_runtime().now() - start >= STALLED_LOAD_TIMEOUT;
-            if needs_outdated_pages
-                && let Some(data) = self.client.load_outdated_pages(handle, range, size).await
+                || has_timed_out;
+            // A direct append raises the size again, so even a read after the truncation would get its old bytes.
+            let has_appends = self.access_size(inode, |kernel| kernel.lowering.has_direct_appends);
+            if (needs_outdated_pages || has_cached_writes && !has_appends)
+                && let Some(data) =
+                    self.client.load_outdated_pages(handle, range, size, needs_outdated_pages).await
             {
                 return Ok(data);
             }
@@ -459,11 +479,13 @@ impl Adapter {
             if length > rustix::param::page_size() && self.access_size(inode, is_new) {
                 return Err(Errno::WouldBlock.into());
             }
-            stalled_load.get_or_insert_with(|| {
-                self.access_size(inode, |kernel| {
-                    upgrade_or_create(&mut kernel.lowering.stalled_loads)
-                })
-            });
+            if has_direct_writes || has_timed_out {
+                stalled_load.get_or_insert_with(|| {
+                    self.access_size(inode, |kernel| {
+                        upgrade_or_create(&mut kernel.lowering.stalled_loads)
+                    })
+                });
+            }
         }
     }
 
@@ -476,6 +498,13 @@ impl Adapter {
         drop_pages: impl Fn() -> F,
     ) -> Result<()> {
         let (inode, runtime) = (request.inode, self.client.get_runtime());
+        if request.is_direct() {
+            self.access_size(inode, |kernel| kernel.lowering.has_direct_appends = true);
+            // Releases up to 0.3.0 do not hand over which handles are direct. `fcntl` can clear `O_DIRECT`.
+            if request.open_flags.0 & (libc::O_ACCMODE | libc::O_DIRECT) == libc::O_RDWR {
+                self.client.record_direct_handle(request.handle)?;
+            }
+        }
         let replace_pending_reply = |timeout| {
             let pending = (end, runtime.now() + timeout);
             self.access_size(inode, |kernel| kernel.pending_reply.replace(pending))
@@ -525,9 +554,9 @@ impl Adapter {
             |action| self.coherence.start_file_action(inode.into(), action).map(can_repeat);
         let mut setattr_call = None::<Shared<BoxFuture<'static, bool>>>;
         let start = runtime.now();
-        scopeguard::defer!(
-            self.access_size(inode, |kernel| kernel.lowering.can_use_getattr = false)
-        );
+        scopeguard::defer!(self.access_size(inode, |kernel| {
+            (kernel.lowering.can_use_getattr, kernel.lowering.is_required) = (false, false)
+        }));
         while self.is_kernel_size_larger(inode).await {
             // Writes can overtake each GETATTR, but no SETATTR, which takes the inode lock. While that
             // waits for the lock, the writes do too.
@@ -538,6 +567,7 @@ impl Adapter {
                 !self.client.can_have_cached_writes(inode) || previous_result == Some(Some(false));
             let should_send_getattr = self.access_size(inode, |kernel| {
                 let lowering = &mut kernel.lowering;
+                lowering.is_required = true;
                 lowering.can_use_getattr = is_required
                     || lowering.lock_holder.strong_count() > 0
                     || !should_set_times

@@ -15,11 +15,10 @@ use stripefold_protocol::timing::Tunable;
 use stripefold_protocol::{InodeId, Result};
 
 use crate::adapter::Adapter;
-use crate::remote_writes::BLOCKING_COMMIT_TIMEOUT;
 
 const MIN_POLL_INTERVAL: Tunable = Tunable::from_millis(1);
-/// Notifications that wait for the READ's page can fill the thread pool.
-const GROWTH_TIMEOUT: Duration = Duration::from_secs(2);
+/// A caller whose reply changes the size waits for the READ's page.
+const SIZE_REPLY_TIMEOUT: Duration = Duration::from_millis(250);
 
 impl Adapter {
     /// Call during a READ that ends at `pages_end` and includes the padded page. Load its bytes afterwards.
@@ -34,21 +33,30 @@ impl Adapter {
         runtime.spawn(async move {
             drop(adapter.send_growth_during_load(inode, pages_end, size, &mut Some(sender)).await)
         });
-        drop(runtime.run_with_timeout(GROWTH_TIMEOUT, receiver).await);
+        let timeout = self.client.get_cluster().get_settings().request_timeout;
+        drop(runtime.run_with_timeout(timeout, receiver).await);
     }
 
     /// The READ continues when `sender` is dropped.
     async fn send_growth_during_load(
-        &self,
+        self: &Arc<Self>,
         inode: InodeId,
         pages_end: u64,
         size: u64,
         sender: &mut Option<oneshot::Sender<Infallible>>,
     ) -> Result<bool> {
+        let runtime = self.client.get_runtime();
+        let wait_for_reply =
+            || runtime.run_with_timeout(SIZE_REPLY_TIMEOUT, self.wait_for_size_reply(inode));
+        if self.can_size_fall(inode) {
+            wait_for_reply().await?;
+            self.refresh_max_size(inode).await;
+            if self.can_size_fall(inode) {
+                return Ok(false);
+            }
+        }
         let load_count = self.drop_padding(inode, pages_end..u64::MAX).await?;
-        // A caller whose reply changes the size waits for the READ's page.
-        let confirmation = self.wait_for_size_reply(inode);
-        self.client.get_runtime().run_with_timeout(BLOCKING_COMMIT_TIMEOUT, confirmation).await?;
+        wait_for_reply().await?;
         let raise = |size| async move {
             if self.can_size_fall(inode)
                 || self.find_size_reply(inode).is_some_and(|reply| reply.min_size < size)

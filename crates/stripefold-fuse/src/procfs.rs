@@ -338,6 +338,15 @@ impl Registers {
         }
     }
 
+    /// Such a call checks its permission under the inode lock.
+    pub fn is_xattr_change(&self) -> bool {
+        matches!(self.number, libc::SYS_setxattr | libc::SYS_lsetxattr | libc::SYS_fsetxattr)
+            || matches!(
+                self.number,
+                libc::SYS_removexattr | libc::SYS_lremovexattr | libc::SYS_fremovexattr
+            )
+    }
+
     /// The `RWF_*` flags of a write.
     pub fn get_write_flags(&self) -> i32 {
         if self.number == libc::SYS_pwritev2 { self.arguments[5] as i32 } else { 0 }

@@ -17,7 +17,7 @@ const POLL_INTERVAL: Tunable = Tunable::from_millis(500);
 const MAX_CONCURRENT_POLLS: usize = 16;
 /// A commit that keeps the kernel from dropping pages can be waiting for another mount that
 /// is in the same state. So a revocation does not wait for a longer one.
-pub const BLOCKING_COMMIT_TIMEOUT: Duration = Duration::from_millis(50);
+const BLOCKING_COMMIT_TIMEOUT: Duration = Duration::from_millis(50);
 
 impl Adapter {
     /// A GETATTR with a handle, which precedes each `read` unless a lease covers the attributes.
@@ -155,7 +155,8 @@ impl Adapter {
         }
         let is_lowering = self.is_lowering_size(inode.id);
         // A READ that waits for this helper can hold the pages that the announcement drops.
-        let is_awaited = is_lowering && self.coherence.is_helper(caller.thread_id);
+        let is_awaited = is_lowering && self.coherence.is_helper(caller.thread_id)
+            || self.is_blocking_growth(caller, inode.id).await;
         if !is_awaited {
             self.announce_growth(inode.id).await;
         }
@@ -168,6 +169,15 @@ impl Adapter {
         if self.can_zero_write(caller, inode) || should_be_ignored {
             drop(self.invalidator.drop_attributes(inode.id));
         }
+    }
+
+    /// True if [`Self::announce_growth`] can wait for the inode lock that `caller` holds.
+    async fn is_blocking_growth(&self, caller: Caller, inode: InodeId) -> bool {
+        let find_call =
+            || self.processes.find_system_call(self.client.get_runtime(), caller.thread_id);
+        self.find_size_reply(inode).is_some()
+            && self.client.has_grown(inode)
+            && find_call().await.is_some_and(|call| call.is_xattr_change())
     }
 
     /// Keeps readers from seeing the zeros with which the kernel has padded the former last page.

@@ -160,6 +160,9 @@ impl Client {
 
     fn restore_handle(&self, saved: SavedHandle) {
         let file = self.0.files.restore_file(saved.file);
+        if saved.is_mappable {
+            file.keep_outdated_versions();
+        }
         let attributes = file.get_overlaid_inode().0;
         let inode =
             self.0.open_inodes.add_handle(&attributes, saved.padding_start, &self.0.metadata);

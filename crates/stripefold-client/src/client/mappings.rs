@@ -277,8 +277,8 @@ impl Client {
     pub fn record_direct_handle(&self, handle: FileHandle) -> Result<()> {
         let open = self.0.file_handles.get(handle.0)?;
         let mut handles = open.inode.mappings.direct_handles.lock();
-        handles.retain(|other| self.0.file_handles.get(other.0).is_ok());
-        handles.push(handle);
+        handles.retain(|other| *other != handle && self.0.file_handles.get(other.0).is_ok());
+        handles.extend(open.is_mappable.load(SeqCst).then_some(handle));
         Ok(())
     }
 
@@ -322,6 +322,7 @@ impl Client {
         let range = offset..offset.saturating_add(length as u64);
         handle.inode.mappings.begin_load(thread_id, range.clone());
         if handle.inode.mappings.is_mappable() {
+            handle.file.record_page_load();
             // Without the lease, the write-back is still merged with the commits of other clients.
             drop(Box::pin(self.lease_mapped_pages(handle.inode.id)).await);
         }
@@ -338,11 +339,13 @@ impl Client {
 
     /// Like [`Self::load_pages`], but continues up to `kernel_size` with the bytes from before the file
     /// shrank. An earlier load and the own writes since would have given the kernel the same pages.
+    /// Without `can_mix_versions`, the present bytes must be a prefix of the earlier ones.
     pub async fn load_outdated_pages(
         &self,
         handle: FileHandle,
         range: Range<u64>,
         kernel_size: u64,
+        can_mix_versions: bool,
     ) -> Option<Bytes> {
         let handle = self.get_handle(handle).ok()?;
         let (data_version, outdated) =
@@ -350,6 +353,9 @@ impl Client {
         loop {
             let read = handle.file.read(range.start, (range.end - range.start) as usize);
             let current = read.await.ok()?;
+            if !can_mix_versions && !outdated.starts_with(&current) {
+                return None;
+            }
             if !handle.inode.mappings.record_load(&range).await {
                 let data = [&current, outdated.get(current.len()..).unwrap_or_default()].concat();
                 self.record_loaded_pages(&handle.inode, data_version, &range, &data);

@@ -75,7 +75,11 @@ impl File {
                         let batches = state.batches.iter_mut().take(commit.parts.len());
                         batches.for_each(|batch| batch.reservation.return_grant());
                     }
+                    let previous_size = state.inode.size;
                     self.apply_effects(&mut state, &commit, effects);
+                    if state.inode.size > previous_size {
+                        self.prefetch_last_extents(&state);
+                    }
                     (commit.parts.len(), Ok(()))
                 }
                 // Later batches are dropped too, because they would leave a gap.
@@ -280,7 +284,14 @@ impl File {
             self.keep_staged_content(inode, &part.changes, &part.data);
         }
         for inode in effects.inodes.into_iter().filter(|inode| inode.id == self.id) {
-            state.adopt_inode(&Arc::new(inode));
+            let inode = Arc::new(inode);
+            // The kernel has the size of this version, even if a later one has arrived first.
+            if inode.data_version < state.inode.data_version
+                && let Some(versions) = &mut state.outdated_versions
+            {
+                versions.add_version(&inode, &mut Default::default());
+            }
+            state.adopt_inode(&inode);
         }
         let changes = commit.parts.iter().flat_map(|part| &part.changes);
         self.context.record_commit(&state.inode, previous_extent_count, changes);

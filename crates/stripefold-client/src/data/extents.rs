@@ -11,7 +11,7 @@ use stripefold_protocol::{Errno, Error, Extent, Inode, Result};
 use stripefold_stripes::concatenate;
 
 use super::OpenFile;
-use super::file::File;
+use super::file::{File, FileState};
 use crate::SeekTarget;
 
 /// The number of extents to request at a time from a map that needs several pages.
@@ -192,9 +192,11 @@ impl File {
 /// The versions of a file that commits have replaced. Their stripes last for `garbage_retention`.
 #[derive(Default)]
 pub(super) struct OutdatedVersions {
-    /// The last data versions that the client has had, each with its size, newest first.
+    /// The last data versions that the client has had, each with its size.
     sizes: VecDeque<(u64, u64)>,
     pub views: ExtentCache,
+    /// A file that is only written needs no [`File::prefetch_last_extents`].
+    has_loaded_pages: bool,
 }
 
 impl OutdatedVersions {
@@ -209,6 +211,11 @@ impl OutdatedVersions {
 impl OpenFile {
     pub fn keep_outdated_versions(&self) {
         self.file.state.lock().outdated_versions.get_or_insert_default();
+    }
+
+    /// The kernel loads a page of the file, which can be mapped writably.
+    pub fn record_page_load(&self) {
+        self.file.state.lock().outdated_versions.get_or_insert_default().has_loaded_pages = true;
     }
 
     /// Keeps the end of the current version readable after the next commit.
@@ -229,7 +236,8 @@ impl OpenFile {
         let view = {
             let state = self.file.state.lock();
             let versions = state.outdated_versions.as_ref()?;
-            let (data_version, _) = *versions.sizes.iter().find(|(_, size)| *size >= min_size)?;
+            let (data_version, _) =
+                *versions.sizes.iter().filter(|(_, size)| *size >= min_size).max()?;
             versions.views.list_views(range.start).into_iter().find(|view| {
                 view.get_inode().data_version == data_version && view.get_range().end >= range.end
             })?
@@ -239,6 +247,19 @@ impl OpenFile {
 }
 
 impl File {
+    /// Like [`OpenFile::keep_last_extents`], in the background. No request precedes the READ of a page fault.
+    pub(super) fn prefetch_last_extents(self: &Arc<Self>, state: &FileState) {
+        if state.outdated_versions.as_ref().is_some_and(|versions| versions.has_loaded_pages)
+            && state.inode.extents.is_none()
+        {
+            let (file, offset) = (self.clone(), state.inode.size.saturating_sub(1));
+            self.context.runtime.spawn(async move {
+                let fetch = file.get_extent_view(offset);
+                drop(file.context.runtime.run_with_timeout(FETCH_TIMEOUT, fetch).await);
+            });
+        }
+    }
+
     /// Short only at the end of that version. `None` if a stripe is unavailable.
     pub(super) async fn read_view(&self, view: &ExtentView, range: &Range<u64>) -> Option<Bytes> {
         let range = range.start..view.get_inode().size.clamp(range.start, range.end);

@@ -187,9 +187,8 @@ fn known_issue_preempted_read_of_a_hidden_caller_returns_no_padding() {
     });
 }
 
-#[test]
-#[should_panic(expected = "the write has waited for a timeout")]
-fn known_issue_write_does_not_wait_for_a_read_that_another_mount_has_made_short() {
+/// The kernel's size is 1,901 during the cached write at `offset`.
+fn check_write_beside_a_short_read(offset: usize, has_earlier_read: bool) {
     Simulation::new(0).run(|world| async move {
         let cluster = SimulatedCluster::start(&world, ClusterOptions::default()).await;
         let other = cluster.add_mount("other").await;
@@ -198,6 +197,9 @@ fn known_issue_write_does_not_wait_for_a_read_that_another_mount_has_made_short(
         let [writer, reader] = [(); 2].map(|()| Thread::new(mount.get_kernel()));
         let path = Path::new(&mount.get_kernel().root, "file");
         let file = writer.open_file(&path, libc::O_RDWR).await.unwrap();
+        if has_earlier_read {
+            reader.splice_range(&file, ALL_BYTES).await.unwrap();
+        }
         // The extents of this version do not fit into the inode.
         for index in 1..20 {
             writer.write_range(&file, 100 * index, &[1]).await.unwrap();
@@ -207,12 +209,32 @@ fn known_issue_write_does_not_wait_for_a_read_that_another_mount_has_made_short(
         let start = world.get_runtime().now();
         let write_byte = async {
             world.sleep(Duration::from_micros(1)).await;
-            writer.write_range(&file, 3000, &[1]).await.unwrap();
+            writer.write_range(&file, offset, &[1]).await.unwrap();
             world.get_runtime().now() - start
         };
-        let (_, duration) = futures::join!(reader.splice_range(&file, ALL_BYTES), write_byte);
+        let (data, duration) = futures::join!(reader.splice_range(&file, ALL_BYTES), write_byte);
         assert!(duration < Duration::from_secs(2), "the write has waited for a timeout");
+        data.unwrap();
+        let expected = [vec![1], vec![0; offset - 1], vec![1]].concat();
+        assert_eq!(reader.read_range(&file, ALL_BYTES).await.unwrap(), expected);
     });
+}
+
+#[test]
+fn write_does_not_wait_for_a_read_that_another_mount_has_made_short() {
+    check_write_beside_a_short_read(1000, false);
+    check_write_beside_a_short_read(3000, false);
+}
+
+#[test]
+fn write_at_the_end_does_not_wait_for_a_second_read_that_another_mount_has_made_short() {
+    check_write_beside_a_short_read(1901, true);
+}
+
+#[test]
+#[should_panic(expected = "the write has waited for a timeout")]
+fn known_issue_write_at_the_end_does_not_wait_for_a_first_read_that_another_mount_has_made_short() {
+    check_write_beside_a_short_read(1901, false);
 }
 
 #[test]

@@ -312,10 +312,18 @@ fn stores_to_a_remote_append_are_saved_after_an_extending_write() {
     }
 }
 
-/// Keeps the result of `prepare_file`, which runs after the appender's open.
 fn check_appends_during_remote_truncations<T>(is_readable: bool, prepare_file: fn(&Path) -> T) {
     let cluster = TestCluster::configure().with_setting("request_timeout=60s").start();
-    let [a, b] = cluster.get_mounts().map(|mount| mount.join("log"));
+    let paths = cluster.get_mounts().map(|mount| mount.join("log"));
+    append_during_remote_truncations(paths, is_readable, prepare_file);
+}
+
+/// Keeps the result of `prepare_file`, which runs after the appender's open.
+pub fn append_during_remote_truncations<T>(
+    [a, b]: [std::path::PathBuf; 2],
+    is_readable: bool,
+    prepare_file: impl FnOnce(&Path) -> T,
+) {
     save_file(&a, [1; 5000]).unwrap();
     let appender = File::options().read(is_readable).append(true).open(&a).unwrap();
     let _state = prepare_file(&a);
@@ -421,25 +429,23 @@ fn known_issue_sometimes_read_beside_utimensat_returns_each_closed_append() {
 }
 
 #[test]
-fn known_issue_sometimes_store_to_a_remote_append_is_saved_after_a_local_truncation() {
+fn store_to_a_remote_append_is_saved_after_a_local_truncation() {
     let cluster = TestCluster::start();
-    run_known_issue("lost store", || {
-        for (index, record_length) in [4, 10_000].repeat(2).into_iter().enumerate() {
-            let [a, b] = cluster.get_mounts().map(|mount| mount.join(index.to_string()));
-            save_file(&a, b"head".repeat(record_length)).unwrap();
-            let file = open_read_write(&a);
-            let mapping = SharedMapping::new(&file, 4096, true).unwrap();
-            file.set_len(4).and_then(|()| file.sync_all()).unwrap();
-            append_and_close(&b, &vec![b'B'; record_length]);
-            mapping.store_bytes(5, b"X");
-            mapping.sync_pages().unwrap();
-            assert_eq!(&fs::read(&b).unwrap()[..8], b"headBXBB", "lost store in round {index}");
-        }
-    });
+    for (index, record_length) in [4, 10_000].repeat(2).into_iter().enumerate() {
+        let [a, b] = cluster.get_mounts().map(|mount| mount.join(index.to_string()));
+        save_file(&a, b"head".repeat(record_length)).unwrap();
+        let file = open_read_write(&a);
+        let mapping = SharedMapping::new(&file, 4096, true).unwrap();
+        file.set_len(4).and_then(|()| file.sync_all()).unwrap();
+        append_and_close(&b, &vec![b'B'; record_length]);
+        mapping.store_bytes(5, b"X");
+        mapping.sync_pages().unwrap();
+        assert_eq!(&fs::read(&b).unwrap()[..8], b"headBXBB", "lost store in round {index}");
+    }
 }
 
 #[test]
-fn known_issue_sometimes_concurrent_stores_to_remote_appends_of_many_files_are_saved() {
+fn concurrent_stores_to_remote_appends_of_many_files_are_saved() {
     const FILE_COUNT: usize = 200;
     let cluster = TestCluster::configure().with_setting("request_timeout=60s").start();
     let (mounts, barrier) = (cluster.get_mounts(), std::sync::Barrier::new(FILE_COUNT));
@@ -470,5 +476,36 @@ fn known_issue_sometimes_concurrent_stores_to_remote_appends_of_many_files_are_s
     });
     // An overloaded machine can fail a call, which is no silent loss.
     let loss_count = results.iter().flatten().filter(|content| *content != b"headBXBB").count();
-    run_known_issue("lost stores", || assert_eq!(loss_count, 0, "lost stores"));
+    assert_eq!(loss_count, 0, "lost stores");
+}
+
+#[test]
+fn setxattr_does_not_wait_for_its_own_inode_lock_after_an_earlier_chmod() {
+    let cluster = TestCluster::start();
+    let waits_for_timeout = |index: usize| {
+        let [a, b] = cluster.get_mounts().map(|mount| mount.join(index.to_string()));
+        save_file(&b, b"head").unwrap();
+        let (file, step) = (File::open(&a).unwrap(), std::sync::Arc::new(AtomicUsize::new(0)));
+        file.read_exact_at(&mut [0; 4], 0).unwrap();
+        let caller_step = step.clone();
+        // A sleep would show that the thread has applied its reply.
+        let caller = std::thread::spawn(move || {
+            rustix::fs::chmod(&a, rustix::fs::Mode::RWXU).unwrap();
+            caller_step.store(1, Ordering::SeqCst);
+            while caller_step.load(Ordering::SeqCst) == 1 {
+                std::thread::yield_now();
+            }
+        });
+        while step.load(Ordering::SeqCst) == 0 && !caller.is_finished() {
+            std::thread::yield_now();
+        }
+        append_and_close(&b, b"BBBB");
+        let start = std::time::Instant::now();
+        rustix::fs::fsetxattr(&file, "user.a", b"1", rustix::fs::XattrFlags::empty()).unwrap();
+        step.store(2, Ordering::SeqCst);
+        let has_waited = start.elapsed().as_secs() >= 1;
+        caller.join().unwrap();
+        has_waited
+    };
+    assert!(!(0..10).all(waits_for_timeout), "each call has waited for CONFIRMATION_TIMEOUT");
 }

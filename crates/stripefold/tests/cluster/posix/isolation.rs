@@ -142,6 +142,12 @@ fn known_issue_stat_of_a_mapped_file_by_a_hidden_caller_causes_no_inotify_event_
 }
 
 #[test]
+#[should_panic(expected = "each call has waited")]
+fn known_issue_setxattr_of_a_hidden_caller_does_not_wait_after_a_chmod_needs_root() {
+    run_command(&mut build_isolated_command("no-ptrace", ":", &["its_own_inode_lock"]));
+}
+
+#[test]
 #[should_panic(expected = "chown : open")]
 fn known_issue_chown_without_ids_by_a_hidden_caller_is_refused_needs_root() {
     run_command(&mut build_isolated_command("no-ptrace", ":", &["setid_bits_follow"]));

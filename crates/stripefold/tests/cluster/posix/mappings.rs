@@ -572,33 +572,28 @@ fn extend_during_remote_truncations(file: &File, remote_file: &File) -> std::io:
 }
 
 #[test]
-fn known_issue_sometimes_page_fault_succeeds_beside_an_extending_write_and_remote_truncations() {
+fn page_fault_succeeds_beside_an_extending_write_and_remote_truncations() {
     const READER_SCRIPT: &str = "
 import mmap, os, resource, select, sys
 resource.setrlimit(resource.RLIMIT_CORE, (0, 0))
 mapping = mmap.mmap(os.open(sys.argv[1], os.O_RDWR), 100)
 print(flush=True)
 while not select.select([0], [], [], 0.0001)[0]: mapping[0]";
-    let cluster = TestCluster::configure().with_setting("request_timeout=5s").start();
+    let cluster = TestCluster::configure().with_setting("request_timeout=60s").start();
     let [a, b] = cluster.get_mounts().map(|mount| mount.join("log"));
-    // Under load, the short `request_timeout` can expire during the setup.
-    let open_files = || {
-        save_file(&a, [1; 5000])?;
-        let file = File::options().read(true).write(true).open(&a)?;
-        std::io::Result::Ok((file, File::options().write(true).open(&b)?))
-    };
-    let (file, remote_file) = (0..5).find_map(|_| open_files().ok()).unwrap();
+    save_file(&a, [1; 5000]).unwrap();
+    let (file, remote_file) = (open_read_write(&a), File::options().write(true).open(&b).unwrap());
     let mut command = Command::new("python3");
     command.args(["-c", READER_SCRIPT]).arg(&a);
     command.stdin(std::process::Stdio::piped()).stdout(std::process::Stdio::piped());
     let mut reader = command.spawn().unwrap();
     std::io::Read::read_exact(reader.stdout.as_mut().unwrap(), &mut [0]).unwrap();
+    let start = std::time::Instant::now();
     let result = extend_during_remote_truncations(&file, &remote_file);
     // `wait` closes the reader's standard input, which ends its loop.
     let status = reader.wait().unwrap();
-    run_known_issue("failed access", || {
-        assert!(status.success() && result.is_ok(), "failed access: {status}, {result:?}");
-    });
+    assert!(status.success() && result.is_ok(), "failed access: {status}, {result:?}");
+    assert!(start.elapsed().as_secs() < 55, "a call has waited for request_timeout");
 }
 
 #[test]

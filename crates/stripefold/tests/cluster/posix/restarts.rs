@@ -388,6 +388,36 @@ fn install_script(mount: &HelperMount, script: &str) {
     fs::set_permissions(path, fs::Permissions::from_mode(0o755)).unwrap();
 }
 
+/// Renames the last occurrence of each of `fields`, which release 0.3.0 lacks, in the saved state.
+fn restart_without_fields(mount: &HelperMount, fields: &[&str]) {
+    let script = format!(
+        "#!/usr/bin/env python3
+import glob, os, sys
+for path in glob.glob('/proc/self/fd/*'):
+    if 'mount-state' in os.path.realpath(path):
+        state = open(path, 'rb').read()
+        for field in {fields:?}:
+            os.pwrite(int(os.path.basename(path)), b'_', state.rindex(field.encode()))
+os.execv('{EXECUTABLE}', ['stripefold'] + sys.argv[1:])"
+    );
+    let link = Path::new(mount.command.get_program());
+    fs::remove_file(link).and_then(|()| fs::write(link, script)).unwrap();
+    fs::set_permissions(link, fs::Permissions::from_mode(0o755)).unwrap();
+    restart_mount(&mount.mountpoint);
+}
+
+#[test]
+fn appender_from_a_state_without_direct_handles_does_not_wait_for_a_read() {
+    let cluster =
+        TestCluster::configure().with_mounts(1).with_setting("request_timeout=60s").start();
+    let mut mount = HelperMount::configure(&cluster, "rw");
+    run_command(&mut mount.command);
+    let paths = [mount.mountpoint.join("log"), cluster.get_mountpoint(0).join("log")];
+    super::appends::append_during_remote_truncations(paths, true, |_| {
+        restart_without_fields(&mount, &["is_direct"])
+    });
+}
+
 #[test]
 fn state_without_sizes_and_page_copies_is_resumed() {
     let cluster = TestCluster::configure().with_mounts(1).start();
@@ -398,21 +428,7 @@ fn state_without_sizes_and_page_copies_is_resumed() {
     let log = File::options().write(true).open(local.join("log")).unwrap();
     let mapping = SharedMapping::new(&open_read_write(local.join("mapped")), 2, true).unwrap();
     mapping.load_bytes(0, 1);
-    // Renames the fields that release 0.3.0 lacks.
-    let script = format!(
-        "#!/usr/bin/env python3
-import glob, os, sys
-for path in glob.glob('/proc/self/fd/*'):
-    if 'mount-state' in os.path.realpath(path):
-        state = open(path, 'rb').read()
-        for field in b'permissions', b'page_bases':
-            os.pwrite(int(os.path.basename(path)), b'_', state.rindex(field))
-os.execv('{EXECUTABLE}', ['stripefold'] + sys.argv[1:])"
-    );
-    let link = Path::new(mount.command.get_program());
-    fs::remove_file(link).and_then(|()| fs::write(link, script)).unwrap();
-    fs::set_permissions(link, fs::Permissions::from_mode(0o755)).unwrap();
-    restart_mount(&local);
+    restart_without_fields(&mount, &["permissions", "page_bases"]);
 
     open_read_write(remote.join("log")).set_len(100).unwrap();
     assert_eq!(rustix::fs::seek(&log, rustix::fs::SeekFrom::End(0)), Ok(100));

@@ -93,6 +93,8 @@ struct Lowering {
     /// That of the last READ that has failed because the size could not be lowered.
     refused_offset: Option<u64>,
     has_direct_appends: bool,
+    /// A truncation since the last SETATTR of a helper can have outdated `observed_size`.
+    has_truncation: bool,
     can_use_getattr: bool,
     /// A helper has read a size that is too large, so `max_size` is not merely outdated.
     is_required: bool,
@@ -196,6 +198,11 @@ impl Adapter {
         self.access_size(inode, |kernel| kernel.pending_reply = None);
     }
 
+    /// Call for a SETATTR with a size.
+    pub fn record_truncation(&self, inode: InodeId) {
+        self.access_size(inode, |kernel| kernel.lowering.has_truncation = true);
+    }
+
     /// The reply to the SETATTR of the helper `caller`.
     pub async fn answer_helper_setattr(
         self: &Arc<Self>,
@@ -207,7 +214,16 @@ impl Adapter {
         self.prepare_attribute_reply(caller, &attributes.inode).await;
         self.access_size(inode, |kernel| kernel.setattr_thread = Some(caller.thread_id));
         let attributes = self.client.get_open_attributes(inode).unwrap_or(attributes);
-        if self.can_expose_padding(&attributes.inode) {
+        // At a larger size the helper would zero the page from the old one, even after a notification.
+        let has_truncation =
+            self.access_size(inode, |kernel| std::mem::take(&mut kernel.lowering.has_truncation));
+        if self.can_expose_padding(&attributes.inode)
+            || has_truncation
+                && self
+                    .client
+                    .find_padding(inode)
+                    .is_some_and(|start| start < attributes.inode.size)
+        {
             return Err(Errno::WouldBlock.into());
         }
         let pending =

@@ -509,3 +509,36 @@ fn setxattr_does_not_wait_for_its_own_inode_lock_after_an_earlier_chmod() {
     };
     assert!(!(0..10).all(waits_for_timeout), "each call has waited for CONFIRMATION_TIMEOUT");
 }
+
+#[test]
+fn remote_append_during_a_local_truncation_is_not_saved_as_zeros() {
+    let cluster = TestCluster::start();
+    let [a, b] = cluster.get_mounts().map(|mount| mount.join("log"));
+    save_file(&a, [1; 64]).unwrap();
+    let file = open_read_write(&a);
+    let header = SharedMapping::new(&file, 1, true).unwrap();
+    let appender = File::options().read(true).append(true).open(&b).unwrap();
+    let access_file = |thread_index, _| {
+        match thread_index {
+            0 => header.store_bytes(0, &[1]),
+            _ => _ = file.read_at(&mut [0; 4096], 0).unwrap(),
+        }
+        sleep(Duration::from_micros(200));
+    };
+    let mut loss_count = 0;
+    repeat_during(3, access_file, || {
+        for index in 0..150 {
+            file.write_all_at(&[2; 200], 64).and_then(|()| file.sync_all()).unwrap();
+            let append_record = || {
+                sleep(Duration::from_micros(index % 20 * 400));
+                (&appender).write_all(&[3; 32]).and_then(|()| appender.sync_all()).unwrap();
+            };
+            run_concurrently(append_record, || file.set_len(64).unwrap());
+            file.sync_all().unwrap();
+            let mut content = [1; 512];
+            appender.read_at(&mut content, 0).map(drop).unwrap();
+            loss_count += usize::from(content.contains(&0));
+        }
+    });
+    assert_eq!(loss_count, 0, "zeroed appends");
+}

@@ -195,6 +195,26 @@ fn clones_on_full_metadata_disks_can_be_checked_and_removed_needs_root() {
 }
 
 #[test]
+fn known_issue_sometimes_large_changed_clone_is_listed_on_full_metadata_disks_needs_root() {
+    require_root();
+    let cluster = TestCluster::configure().with_storage_nodes(3).start();
+    let _disks = move_to_small_disks(&cluster, &METADATA_NODES.map(|name| (name, 64)));
+    let [source, target] = ["source", "target"].map(|name| cluster.get_mountpoint(0).join(name));
+    fs::create_dir(&source).unwrap();
+    for index in 0..1000 {
+        File::create(source.join(index.to_string())).unwrap();
+    }
+    run_command(cluster.create_command(&["tree", "clone"]).args([&source, &target]));
+    fill_directory(&cluster, "first", write_file_with_xattr);
+    fill_directory(&cluster, "second", write_file_with_xattr);
+    fs::remove_file(cluster.get_mountpoint(1).join("target/0")).unwrap();
+    run_known_issue("No space left on device", || {
+        run_command(&mut cluster.create_command(&["admin", "fsck"]));
+        assert_eq!(fs::read_dir(&target).unwrap().map(Result::unwrap).count(), 999);
+    });
+}
+
+#[test]
 fn path_walk_outlasts_a_change_that_waits_for_space_needs_root() {
     require_root();
     let builder = TestCluster::configure().with_storage_nodes(3);

@@ -13,5 +13,7 @@ The health was `ok` with a lost file, or with a stripe that never regained its p
 **Open.** The map would have to record whether a node's loss was accepted, and an abandoned stripe with k listed fragments would have to be retried.
 A second attempt was analysed and not built. It needs that new record and a proof of the mismatch from every source, whereas `pull_fragments` drops
 their errors. The stripe's intact blocks would also stay without parity while the health is `ok`.
+By reading, a move copies no fragment with a corrupt block, so a drain would then also delete its intact blocks, and with them readable files of a pack.
+A fix has to copy such fragments first.
 
 **Test.** `known_issue_accepted_loss_ends_although_a_damaged_stripe_stays_referenced`.

@@ -241,3 +241,23 @@ fn rebuild_waits_for_peers_that_all_answer_late() {
         },
     );
 }
+
+#[test]
+#[should_panic(expected = "the receiver has kept its slots")]
+fn known_issue_rebuild_replaces_a_receiver_that_cannot_reach_its_sources() {
+    run_scenario_on_cluster(
+        |options| options.storage_node_count = 9,
+        async |fixture| {
+            fixture.write_files(20).await;
+            let machines = Vec::from_iter(fixture.nodes.iter().map(|node| node.machine.clone()));
+            let network = fixture.cluster.get_world().get_network();
+            network.partition_machines(&machines[1..2], &machines[2..]);
+            machines[0].kill();
+            fixture.sleep_seconds(120).await;
+            let health = fixture.cluster.get_status().await.unwrap().health;
+            network.heal_partitions();
+            fixture.wait_for_redundancy().await;
+            assert_eq!(health, Health::Ok, "the receiver has kept its slots");
+        },
+    );
+}

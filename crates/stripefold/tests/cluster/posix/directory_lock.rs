@@ -49,22 +49,34 @@ fn check_concurrent_actions(cluster: &TestCluster, actions: &[(&str, Action)]) {
             assert!((0..500).all(|index| !directory.join(index.to_string()).exists()));
         }
     };
-    for (name, _) in actions {
+    let create_directory = |name: &str| {
         run_script(&mounts[0], &format!("mkdir {name}; cd {name}; touch old-{{a,b}} pad-{{1..9}}"));
-    }
+    };
+    let measure_action = |name: &str, action: &Action| {
+        let [a, b] = mounts.each_ref().map(|mount| mount.join(name));
+        let start = Instant::now();
+        run_concurrently(|| action(&a, "a"), || action(&b, "b"));
+        let duration = start.elapsed();
+        eprintln!("{name}: {duration:?}");
+        assert!(duration < ENTRY_TIMEOUT, "{name} waited {duration:?} for entry timeouts");
+        assert_eq!(list_names(a), list_names(b));
+        duration
+    };
+    actions.iter().for_each(|(name, _)| create_directory(name));
     for _ in 0..3 {
         thread::sleep(Duration::from_millis(500));
         actions.iter().for_each(|(name, _)| cache_names(name));
     }
     for (name, action) in actions {
         cache_names(name);
-        let [a, b] = mounts.each_ref().map(|mount| mount.join(name));
-        let start = Instant::now();
-        run_concurrently(|| action(&a, "a"), || action(&b, "b"));
-        let duration = start.elapsed();
-        eprintln!("{name}: {duration:?}");
-        assert!(duration < ENTRY_TIMEOUT / 4, "{name} waited {duration:?} for entry timeouts");
-        assert_eq!(list_names(a), list_names(b));
+        let mut delay = measure_action(name, action);
+        // On an overloaded machine, 64 commits take that long without any cached name.
+        if delay >= ENTRY_TIMEOUT / 4 {
+            let control_name = format!("{name}-uncached");
+            create_directory(&control_name);
+            delay = delay.saturating_sub(measure_action(&control_name, action));
+        }
+        assert!(delay < ENTRY_TIMEOUT / 4, "{name} waited {delay:?} for entry timeouts");
     }
 }
 

@@ -8,6 +8,7 @@ cannot do better. Paths are in Linux's `fs/fuse`.
 | `RWF_APPEND` and `RWF_NOAPPEND` of a hidden caller | `fuse_write_flags` in `file.c` sends the descriptor's flags, not those of the call, and `generic_write_checks` has taken the offset from the cached size without a request. So the WRITE equals that of a valid `pwrite`, or of a valid append, and a server can refuse it only together with those. See [call-flags-and-syncfs.md](call-flags-and-syncfs.md). |
 | A mount made without root, by a user who does not own the mounted directory | The root inode exists before INIT enables ACLs, so its ACL is never cached (measured on Linux 7.3). |
 | Locks on directories | `fuse_dir_operations` in `dir.c` has no `lock` or `flock`, so `fs/locks.c` takes the lock in the local inode. No request is sent that a server could fail. |
+| Another mount makes the caller the owner of a cached inode | `fuse_do_setattr` (`dir.c`) calls `setattr_prepare` without a refresh, so a refusal sends no request. See [the other direction](bugs/former-owner-kept-its-rights.md). |
 | The position after an append to a file that another mount has resized | The reply in `fuse_send_write` (`file.c`) has no offset, and the kernel has derived the position from its cached size before the request. Two mounts that append at once start from the same size. `fuse_file_llseek` answers `SEEK_CUR` without a request. |
 | A cached `read` of a hidden caller overlaps an append | `filemap_read` takes the padded last page and only then reads the size, and dropping the page does not take it from that thread. Only `/proc` shows [when it has run](bugs/cached-read-returns-padding.md). |
 | `inotify` | `fuse_notify` in `dev.c` has no code for events, and `inotify_add_watch` sends no request that a server could fail. |

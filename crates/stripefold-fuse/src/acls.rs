@@ -88,7 +88,7 @@ impl ReportedAcls {
     }
 }
 
-fn parse_acl_name(name: &[u8]) -> Option<SecurityXattr> {
+pub fn parse_acl_name(name: &[u8]) -> Option<SecurityXattr> {
     SecurityXattr::from_name(name).filter(|xattr| *xattr != SecurityXattr::Capability)
 }
 

@@ -17,10 +17,11 @@ use stripefold_protocol::metadata::{
     AttributeChanges, FileLock, LockClass, LockMode, NewInode, XattrCondition,
 };
 use stripefold_protocol::{
-    EXECUTE_ACCESS, InodeId, Name, READ_ACCESS, SecurityXattr, WRITE_ACCESS,
+    EXECUTE_ACCESS, InodeId, Name, READ_ACCESS, SETGID_BIT, SecurityXattr, WRITE_ACCESS,
 };
 
-use crate::adapter::Adapter;
+use crate::acls::parse_acl_name;
+use crate::adapter::{Adapter, CallerIds};
 use crate::admission::Gate;
 use crate::commands::CommandServer;
 use crate::convert::*;
@@ -222,6 +223,7 @@ impl RequestHandler {
 
     fn change_xattr(
         call: Call,
+        caller: CallerIds,
         name: &OsStr,
         value: Option<Vec<u8>>,
         condition: XattrCondition,
@@ -231,13 +233,16 @@ impl RequestHandler {
         if !is_xattr_supported(name) || value.is_some() && !has_known_namespace(name) {
             return call.adapter.readers.run_handler(|| reply.error(Errno::EOPNOTSUPP));
         }
-        let (inode, name) = (call.inode, name.to_owned());
+        let (inode, id, name) = (call.inode, call.kernel_id, name.to_owned());
         let call = call.with_access(match is_user_xattr(&name) {
             true => RootAccess::Mode(WRITE_ACCESS),
             false => RootAccess::Owner,
         });
         respond!(call, reply, |adapter| {
-            if should_clear_setgid {
+            let acl = parse_acl_name(name.as_bytes());
+            let is_outside_group =
+                acl.is_some() && adapter.check_owner(caller, id, &Default::default()).await?;
+            if should_clear_setgid || is_outside_group && acl != Some(SecurityXattr::DefaultAcl) {
                 adapter.clear_setgid_bit(inode).await?;
             }
             let (name, value) = (name.as_bytes(), value.as_deref());
@@ -345,7 +350,11 @@ impl Filesystem for RequestHandler {
         let size_access = fields.size.filter(|_| handle.is_none()).map(|_| (id, RootAccess::Mode(WRITE_ACCESS)));
         let call = call.with_access(RootAccess::Attributes(changes));
         respond!(call.with_accesses(|_| size_access), reply, |adapter| {
-            let changes = AttributeChanges { should_clear_setid, ..changes };
+            let mut changes = AttributeChanges { should_clear_setid, ..changes };
+            let has_owner_check = fields.size.is_none() && to_attribute_changes(&fields) != Default::default();
+            if has_owner_check && adapter.check_owner(caller, kernel_id, &changes).await? {
+                changes.mode = changes.mode.map(|mode| mode & !SETGID_BIT);
+            }
             let attributes = adapter.set_attributes(caller, id, fields.size, changes, handle.is_some()).await?;
             if changes.mode.is_some() || changes.uid.or(changes.gid).is_some() {
                 adapter.kernel_permissions.record_own_change(kernel_id, &attributes.inode);
@@ -642,12 +651,12 @@ impl Filesystem for RequestHandler {
         }
         let condition = validate!(reply, to_xattr_condition(flags));
         let call = self.begin(Opcode::Setxattr, request, inode);
-        Self::change_xattr(call, name, Some(value.into()), condition, should_clear_setgid, reply);
+        Self::change_xattr(call, get_caller_ids(request), name, Some(value.into()), condition, should_clear_setgid, reply);
     }
 
     fn removexattr(&self, request: &Request, inode: INodeNo, name: &OsStr, reply: ReplyEmpty) {
         let call = self.begin(Opcode::Removexattr, request, inode);
-        Self::change_xattr(call, name, None, XattrCondition::MustExist, false, reply);
+        Self::change_xattr(call, get_caller_ids(request), name, None, XattrCondition::MustExist, false, reply);
     }
 
     fn getxattr(

@@ -28,6 +28,7 @@ mod load_growth;
 mod locks;
 mod mount;
 mod overlayfs;
+mod owner_checks;
 mod permissions;
 mod privileges;
 mod procfs;

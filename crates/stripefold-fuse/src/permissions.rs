@@ -24,6 +24,9 @@ pub struct PermissionRecord {
     version: u64,
     /// The last version that the kernel is known to have applied.
     applied_version: u64,
+    /// The owners in `sent` have changed since the last own `chmod` or `chown`.
+    #[serde(default)]
+    has_remote_chown: bool,
     /// The replies that the kernel has not forgotten.
     lookup_count: u64,
     #[serde(default)]
@@ -51,11 +54,14 @@ impl KernelPermissions {
                 sent,
                 version: 0,
                 applied_version: 0,
+                has_remote_chown: false,
                 lookup_count: 0,
                 size,
                 link_count,
             }
         });
+        let (_, uid, gid) = record.sent;
+        record.has_remote_chown |= (uid, gid) != (inode.uid, inode.gid);
         record.version += u64::from(std::mem::replace(&mut record.sent, sent) != sent);
         record.lookup_count += lookup_count;
     }
@@ -65,6 +71,13 @@ impl KernelPermissions {
         if let Some(version) = self.find_unapplied_version(id, inode) {
             self.confirm_version(id, version);
         }
+        self.0.lock().entry(id).and_modify(|record| record.has_remote_chown = false);
+    }
+
+    /// True if a check under the inode lock can have used other owners than those of `inode`.
+    pub fn has_remote_chown(&self, id: KernelId, inode: &Inode) -> bool {
+        self.record_reply(id, inode, 0);
+        self.0.lock().get(&id).is_some_and(|record| record.has_remote_chown)
     }
 
     pub fn forget_inode(&self, id: KernelId, lookup_count: u64) {
@@ -106,15 +119,28 @@ impl Adapter {
         if self.coherence.is_helper(caller.thread_id) {
             return Ok(reply);
         }
-        if let Some(version) = self.kernel_permissions.find_unapplied_version(id, &reply.inode) {
-            let refresh = self.coherence.apply_permissions(caller.thread_id, id, reply.inode.kind);
-            if Box::pin(refresh).await? {
-                self.kernel_permissions.confirm_version(id, version);
-            } else {
-                // Without a helper, only this reply can give the kernel the new permissions.
-                self.clear_pending_decrement(reply.inode.id);
-            }
+        if self.apply_new_permissions(caller.thread_id, id, &reply.inode).await? == Some(false) {
+            // Without a helper, only this reply can give the kernel the new permissions.
+            self.clear_pending_decrement(reply.inode.id);
         }
         self.include_mapped_stores(reply).await
+    }
+
+    /// Returns whether a helper has given the kernel the permissions of `inode`, or `None` if it had them.
+    pub async fn apply_new_permissions(
+        &self,
+        thread_id: u32,
+        id: KernelId,
+        inode: &Inode,
+    ) -> Result<Option<bool>> {
+        let Some(version) = self.kernel_permissions.find_unapplied_version(id, inode) else {
+            return Ok(None);
+        };
+        let is_applied =
+            Box::pin(self.coherence.apply_permissions(thread_id, id, inode.kind)).await?;
+        if is_applied {
+            self.kernel_permissions.confirm_version(id, version);
+        }
+        Ok(Some(is_applied))
     }
 }

@@ -19,7 +19,7 @@ const CAPABILITY_NAME: &[u8] = b"security.capability";
 
 impl Adapter {
     /// Returns `None` on an id-mapped mount. A hidden caller has all capabilities if it is root.
-    fn find_credentials(&self, (thread_id, ids): CallerIds) -> Option<UserCredentials> {
+    pub fn find_credentials(&self, (thread_id, ids): CallerIds) -> Option<UserCredentials> {
         let (uid, gid) = ids?;
         let user = self.processes.read_credentials(thread_id, uid, gid);
         let is_hidden_root = uid == 0 && user.groups.is_none();

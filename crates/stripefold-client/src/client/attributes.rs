@@ -44,6 +44,13 @@ impl Client {
         metadata.get_directory(inode, needs_times).await
     }
 
+    /// Returns `inode` with its current mode and owners. Its size and times can be outdated.
+    pub async fn get_owners(&self, inode: InodeId) -> Result<Arc<Inode>> {
+        let inode = self.0.metadata.get_inode(inode).await?;
+        // The overlay updates an open file, and a `chown` keeps each capability that the file knows.
+        Ok(if self.0.files.is_dirty(inode.id) { self.0.files.overlay(inode).0 } else { inode })
+    }
+
     /// The kind of `inode`, if it is cached.
     pub fn find_kind(&self, inode: InodeId) -> Option<FileKind> {
         self.0.metadata.access_cache(inode.get_shard(), |cache| cache.find_kind(inode))

@@ -1,10 +1,10 @@
 //! Changes of the mode of a file that is in use on another mount.
 
-use std::fs::File;
-use std::os::unix::fs::{FileExt, fchown};
+use std::fs::{File, Permissions};
+use std::os::unix::fs::{FileExt, MetadataExt, PermissionsExt, fchown};
 use std::path::Path;
 
-use rustix::fs::{FallocateFlags, copy_file_range, fallocate};
+use rustix::fs::{FallocateFlags, Timespec, Timestamps, copy_file_range, fallocate};
 
 use super::support::*;
 use crate::harness::{TestCluster, create_directory};
@@ -161,4 +161,78 @@ fn sticky_directory_protects_a_file_that_another_mount_has_just_created_needs_ro
     // Root keeps its privilege, also if `/proc` hides it.
     run_script(&a, "cd sticky; touch x y z; mkdir directory; chown 2001 x y z directory");
     run_script(&b, "cd sticky; mv x y; rm z; rmdir directory; test -e y");
+}
+
+type OwnerCall = fn(&File) -> std::io::Result<()>;
+
+const OWNER_CALLS: [(&str, OwnerCall); 6] = [
+    ("touch", |file| {
+        let now = Timespec { tv_sec: 0, tv_nsec: rustix::fs::UTIME_NOW };
+        Ok(rustix::fs::futimens(file, &Timestamps { last_access: now, last_modification: now })?)
+    }),
+    ("fchmod", |file| file.set_permissions(Permissions::from_mode(0o4777))),
+    ("fchown", |file| fchown(file, Some(rustix::process::geteuid().as_raw()), None)),
+    ("fchgrp", |file| fchown(file, None, Some(0))),
+    ("futimens", |file| file.set_modified(std::time::UNIX_EPOCH)),
+    ("fremovexattr", |file| Ok(rustix::fs::fremovexattr(file, "system.posix_acl_access")?)),
+];
+
+/// Opens the inode that `command` creates for user and group 1001, and runs `chown` on the other mount.
+fn open_before_remote_chown(
+    cluster: &TestCluster,
+    command: &str,
+    name: &str,
+    owners: &str,
+) -> File {
+    let [a, b] = cluster.get_mounts();
+    run_script(&a, &format!("{command} {name}; chown 1001:1001 {name}"));
+    let file = File::open(a.join(name)).unwrap();
+    run_script(&b, &format!("chown {owners} {name}"));
+    file
+}
+
+#[test]
+fn former_owner_loses_its_rights_after_a_remote_chown_needs_root() {
+    require_root();
+    let cluster = TestCluster::start();
+    for (name, call) in OWNER_CALLS {
+        let expected = if name == "touch" { libc::EACCES } else { libc::EPERM };
+        for command in ["touch", "mkdir"] {
+            let name = format!("{command}-{name}");
+            let file = open_before_remote_chown(&cluster, command, &name, "1002");
+            run_as_user(1001, || {
+                // The first call of a thread that `/proc` does not show gets `ESTALE`.
+                assert!(call(&file).is_err(), "{name} succeeded");
+                assert_eq!(call(&file).unwrap_err().raw_os_error(), Some(expected), "{name}");
+            });
+            assert_eq!(file.metadata().unwrap().uid(), 1002, "{name}");
+            run_as_user(1002, || call(&file).unwrap());
+            call(&file).unwrap();
+        }
+    }
+}
+
+#[test]
+fn chmod_after_a_remote_chgrp_sets_no_setgid_bit_of_another_group_needs_root() {
+    require_root();
+    let cluster = TestCluster::start();
+    let [a, b] = cluster.get_mounts();
+    run_script(&a, "touch file; chown 1001:0 file");
+    let file = File::open(a.join("file")).unwrap();
+    run_script(&b, "chgrp 1002 file");
+    run_as_user(1001, || file.set_permissions(Permissions::from_mode(0o2755)).unwrap());
+    assert_eq!(run_script(&b, "stat -c %a:%g file"), "755:1002");
+}
+
+#[test]
+#[should_panic(expected = "the new owner was refused")]
+fn known_issue_new_owner_has_its_rights_after_a_remote_chown_needs_root() {
+    require_root();
+    let cluster = TestCluster::start();
+    let mut errors = Vec::new();
+    for (name, call) in OWNER_CALLS {
+        let directory = open_before_remote_chown(&cluster, "mkdir", name, "1002");
+        run_as_user(1002, || errors.extend(call(&directory).err()));
+    }
+    assert!(errors.is_empty(), "the new owner was refused: {errors:?}");
 }

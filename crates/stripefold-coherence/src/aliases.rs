@@ -12,7 +12,7 @@ use stripefold_protocol::{FileKind, Inode, InodeId, Name};
 use crate::alias_ids::{FIRST_ALIAS, compute_hashed_alias, decode_inode_id, list_encoded_aliases};
 use crate::directory::Sequence;
 use crate::state::State;
-use crate::{Coherence, KernelId, Location};
+use crate::{Coherence, KernelId, Location, ThreadId};
 
 /// Bounds the search for an ancestor, since an unconfirmed move can leave a cycle in the table.
 const MAX_DEPTH: usize = 4096;
@@ -41,6 +41,16 @@ pub struct Dentry {
     lookup_count: u64,
     #[serde(default, skip_serializing_if = "Usage::is_used")]
     pub usage: Usage,
+    /// The kernel takes it for removed (`S_DEAD`), and shows it as empty for good.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub is_dead: bool,
+}
+
+#[derive(Clone, Copy)]
+pub struct RemovalTarget {
+    id: KernelId,
+    /// Set if the kernel will repeat the call after `ESTALE`.
+    pub expected_inode: Option<InodeId>,
 }
 
 impl Usage {
@@ -88,8 +98,9 @@ impl Aliases {
     /// An unused alias yields to a dentry that can have working directories and mounts.
     fn list_candidates(&self, inode: InodeId) -> impl DoubleEndedIterator<Item = &Dentry> {
         let dentries = self.list_dentries(inode);
-        let are_all_unused = dentries.iter().all(|dentry| dentry.usage == Usage::Unused);
-        dentries.iter().filter(move |dentry| are_all_unused || dentry.usage != Usage::Unused)
+        let get_rank = |dentry: &Dentry| (!dentry.is_dead, dentry.usage != Usage::Unused);
+        let max_rank = dentries.iter().map(get_rank).max();
+        dentries.iter().filter(move |dentry| Some(get_rank(dentry)) == max_rank)
     }
 
     pub fn is_directory(&self, inode: InodeId) -> bool {
@@ -236,6 +247,7 @@ impl Aliases {
             attempt: None,
             lookup_count: 1,
             usage,
+            is_dead: false,
         });
         self.clear_location(location);
         self.by_location.insert(location.clone(), id);
@@ -298,6 +310,27 @@ impl Coherence {
         aliases.add_dentry(inode.id, id, &location);
         aliases.clear_location(&location);
         aliases.find_dentry(id).into_iter().for_each(|dentry| dentry.usage = Usage::Used);
+    }
+
+    /// The directory that the kernel has at `location`, which `thread` is about to remove or replace.
+    /// Call it before [`Self::begin_change`].
+    pub fn find_removal_target(
+        &self,
+        thread: ThreadId,
+        location: &Location,
+    ) -> Option<RemovalTarget> {
+        let id = self.0.state.lock().aliases.find_directory(location)?;
+        let is_repeatable = thread != 0 && self.is_first_attempt(thread, None);
+        Some(RemovalTarget { id, expected_inode: is_repeatable.then(|| self.get_inode_id(id)) })
+    }
+
+    /// If another mount has moved `target` away in time, its next LOOKUP gets an alias.
+    pub fn record_removal(&self, target: Option<RemovalTarget>) {
+        if let Some(RemovalTarget { id, .. }) = target
+            && let Some(dentry) = self.0.state.lock().aliases.find_dentry(id)
+        {
+            dentry.is_dead = true;
+        }
     }
 
     /// Call it for each FORGET.

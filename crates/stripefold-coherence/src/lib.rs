@@ -39,6 +39,7 @@ use self::helpers::{Helper, Helpers};
 pub use self::kernel::*;
 pub use self::replies::{EntryTimeouts, ReplyKind};
 use self::state::{Actions, State, Thread};
+pub use crate::aliases::RemovalTarget;
 
 const SWEEP_INTERVAL: Tunable = Tunable::from_secs(2);
 

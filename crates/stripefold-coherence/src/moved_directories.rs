@@ -43,7 +43,7 @@ impl Coherence {
             return;
         }
         let dentry = match self.0.state.lock().aliases.select_dentry(inode.id, location.0) {
-            Some((dentry, true)) => dentry.clone(),
+            Some((dentry, true)) if !dentry.is_dead => dentry.clone(),
             _ => return,
         };
         Box::pin(self.prepare_move(request, dentry, location)).await;
@@ -145,6 +145,10 @@ impl State {
             self.aliases.add_dentry(inode.id, inode.id.into(), location);
             return Some((inode.id.into(), false));
         };
+        if dentry.is_dead {
+            return (kind != ReplyKind::Listing)
+                .then(|| (self.create_alias(inode, location), true));
+        }
         let (id, source) = (dentry.id, dentry.location.clone());
         // A reply has one field for the kernel id and the inode number, which only GETATTR corrects.
         let needs_getattr = is_moved || id != inode.id.into();

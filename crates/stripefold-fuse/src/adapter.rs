@@ -12,7 +12,9 @@ use rustc_hash::FxHashMap;
 use stripefold_client::{
     AttributeReply, Client, DirectoryEntry, DirectoryHandle, EntryReply, LookupReply, Remover,
 };
-use stripefold_coherence::{Coherence, KernelId, Location, Notifications, Request, Resolution};
+use stripefold_coherence::{
+    Coherence, KernelId, Location, Notifications, RemovalTarget, Request, Resolution,
+};
 use stripefold_protocol::metadata::{NewInode, RenameMode};
 use stripefold_protocol::{
     Errno, Error, FileKind, Inode, InodeId, Name, READ_ACCESS, Result, WRITE_ACCESS,
@@ -181,11 +183,12 @@ impl Adapter {
         caller: CallerIds,
         location: (InodeId, &Name),
         is_directory: bool,
+        target: Option<RemovalTarget>,
     ) -> Result<()> {
         let remove = async |remover: &Remover<'_>| {
             self.client.remove_name_as(location, is_directory, remover).await
         };
-        for inode in &self.apply_sticky_rule(caller, &[location], remove).await? {
+        for inode in &self.apply_sticky_rule(caller, &[location], target, remove).await? {
             self.prepare_link_decrement(request, inode).await;
         }
         Ok(())
@@ -197,11 +200,12 @@ impl Adapter {
         caller: CallerIds,
         names: [(InodeId, &Name); 2],
         mode: RenameMode,
+        target: Option<RemovalTarget>,
     ) -> Result<()> {
         let rename =
             async |remover: &Remover<'_>| self.client.rename_as(names, mode, remover).await;
         // The kernel may not know the target, and hold the replaced file under another name.
-        if let Some(replaced) = self.apply_sticky_rule(caller, &names, rename).await? {
+        if let Some(replaced) = self.apply_sticky_rule(caller, &names, target, rename).await? {
             self.invalidator.invalidate_attributes(replaced.id.into());
             self.prepare_link_decrement(request, &replaced).await;
         }

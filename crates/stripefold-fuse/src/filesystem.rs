@@ -14,7 +14,7 @@ use futures::FutureExt;
 use stripefold_client::{self as client, DirectoryHandle, RootAccess, SeekTarget};
 use stripefold_coherence::Change;
 use stripefold_protocol::metadata::{
-    AttributeChanges, FileLock, LockClass, LockMode, NewInode, XattrCondition,
+    AttributeChanges, FileLock, LockClass, LockMode, NewInode, RenameMode, XattrCondition,
 };
 use stripefold_protocol::{
     EXECUTE_ACCESS, InodeId, Name, READ_ACCESS, SETGID_BIT, SecurityXattr, WRITE_ACCESS,
@@ -415,14 +415,15 @@ impl Filesystem for RequestHandler {
         let name = validate!(reply, parse_name(name));
         let (call, parent) = self.begin_change(Opcode::Unlink, request, parent, &name);
         let (tracking, caller) = (call.tracking.clone().expect("a change is tracked"), get_caller_ids(request));
-        respond!(call, reply, |adapter| adapter.remove_name(&tracking, caller, (parent, &name), false).await);
+        respond!(call, reply, |adapter| adapter.remove_name(&tracking, caller, (parent, &name), false, None).await);
     }
 
     fn rmdir(&self, request: &Request, parent: INodeNo, name: &OsStr, reply: ReplyEmpty) {
         let name = validate!(reply, parse_name(name));
         let (call, parent) = self.begin_change(Opcode::Rmdir, request, parent, &name);
         let (tracking, caller) = (call.tracking.clone().expect("a change is tracked"), get_caller_ids(request));
-        respond!(call, reply, |adapter| adapter.remove_name(&tracking, caller, (parent, &name), true).await);
+        let target = self.0.coherence.find_removal_target(request.pid(), &(call.kernel_id, name.clone()));
+        respond!(call, reply, |adapter| adapter.remove_name(&tracking, caller, (parent, &name), true, target).await);
     }
 
     fn rename(
@@ -433,13 +434,15 @@ impl Filesystem for RequestHandler {
         let new_name = validate!(reply, parse_name(new_name));
         let mode = validate!(reply, to_rename_mode(flags, owner));
         let (mut call, parent) = self.begin_change(Opcode::Rename, request, parent, &name);
-        let rename_target = Some(((self.0.invalidator.to_kernel_id(new_parent), new_name.clone()), mode));
+        let location = (self.0.invalidator.to_kernel_id(new_parent), new_name.clone());
+        let target = self.0.coherence.find_removal_target(request.pid(), &location).filter(|_| mode != RenameMode::Exchange);
+        let rename_target = Some((location, mode));
         call.change = call.change.map(|change| Change { rename_target, ..change });
         let new_parent = self.get_inode_id(new_parent);
         let call = call.with_accesses(|_| [(new_parent, RootAccess::Entry(new_name.clone()))]);
         let (tracking, caller) = (call.tracking.clone().expect("a change is tracked"), get_caller_ids(request));
         respond!(call, reply, |adapter| {
-            adapter.rename(&tracking, caller, [(parent, &name), (new_parent, &new_name)], mode).await
+            adapter.rename(&tracking, caller, [(parent, &name), (new_parent, &new_name)], mode, target).await
         });
     }
 

@@ -312,19 +312,19 @@ impl Client {
 
     /// Under a write lease, this and [`Self::remove_directory`] return before their commit.
     pub async fn unlink(&self, directory: InodeId, name: &Name) -> Result<()> {
-        self.remove_name(directory, name, false).await.map(drop)
+        self.remove_name((directory, name), false, None).await.map(drop)
     }
 
     pub async fn remove_directory(&self, directory: InodeId, name: &Name) -> Result<()> {
-        self.remove_name(directory, name, true).await.map(drop)
+        self.remove_name((directory, name), true, None).await.map(drop)
     }
 
     /// Returns the changed inodes.
     pub(super) async fn remove_name(
         &self,
-        directory: InodeId,
-        name: &Name,
+        (directory, name): (InodeId, &Name),
         is_directory: bool,
+        expected_directory: Option<InodeId>,
     ) -> Result<Vec<Inode>> {
         let metadata = &self.0.metadata;
         metadata.record_usage_release();
@@ -333,9 +333,13 @@ impl Client {
             self.0.files.record_removed_name(directory, [inode.id]);
             return Ok(vec![Arc::unwrap_or_clone(inode)]);
         }
-        let create_operation = || match is_directory {
-            true => Operation::RemoveDirectory { directory, name: name.clone() },
-            false => Operation::Unlink { directory, name: name.clone() },
+        let create_operation = || match (name.clone(), expected_directory) {
+            (name, Some(inode)) if self.can_expect_entries() => {
+                let entry = Entry { inode, kind: FileKind::Directory };
+                Operation::RemoveExpected { directory, name, entry }
+            }
+            (name, _) if is_directory => Operation::RemoveDirectory { directory, name },
+            (name, _) => Operation::Unlink { directory, name },
         };
         let guess = self.guess_named_inode((directory, name));
         let inodes = self.mutate_name(directory, name, create_operation).await?.inodes;

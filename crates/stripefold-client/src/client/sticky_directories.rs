@@ -16,6 +16,15 @@ type PrivilegeCheck<'a> = &'a (dyn Fn((InodeId, &Name), InodeId) -> bool + Sync)
 pub struct Remover<'a> {
     pub uid: Option<u32>,
     pub has_privilege: PrivilegeCheck<'a>,
+    /// The change can fail with `Stale` if the name that it removes or replaces refers to another inode.
+    pub expected_directory: Option<InodeId>,
+}
+
+impl Remover<'_> {
+    fn check_target(&self, inode: InodeId) -> Result<()> {
+        let is_expected = self.expected_directory.is_none_or(|expected| expected == inode);
+        is_expected.then_some(()).ok_or(Errno::Stale.into())
+    }
 }
 
 /// What a name may refer to when it is removed.
@@ -44,11 +53,14 @@ impl Client {
         loop {
             let entry = match self.check_sticky_rule(location, remover, is_retry).await? {
                 Expectation::Anything => {
-                    return self.remove_name(directory, name, is_directory).await.map(pin_inodes);
+                    let removal =
+                        self.remove_name(location, is_directory, remover.expected_directory);
+                    return removal.await.map(pin_inodes);
                 }
                 Expectation::Absent => return Err(Errno::NotFound.into()),
                 Expectation::Entry(entry) => entry,
             };
+            remover.check_target(entry.inode)?;
             if (entry.kind == FileKind::Directory) != is_directory {
                 return Err(
                     if is_directory { Errno::NotDirectory } else { Errno::IsDirectory }.into()
@@ -87,13 +99,18 @@ impl Client {
             if source == Expectation::Absent || is_target_absent && mode == RenameMode::Exchange {
                 return Err(Errno::NotFound.into());
             }
-            let expected = [source, target].map(|expectation| match expectation {
+            let mut expected = [source, target].map(|expectation| match expectation {
                 Expectation::Entry(entry) => Some(entry.inode),
                 _ => None,
             });
+            expected[1].map_or(Ok(()), |inode| remover.check_target(inode))?;
+            let expected_directory =
+                remover.expected_directory.filter(|_| target == Expectation::Anything);
+            expected[1] = expected[1].or(expected_directory);
             let mode = if is_target_absent { non_replacing_mode } else { mode };
             match self.replace_name(names, mode, expected).await {
-                Err(Error::Posix(Errno::Stale)) if expected != [None; 2] => {}
+                Err(Error::Posix(Errno::Stale))
+                    if expected != [None; 2] && expected_directory.is_none() => {}
                 Err(Error::Posix(Errno::Exists)) if is_target_absent => {}
                 result => return result,
             }

@@ -9,6 +9,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
 use stripefold_client::{LookupReply, Remover};
+use stripefold_coherence::RemovalTarget;
 use stripefold_protocol::{Capability, Errno, InodeId, Name, Result};
 
 use crate::adapter::{Adapter, CallerIds};
@@ -67,6 +68,7 @@ impl Adapter {
         &self,
         (thread_id, ids): CallerIds,
         locations: &[(InodeId, &Name)],
+        target: Option<RemovalTarget>,
         change: impl AsyncFnOnce(&Remover<'_>) -> Result<T>,
     ) -> Result<T> {
         let is_undecided = AtomicBool::new(false);
@@ -79,8 +81,10 @@ impl Adapter {
                 has_checked
             })
         };
-        let result =
-            change(&Remover { uid: ids.map(|(uid, _)| uid), has_privilege: &has_privilege }).await;
+        let (uid, has_privilege) = (ids.map(|(uid, _)| uid), &has_privilege);
+        let expected_directory = target.and_then(|target| target.expected_inode);
+        let result = change(&Remover { uid, has_privilege, expected_directory }).await;
+        self.coherence.record_removal(target.filter(|_| result.is_ok()));
         let is_undecided = is_undecided.load(Ordering::Relaxed);
         self.watched_names.set_watched(locations, is_undecided);
         if is_undecided { Err(Errno::Stale.into()) } else { result }

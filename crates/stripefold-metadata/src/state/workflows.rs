@@ -270,6 +270,10 @@ impl Execution<'_, '_> {
         {
             let target_entry = self.lock_entry(target, must_exist)?;
             check_expected_inode(target_entry, expected_target)?;
+            // The caller's kernel would take the expected directory for removed.
+            if entry.kind == FileKind::Directory && expected_target.is_some() {
+                target_entry.ok_or(Errno::Stale)?;
+            }
             return self.rename_with_two_locks(
                 source,
                 target,

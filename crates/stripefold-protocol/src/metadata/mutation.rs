@@ -164,7 +164,7 @@ pub enum Operation {
         entry: Entry,
     },
     /// Like `Rename`. Fails with `Stale` if the source or the target refers to another inode than the
-    /// one that is given for it. Needs version 4.
+    /// one that is given for it, or if an expected target directory is absent. Needs version 4.
     RenameExpected(Rename, [Option<InodeId>; 2]),
 }
 

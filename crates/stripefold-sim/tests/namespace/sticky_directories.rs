@@ -34,7 +34,8 @@ async fn make_owned_node(
 /// Returns true if `change` has succeeded.
 async fn apply_change(client: &Client, change: Change, names: [&Location; 2]) -> bool {
     let [contested, other] = names.map(|(directory, name)| (*directory, name));
-    let remover = Remover { uid: Some(UID), has_privilege: &|_, _| false };
+    let remover =
+        Remover { uid: Some(UID), has_privilege: &|_, _| false, expected_directory: None };
     let rename = async |names, mode| client.rename_as(names, mode, &remover).await.map(drop);
     let result = match change {
         Change::Unlink => client.remove_name_as(contested, false, &remover).await.map(drop),

@@ -10,7 +10,7 @@ use rustix::fs::{AtFlags, CWD, RenameFlags};
 use rustix::mount::{MountFlags, UnmountFlags};
 
 use super::support::*;
-use crate::harness::TestCluster;
+use crate::harness::{TestCluster, run_known_issue};
 
 const MOVE_COUNT: usize = 20;
 
@@ -210,4 +210,64 @@ fn rename_succeeds_after_the_kernel_has_forgotten_the_alias_of_a_former_parent()
     warm_caches(|| assert!(!a.join("inner/outer").exists()));
     fs::rename(a.join("inner/renamed/file"), a.join("results/file")).unwrap();
     assert_eq!(list_names(b.join("results")), ["file"]);
+}
+
+const RACE_COUNT: usize = 60;
+
+/// Races `remove` of the directory `current` on `a` with its rename to `old` on `b`. Returns the number of
+/// rounds after which a descriptor of that directory on `a` finds no entries.
+fn race_removal_with_move(flags: RenameFlags, remove: fn(&Path) -> std::io::Result<()>) -> usize {
+    let cluster = TestCluster::start();
+    let is_descriptor_dead = |index: &usize| {
+        let [a, b] = cluster.get_mounts().map(|mount| mount.join(index.to_string()));
+        for name in ["current", "new", "old"] {
+            fs::create_dir_all(a.join(name)).unwrap();
+        }
+        save_file(a.join("current/file"), "data").unwrap();
+        let directory = File::open(a.join("current")).unwrap();
+        let rename = || {
+            rustix::fs::renameat_with(CWD, b.join("current"), CWD, b.join("old"), flags).unwrap()
+        };
+        run_concurrently(rename, || {
+            while let Err(error) = remove(&a) {
+                assert_eq!(error.raw_os_error(), Some(libc::ENOTEMPTY), "round {index}");
+            }
+        });
+        assert_eq!(list_names(a.join("old")), ["file"], "round {index}");
+        save_file(a.join("old/second"), "").unwrap();
+        rustix::fs::statat(&directory, "second", AtFlags::empty()).is_err()
+    };
+    (0..RACE_COUNT).filter(is_descriptor_dead).count()
+}
+
+fn remove_current(parent: &Path) -> std::io::Result<()> {
+    fs::remove_dir(parent.join("current"))
+}
+
+fn replace_current(parent: &Path) -> std::io::Result<()> {
+    fs::rename(parent.join("new"), parent.join("current"))
+}
+
+#[test]
+fn directory_that_is_moved_during_the_removal_of_its_name_keeps_its_entries() {
+    let dead_counts = [
+        race_removal_with_move(RenameFlags::EXCHANGE, remove_current),
+        race_removal_with_move(RenameFlags::EXCHANGE, replace_current),
+        race_removal_with_move(RenameFlags::empty(), replace_current),
+    ];
+    // The known issue below covers the calls that the kernel cannot be made to repeat.
+    let has_thread_ids =
+        std::env::var("STRIPEFOLD_TEST_ISOLATION").as_deref() != Ok("pid-namespace");
+    assert!(
+        !has_thread_ids || dead_counts.iter().all(|count| *count < RACE_COUNT / 3),
+        "{dead_counts:?}"
+    );
+}
+
+#[test]
+fn known_issue_sometimes_open_directory_outlasts_the_removal_of_its_former_name() {
+    run_known_issue("descriptors find no entries", || {
+        let dead_count = race_removal_with_move(RenameFlags::EXCHANGE, replace_current);
+        assert_eq!(dead_count, 0, "descriptors find no entries");
+    });
 }

@@ -7,7 +7,7 @@ cut of that mount around its `unlink`. No call failed, and no mount was fenced.
 
 **Fix.** A commit that would not raise the ctime gives it the shard's time. The mtime is still that of the write.
 
-**Cost.** If a mount links or renames a file between a write and its commit, the ctime changes once more at the commit.
+**Cost.** If [another mount](close-changed-a-shown-ctime.md) changes a file between a write and its commit, the ctime changes once more at the commit.
 
 **Test.** `commit_of_a_write_that_precedes_a_chmod_raises_the_ctime`. The first test,
 `replayed_unlink_keeps_a_file_whose_last_commit_has_an_older_write`, also passes without the fix.

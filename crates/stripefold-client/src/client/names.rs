@@ -327,6 +327,7 @@ impl Client {
         expected_directory: Option<InodeId>,
     ) -> Result<Vec<Inode>> {
         let metadata = &self.0.metadata;
+        self.commit_linked_file(directory, name).await;
         metadata.record_usage_release();
         if let Some(inode) = metadata.log_removal(directory, name, is_directory).await {
             metadata.forget_moved_name(inode.id, directory);
@@ -348,6 +349,22 @@ impl Client {
             .files
             .record_removed_name(directory, inodes.iter().map(|inode| inode.id).chain(guess));
         Ok(inodes)
+    }
+
+    /// Call before `name` is removed. If its file keeps a name, a later commit of earlier writes would
+    /// change the ctime again. The writer gets any error.
+    pub(super) async fn commit_linked_file(&self, directory: InodeId, name: &Name) {
+        let shard = self.0.metadata.locate_name(directory, name).shard;
+        let entry = self
+            .0
+            .metadata
+            .access_cache(shard, |cache| cache.get_last_known_entry(directory, name));
+        if let Some(Entry { inode, .. }) = entry
+            && self.0.files.is_dirty(inode)
+            && self.get_open_attributes(inode).is_some_and(|reply| reply.inode.link_count > 1)
+        {
+            drop(Box::pin(self.0.files.commit(inode)).await);
+        }
     }
 }
 

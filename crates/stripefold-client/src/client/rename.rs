@@ -43,6 +43,7 @@ impl Client {
         OptionFuture::from(guess.map(|entry| self.0.files.commit(entry.inode)))
             .await
             .transpose()?;
+        self.commit_linked_file(target_directory, target_name).await;
         self.check_renamed_names(names).await?;
         let can_raise_usage =
             source_directory != target_directory || matches!(mode, RenameMode::Whiteout { .. });

@@ -96,9 +96,8 @@ impl Client {
             {
                 return Ok(());
             }
-            // A later commit of earlier changes would replace the mode or remove the capabilities.
-            (Some(_), _) => self.0.files.commit(inode).await?,
-            (None, _) => {}
+            // A later commit of earlier changes would replace the mode or ctime, or remove the capabilities.
+            _ => self.0.files.commit(inode).await?,
         }
         let is_capability_removal =
             value.is_none() && SecurityXattr::from_name(name) == Some(SecurityXattr::Capability);

@@ -75,3 +75,29 @@ fn late_reply_to_another_thread_does_not_hide_an_own_change_of_a_directory() {
         }
     });
 }
+
+#[test]
+fn close_keeps_the_ctime_of_a_change_that_follows_a_write() {
+    type Change = fn(&std::path::Path);
+    let changes: [(&str, Change); 3] = [
+        ("setxattr", |link| {
+            rustix::fs::setxattr(link, "user.a", b"1", rustix::fs::XattrFlags::empty()).unwrap()
+        }),
+        ("unlink", |link| fs::remove_file(link).unwrap()),
+        ("rename", |link| fs::rename(link.with_file_name("other"), link).unwrap()),
+    ];
+    let cluster = TestCluster::start();
+    save_file(cluster.get_mountpoint(0).join("other"), "").unwrap();
+    for (name, change) in changes {
+        let path = cluster.get_mountpoint(0).join(name);
+        let mut file = fs::File::create(&path).unwrap();
+        fs::hard_link(&path, path.with_extension("link")).unwrap();
+        std::io::Write::write_all(&mut file, b"data").unwrap();
+        change(&path.with_extension("link"));
+        let read_ctime =
+            || fs::metadata(&path).map(|status| (status.ctime(), status.ctime_nsec())).unwrap();
+        let expected = read_ctime();
+        close_file(file).unwrap();
+        assert_eq!(read_ctime(), expected, "{name}");
+    }
+}

@@ -145,6 +145,20 @@ impl SegmentScanner {
         Ok(bytes.into())
     }
 
+    /// Overwrites the bad blocks that recovery is about to change with the zeros that they count as. For a
+    /// truncation or a partial write, the kernel would have to read them.
+    pub(super) fn replace_bad_blocks(&mut self) -> Result<()> {
+        let start = self.synced_offset - self.synced_offset % BLOCK_LENGTH;
+        let end = self.offset.min(self.file_length);
+        // A scan that starts at the end of the file has read nothing.
+        self.read_file(end - end % BLOCK_LENGTH, end % BLOCK_LENGTH)?;
+        for block in self.bad_blocks.iter().filter(|block| (start..end).contains(block)) {
+            self.file
+                .write_at((*block).into(), &[Bytes::from_static(&[0; BLOCK_LENGTH as usize])])?;
+        }
+        Ok(())
+    }
+
     /// Returns `None` if the file ends within the range.
     fn read_range(&mut self, offset: u32, length: u32) -> Result<Option<Bytes>> {
         if offset.saturating_add(length) > self.file_length {

@@ -285,6 +285,7 @@ impl ActiveSegment {
         scanner: &mut SegmentScanner,
     ) -> Result<Self> {
         let end_offset = scanner.offset;
+        scanner.replace_bad_blocks()?;
         file.truncate(end_offset.into())?;
         // After a failed sync the page cache holds clean pages that are not on the disk, so
         // records of unknown durability are written again.
@@ -301,5 +302,66 @@ impl ActiveSegment {
             prewritten_length: 0,
             is_sealed: scanner.is_sealed,
         })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+
+    use futures::FutureExt;
+    use futures::future::BoxFuture;
+
+    use super::*;
+
+    const FILE_LENGTH: u32 = 100;
+
+    /// A file whose only block is unreadable until it is overwritten completely.
+    #[derive(Default)]
+    struct FileWithBadBlock {
+        is_readable: AtomicBool,
+    }
+
+    impl FileWithBadBlock {
+        fn load_block(&self) -> io::Result<()> {
+            self.is_readable.load(Relaxed).then_some(()).ok_or(rustix::io::Errno::IO.into())
+        }
+    }
+
+    impl DiskFile for FileWithBadBlock {
+        fn read_at(&self, _: u64, length: usize) -> io::Result<Bytes> {
+            self.load_block().map(|()| vec![0; length].into())
+        }
+
+        fn get_length(&self) -> io::Result<u64> {
+            Ok(FILE_LENGTH.into())
+        }
+
+        fn write_at(&self, offset: u64, buffers: &[Bytes]) -> io::Result<()> {
+            self.is_readable.fetch_or(offset == 0 && buffers.concat().len() >= 4096, Relaxed);
+            self.load_block()
+        }
+
+        fn allocate(&self, _: u64) -> io::Result<()> {
+            self.load_block()
+        }
+
+        fn truncate(&self, _: u64) -> io::Result<()> {
+            self.load_block()
+        }
+
+        fn sync(&self) -> BoxFuture<'_, io::Result<()>> {
+            Box::pin(async { Ok(()) })
+        }
+    }
+
+    #[test]
+    fn recovery_succeeds_if_the_log_ends_in_a_bad_block() {
+        let identity = SegmentIdentity { number: 1, salt: 2 };
+        let file = Arc::new(FileWithBadBlock::default());
+        let mut scanner = SegmentScanner::new(file.clone(), identity, FILE_LENGTH, true).unwrap();
+        assert!(scanner.read_event().unwrap().is_none());
+        let recovery = ActiveSegment::recover(identity, file, &mut scanner).now_or_never().unwrap();
+        assert_eq!(recovery.map(|segment| segment.end_offset), Ok(FILE_LENGTH));
     }
 }

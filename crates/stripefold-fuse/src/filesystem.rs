@@ -348,7 +348,8 @@ impl Filesystem for RequestHandler {
             });
         }
         let size_access = fields.size.filter(|_| handle.is_none()).map(|_| (id, RootAccess::Mode(WRITE_ACCESS)));
-        let call = call.with_access(RootAccess::Attributes(changes));
+        let is_ftruncate = fields.size.is_some() && handle.is_some();
+        let call = call.with_accesses(|_| (!is_ftruncate).then_some((id, RootAccess::Attributes(changes))));
         respond!(call.with_accesses(|_| size_access), reply, |adapter| {
             let mut changes = AttributeChanges { should_clear_setid, ..changes };
             let has_owner_check = fields.size.is_none() && to_attribute_changes(&fields) != Default::default();

@@ -4,7 +4,8 @@
 use stripefold_protocol::metadata::{AttributeChanges, TimeChange};
 use stripefold_protocol::usage::GetNameCounts;
 use stripefold_protocol::{
-    EXECUTE_ACCESS, Errno, FileKind, Inode, InodeId, Name, Result, UserCredentials, WRITE_ACCESS,
+    EXECUTE_ACCESS, Errno, Error, FileKind, Inode, InodeId, Name, Result, UserCredentials,
+    WRITE_ACCESS,
 };
 
 use super::Client;
@@ -64,7 +65,11 @@ impl Client {
             return Ok(());
         }
         if inode.kind == FileKind::Directory || !inode.is_relinked {
-            return self.check_search(user, inode.parent).await;
+            return match self.check_search(user, inode.parent).await {
+                // An open inode without a name outlasts its directory.
+                Err(Error::Posix(Errno::Stale)) if inode.link_count == 0 => Ok(()),
+                result => result,
+            };
         }
         let (request, mut result) = (GetNameCounts { inode: inode.id }, Ok(()));
         if !user.is_owner(inode.uid) {

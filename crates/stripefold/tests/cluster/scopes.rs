@@ -672,3 +672,22 @@ fn known_issue_squashed_root_cannot_stat_a_private_file_needs_root() {
     let result = fs::metadata(mount.mountpoint.join("secret/packed"));
     assert!(result.is_err(), "root can stat a private file");
 }
+
+#[test]
+fn squashed_root_can_truncate_an_open_file_whose_directory_is_deleted_needs_root() {
+    let cluster = TestCluster::configure().with_setting("garbage_retention=2s").start();
+    let mount = Caller::connect(&cluster, "squashed", &["--squash-root"]).start_mount(&cluster);
+    let directory = mount.mountpoint.join("directory");
+    fs::create_dir(&directory).unwrap();
+    let file = fs::File::create(directory.join("file")).unwrap();
+    for mode in [0, 0o700] {
+        fs::set_permissions(&directory, Permissions::from_mode(mode)).unwrap();
+        file.set_len(1).unwrap();
+    }
+    fs::remove_dir_all(directory).unwrap();
+    for length in 0..20 {
+        file.set_len(length).unwrap();
+        file.set_permissions(Permissions::from_mode(0o600)).unwrap();
+        std::thread::sleep(std::time::Duration::from_millis(500));
+    }
+}

@@ -271,3 +271,14 @@ fn known_issue_sometimes_open_directory_outlasts_the_removal_of_its_former_name(
         assert_eq!(dead_count, 0, "descriptors find no entries");
     });
 }
+
+#[test]
+#[should_panic(expected = "the rename was refused")]
+fn known_issue_directory_moves_into_its_former_child() {
+    let cluster = TestCluster::start();
+    let [a, b] = cluster.get_mounts();
+    fs::create_dir_all(a.join("parent/child")).unwrap();
+    let child = File::open(a.join("parent/child")).unwrap();
+    fs::rename(b.join("parent/child"), b.join("child")).unwrap();
+    rustix::fs::renameat(CWD, a.join("parent"), child, "parent").expect("the rename was refused");
+}

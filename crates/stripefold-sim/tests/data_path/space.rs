@@ -314,3 +314,20 @@ fn write_keeps_waiting_for_space_while_all_storage_nodes_restart() {
         fixture.assert_content(inode, &data).await;
     });
 }
+
+#[test]
+#[should_panic(expected = "the refusal took")]
+fn known_issue_full_cluster_refuses_a_write_in_time_with_an_unreachable_node() {
+    run_test(2, limit_capacity, async |fixture| {
+        let mount = fixture.cluster.add_mount("mount").await;
+        fill_cluster(&mount, "first").await;
+        let node = fixture.cluster.get_nodes(NodeKind::Storage).remove(0);
+        fixture.world.get_network().block_link(&node.machine, &fixture.writer_machine);
+        let (_, handle) = fixture.create_file().await;
+        let data = fixture.generate_data(2 * MIB);
+        let (result, duration) =
+            fixture.measure_duration(fixture.writer.write(handle, 0, &data)).await;
+        assert_eq!(result, Err(Errno::NoSpace.into()));
+        assert!(duration < Settings::default().request_timeout, "the refusal took {duration:?}");
+    });
+}

@@ -1,0 +1,15 @@
+# One unreachable storage node delays `ENOSPC` by a minute
+
+**Found by** an independent test of the core, run by a model. On a full cluster, each `write` of a mount with a broken link to one
+storage node took 56 s to fail. 0.3.0 has the bug too.
+
+**Cause.** The mount asked the nodes for their space, and waited 10 s for the silent one. Its marks of the full nodes last 1 s, so it then
+tried the write again, until the deadline for garbage collection.
+
+**Failed attempt.** The mount skipped the nodes that it knew to be silent. In 6 of 10 fills, `ENOSPC` then took at most 1.5 s. The other
+4 ended with `EIO`, two of them at once after everything was deleted. If only the silent node would complete a placement, the write waits for
+that node and reclaims no space. The change was undone.
+
+**Left to try.** Let that placement fail with `NoSpace`, and wait for the silent node in `wait_for_space`.
+
+**Test.** `known_issue_full_cluster_refuses_a_write_in_time_with_an_unreachable_node`.

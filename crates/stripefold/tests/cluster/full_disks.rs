@@ -2,13 +2,18 @@
 
 use std::fs::{self, File};
 use std::io::{self, ErrorKind, Write};
+use std::os::unix::fs::symlink;
+use std::os::unix::process::ExitStatusExt;
 use std::path::{Path, PathBuf};
+use std::time::{Duration, Instant};
 
 use rustix::fs::{FallocateFlags, XattrFlags};
 use rustix::mount::{MountFlags, UnmountFlags};
+use rustix::process::Signal;
 use stripefold_protocol::controller::Health;
 
 use crate::harness::*;
+use crate::operations::{run_stripefold, terminate_process};
 use crate::posix::support::{require_root, warm_caches};
 
 const METADATA_NODES: [&str; 3] = ["metadata-0", "metadata-1", "metadata-2"];
@@ -214,6 +219,55 @@ fn known_issue_sometimes_large_changed_clone_is_listed_on_full_metadata_disks_ne
     });
 }
 
+/// The repair rewrites each inode with its inline data or link target, but no extended attribute.
+#[test]
+fn known_issue_sometimes_repair_finishes_on_full_metadata_disks_needs_root() {
+    require_root();
+    let last_start_time = Instant::now() + Duration::from_secs(70);
+    let cluster = TestCluster::configure().with_storage_nodes(3).start();
+    let _disks = move_to_small_disks(&cluster, &METADATA_NODES.map(|name| (name, 24)));
+    let generate_target = |seed| {
+        let letters = generate_bytes(seed, 4000).into_iter().map(|byte| b'a' + byte % 26);
+        PathBuf::from(String::from_iter(letters.map(char::from)))
+    };
+    let links =
+        fill_directory(&cluster, "first", |path, seed| symlink(generate_target(seed), path));
+    let backup_path = cluster.get_state_directory().join("backup");
+    let backup_path = backup_path.to_str().unwrap();
+    run_stripefold(&cluster, &["admin", "backup", "create", backup_path]);
+    ["mount-0", "mount-1"].iter().for_each(|name| terminate_process(&cluster, name));
+
+    let run_with_timeout = |arguments: &[&str]| {
+        let deadline = Instant::now() + Duration::from_secs(45);
+        let mut child = cluster.create_command(arguments).spawn().unwrap();
+        wait_until("the exit", || child.try_wait().unwrap().is_some() || Instant::now() > deadline);
+        child.kill().unwrap();
+        let status = child.wait().unwrap();
+        assert_no_metadata_node_exited(&cluster);
+        assert!(
+            status.signal() != Some(Signal::KILL.as_raw()),
+            "{arguments:?} has not finished; failed compactions per node: {:?}",
+            METADATA_NODES.map(|name| cluster.read_log(name).matches("Compaction failed").count())
+        );
+        assert!(status.success(), "{arguments:?} ended with {status}");
+    };
+    run_known_issue("has not finished", || {
+        let restore = ["admin", "backup", "restore", backup_path, "--discard-later-changes"];
+        loop {
+            run_with_timeout(&restore);
+            run_with_timeout(&["admin", "repair"]);
+            if Instant::now() > last_start_time {
+                break;
+            }
+        }
+        cluster.start_process("mount-0");
+        for (path, seed) in &links {
+            let target = fs::read_link(cluster.get_mountpoint(0).join(path)).unwrap();
+            assert!(target == generate_target(*seed), "{path:?} has a wrong target");
+        }
+    });
+}
+
 #[test]
 fn path_walk_outlasts_a_change_that_waits_for_space_needs_root() {
     require_root();
@@ -227,7 +281,7 @@ fn path_walk_outlasts_a_change_that_waits_for_space_needs_root() {
     cluster.start_stopped_processes();
     fs::remove_dir_all(cluster.get_mountpoint(1).join("first")).unwrap();
     let path = cluster.get_mountpoint(0).join("second");
-    std::thread::sleep(std::time::Duration::from_secs(1));
+    std::thread::sleep(Duration::from_secs(1));
     warm_caches(|| assert!(!path.exists()));
     std::thread::scope(|scope| {
         let creation = scope.spawn(|| fs::create_dir(&path));

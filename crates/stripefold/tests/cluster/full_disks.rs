@@ -5,6 +5,7 @@ use std::io::{self, ErrorKind, Write};
 use std::os::unix::fs::symlink;
 use std::os::unix::process::ExitStatusExt;
 use std::path::{Path, PathBuf};
+use std::process::{Output, Stdio};
 use std::time::{Duration, Instant};
 
 use rustix::fs::{FallocateFlags, XattrFlags};
@@ -239,17 +240,22 @@ fn known_issue_sometimes_repair_finishes_on_full_metadata_disks_needs_root() {
 
     let run_with_timeout = |arguments: &[&str]| {
         let deadline = Instant::now() + Duration::from_secs(45);
-        let mut child = cluster.create_command(arguments).spawn().unwrap();
+        let mut child = cluster.create_command(arguments).stderr(Stdio::piped()).spawn().unwrap();
         wait_until("the exit", || child.try_wait().unwrap().is_some() || Instant::now() > deadline);
         child.kill().unwrap();
-        let status = child.wait().unwrap();
+        let Output { status, stderr, .. } = child.wait_with_output().unwrap();
+        let stderr = String::from_utf8_lossy(&stderr);
+        // The command exits by itself if a shard has no leader that answers.
+        let has_no_leader = ["request timed out", "not the leader of the Raft group"]
+            .iter()
+            .any(|message| stderr.trim_end().ends_with(message));
         assert_no_metadata_node_exited(&cluster);
         assert!(
-            status.signal() != Some(Signal::KILL.as_raw()),
-            "{arguments:?} has not finished; failed compactions per node: {:?}",
+            status.signal() != Some(Signal::KILL.as_raw()) && !has_no_leader,
+            "{arguments:?} has not finished; failed compactions per node: {:?}; {stderr}",
             METADATA_NODES.map(|name| cluster.read_log(name).matches("Compaction failed").count())
         );
-        assert!(status.success(), "{arguments:?} ended with {status}");
+        assert!(status.success(), "{arguments:?} ended with {status}: {stderr}");
     };
     run_known_issue("has not finished", || {
         let restore = ["admin", "backup", "restore", backup_path, "--discard-later-changes"];

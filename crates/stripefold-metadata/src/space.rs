@@ -16,7 +16,7 @@ use stripefold_protocol::space::MAX_RECLAMATION_WAIT;
 use stripefold_protocol::space::compute_share;
 use stripefold_protocol::timing::Tunable;
 use stripefold_protocol::{
-    Errno, Error, ExtentData, Membership, NodeId, NodeKind, Result, ShardId,
+    ClusterMap, Errno, Error, ExtentData, Membership, NodeId, NodeKind, Result, ShardId,
 };
 use tokio::sync::Notify;
 
@@ -86,6 +86,17 @@ impl Limits {
             ..Self::default()
         })
     }
+}
+
+/// Returns the number of full disks that leave every group a majority. A replica that is down reports
+/// no space and is already missing from the majority. The node `own_id` always reports.
+fn count_tolerated_disks(map: &ClusterMap, own_id: NodeId) -> usize {
+    let is_down =
+        |id: &&NodeId| **id != own_id && map.nodes.get(id).is_some_and(|node| !node.is_up);
+    let down_counts =
+        map.raft_groups.iter().map(|replicas| replicas.iter().filter(is_down).count());
+    let minority_count = map.get_replicas(ShardId(0).into()).len().saturating_sub(1) / 2;
+    minority_count.saturating_sub(down_counts.max().unwrap_or(0))
 }
 
 impl DiskSpaces {
@@ -310,7 +321,7 @@ impl Shards {
         let (cluster, start_time) = (self.member.get_cluster(), self.disks.runtime.now());
         let mut reports = vec![self.report_space().await.ok()?];
         let map = cluster.get_map();
-        let tolerated_count = map.get_replicas(ShardId(0).into()).len().saturating_sub(1) / 2;
+        let tolerated_count = count_tolerated_disks(&map, self.member.get_node_id());
         let finish_round = |reports: &[MetadataSpace]| {
             let limits = Limits { start_time, ..Limits::combine(reports, tolerated_count)? };
             let is_deleting = reports.iter().any(|report| report.is_deleting);

@@ -174,6 +174,23 @@ fn metadata_disks_full_of_xattrs_accept_deletions_and_return_the_space_needs_roo
 }
 
 #[test]
+fn disk_with_foreign_data_limits_changes_while_another_replica_is_down_needs_root() {
+    require_root();
+    let cluster = TestCluster::configure().with_storage_nodes(3).start();
+    let disks = move_to_small_disks(&cluster, &[("metadata-1", 256)]);
+    let foreign_file = File::create(disks[0].0.join("foreign")).unwrap();
+    rustix::fs::fallocate(foreign_file, FallocateFlags::empty(), 0, 154 << 20).unwrap();
+    cluster.kill_process("metadata-0");
+    wait_until("metadata-0 is down", || {
+        cluster.get_status().nodes.iter().any(|node| node.name == "metadata-0" && !node.is_up)
+    });
+    let files = fill_directory(&cluster, "first", write_file_with_xattr);
+    assert!(files.len() > 100, "only {} files fit", files.len());
+    check_files(&cluster, &files, 1000);
+    fs::remove_dir_all(cluster.get_mountpoint(1).join("first")).unwrap();
+}
+
+#[test]
 fn clones_on_full_metadata_disks_can_be_checked_and_removed_needs_root() {
     require_root();
     let cluster = TestCluster::configure().with_storage_nodes(3).start();

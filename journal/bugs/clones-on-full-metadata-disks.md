@@ -5,7 +5,7 @@ a subdirectory gave `ENOSPC`, and `admin fsck` aborted. 0.3.0 has it too.
 
 **Cause.** These calls first materialize a name or a directory, which was admitted like a create.
 
-**Fix.** A name may use the reserves, like a granted commit. Directories may use a quarter of the reserve for deletions until space is
+**Fix.** Names ([at first unlimited](changes-in-clones-exhaust-the-reserve.md)) and directories may use a quarter of the reserve for deletions until space is
 available again. Without that limit, listings could fill the space that the store needs to compact.
 
 **Limit.** Beyond that share, the first listing of a changed directory of a clone, and so `admin fsck`, still fail with `ENOSPC`. A complete

@@ -155,12 +155,6 @@ impl DiskSpaces {
         self.admit_bytes(RECORD_BYTES + length, is_granted).await
     }
 
-    /// Admits the materialization of a name with `byte_count` bytes of metadata. It may use the
-    /// reserves, because it precedes the deletion of that name.
-    pub async fn admit_name(&self, byte_count: usize) -> Result<()> {
-        self.admit_bytes(RECORD_BYTES + byte_count, true).await
-    }
-
     async fn admit_bytes(&self, byte_count: usize, may_use_reserve: bool) -> Result<()> {
         if !may_use_reserve || self.limits.read().is_exhausted {
             self.wait_for_budget().await?;
@@ -170,7 +164,7 @@ impl DiskSpaces {
     }
 
     /// Admits the materialization of `record_count` files with `byte_count` bytes of metadata. A
-    /// recursive deletion needs that for its listings, so it may use a limited part of the reserves.
+    /// deletion in a clone needs that first, so it may use a limited part of the reserves.
     pub async fn admit_records(&self, record_count: usize, byte_count: usize) -> Result<()> {
         let byte_count = record_count * RECORD_BYTES + byte_count;
         let is_reserved = self.take_materialization_bytes(byte_count as u64);

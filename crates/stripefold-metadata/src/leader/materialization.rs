@@ -208,7 +208,7 @@ impl Leader {
             });
             // A pin must not fail on a full disk, because the purges wait for it.
             if let LazyItem::Name(..) = item {
-                self.disks.admit_name(count_bytes(&path[0]) as usize).await?;
+                self.disks.admit_records(1, count_bytes(&path[0]) as usize).await?;
             }
             self.log_records(directory, path.len(), Command::MaterializePath(path)).await?;
             return Ok(true);

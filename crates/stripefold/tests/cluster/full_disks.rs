@@ -8,7 +8,7 @@ use std::path::{Path, PathBuf};
 use std::process::{Output, Stdio};
 use std::time::{Duration, Instant};
 
-use rustix::fs::{FallocateFlags, XattrFlags};
+use rustix::fs::{FallocateFlags, Mode, XattrFlags};
 use rustix::mount::{MountFlags, UnmountFlags};
 use rustix::process::Signal;
 use stripefold_protocol::controller::Health;
@@ -188,6 +188,60 @@ fn disk_with_foreign_data_limits_changes_while_another_replica_is_down_needs_roo
     assert!(files.len() > 100, "only {} files fit", files.len());
     check_files(&cluster, &files, 1000);
     fs::remove_dir_all(cluster.get_mountpoint(1).join("first")).unwrap();
+}
+
+/// Calls `change_file` on the files of 16 clones on full metadata disks, in each clone until it fails.
+/// Returns the errors, and panics if a majority of the disks has no reserve left.
+fn change_clones_on_full_disks(change_file: fn(&Path) -> io::Result<()>) -> Vec<io::Error> {
+    const FILE_COUNT: u64 = 100;
+    require_root();
+    let cluster = TestCluster::configure().with_storage_nodes(3).start();
+    let disks = move_to_small_disks(&cluster, &METADATA_NODES.map(|name| (name, 64)));
+    let source = cluster.get_mountpoint(0).join("source");
+    fs::create_dir(&source).unwrap();
+    for index in 0..FILE_COUNT {
+        write_file_with_xattr(&source.join(index.to_string()), index).unwrap();
+    }
+    let targets = Vec::from_iter((0..16).map(|index| source.with_extension(index.to_string())));
+    for target in &targets {
+        run_command(cluster.create_command(&["tree", "clone"]).args([&source, target]));
+    }
+    fill_directory(&cluster, "first", write_file_with_xattr);
+    let start_changes = |target: PathBuf| {
+        std::thread::spawn(move || {
+            (0..FILE_COUNT).try_for_each(|index| change_file(&target.join(index.to_string())))
+        })
+    };
+    let threads = Vec::from_iter(targets.into_iter().map(start_changes));
+    while !threads.iter().all(|thread| thread.is_finished()) {
+        std::thread::sleep(std::time::Duration::from_millis(100));
+        let has_space = |disk: &&SmallDisk| {
+            let statistics = rustix::fs::statvfs(&disk.0).unwrap();
+            statistics.f_bavail * statistics.f_frsize >= 2 << 20
+        };
+        assert!(disks.iter().filter(has_space).count() >= 2, "the reserve is exhausted");
+    }
+    threads.into_iter().filter_map(|thread| thread.join().unwrap().err()).collect()
+}
+
+#[test]
+fn renames_in_clones_leave_the_metadata_reserve_needs_root() {
+    change_clones_on_full_disks(|path| fs::rename(path, path.with_extension("old")));
+}
+
+#[test]
+fn known_issue_sometimes_chmod_in_clones_leaves_the_metadata_reserve_needs_root() {
+    run_known_issue("the reserve is exhausted", || {
+        change_clones_on_full_disks(|path| Ok(rustix::fs::chmod(path, Mode::RUSR)?));
+    });
+}
+
+#[test]
+fn known_issue_sometimes_many_files_of_clones_are_unlinked_on_full_metadata_disks_needs_root() {
+    run_known_issue("the reserve", || {
+        let errors = change_clones_on_full_disks(|path| fs::remove_file(path));
+        assert!(errors.is_empty(), "the reserve did not admit all deletions: {errors:?}");
+    });
 }
 
 #[test]

@@ -542,3 +542,24 @@ fn remote_append_during_a_local_truncation_is_not_saved_as_zeros() {
     });
     assert_eq!(loss_count, 0, "zeroed appends");
 }
+
+#[test]
+fn known_issue_sometimes_store_after_a_remote_truncation_is_saved() {
+    const SYMPTOM: &str = "lost stores";
+    let cluster = TestCluster::start();
+    let is_store_lost = |index: &usize| {
+        let [a, b] = cluster.get_mounts().map(|mount| mount.join(index.to_string()));
+        save_file(&a, b"head".repeat(20)).unwrap();
+        let file = open_read_write(&a);
+        let mapping = SharedMapping::new(&file, 4096, true).unwrap();
+        let mut appender = File::options().append(true).open(&b).unwrap();
+        appender.set_len(4).and_then(|()| appender.sync_all()).unwrap();
+        assert_eq!(fs::metadata(&a).unwrap().len(), 4);
+        appender.write_all(&[b'B'; 200]).and_then(|()| close_file(appender)).unwrap();
+        mapping.store_bytes(203, b"X");
+        mapping.sync_pages().unwrap();
+        fs::read(&b).unwrap()[203..] != *b"X"
+    };
+    let loss_count = (0..20).filter(is_store_lost).count();
+    run_known_issue(SYMPTOM, || assert_eq!(loss_count, 0, "{SYMPTOM}"));
+}

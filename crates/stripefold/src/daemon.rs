@@ -20,6 +20,7 @@ pub const READY_MESSAGE: &str = "ready";
 const MAX_DEFAULT_THREAD_COUNT: usize = 8;
 const MAX_BLOCKING_THREAD_COUNT: usize = 64;
 const MAX_BUSY_POLL_DURATION: Duration = Duration::from_millis(10);
+const FATAL_ERROR_TIMEOUT: Duration = Duration::from_secs(10);
 const PANIC_MESSAGE_TIMEOUT: Duration = Duration::from_secs(1);
 
 #[derive(Clone, Copy, clap::ValueEnum)]
@@ -97,6 +98,8 @@ impl DaemonOptions {
         // Other threads use the runtime's timers until the process exits.
         std::mem::forget(tokio);
         if let (Err(error), LogFormat::Json) = (&result, self.log_format) {
+            // The logger would drop the only line that explains the exit.
+            wait_until_writable(std::io::stderr(), FATAL_ERROR_TIMEOUT);
             tracing::error!(target: FATAL_LOG_TARGET, error = format!("{error:#}"), "exiting");
             std::process::exit(1);
         }

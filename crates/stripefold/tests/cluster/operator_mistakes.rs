@@ -86,6 +86,25 @@ fn stalled_log_reader_blocks_no_node() {
 }
 
 #[test]
+fn fatal_error_reaches_a_paused_log_reader() {
+    let cluster = start_small_cluster();
+    let locked_directory = cluster.get_process("storage-0").data_directory;
+    let (log_reader, mut log_writer) = std::io::pipe().unwrap();
+    rustix::io::ioctl_fionbio(&log_writer, true).unwrap();
+    while log_writer.write(&[b'\n'; 4096]).is_ok() {}
+    rustix::io::ioctl_fionbio(&log_writer, false).unwrap();
+    let mut child = create_node_command(&cluster, "storage-0", &locked_directory)
+        .args(["--log-format", "json"])
+        .stderr(log_writer)
+        .spawn()
+        .unwrap();
+    std::thread::sleep(std::time::Duration::from_secs(3));
+    let log = std::io::read_to_string(log_reader).unwrap();
+    assert!(!child.wait().unwrap().success());
+    assert!(log.contains("exiting"), "the log has no fatal error: {:?}", log.trim());
+}
+
+#[test]
 fn relative_subtree_outside_a_recognized_mount_is_refused() {
     let cluster = TestCluster::configure().with_mounts(1).with_storage_nodes(3).start();
     let (directory, output) =

@@ -66,4 +66,5 @@ history without those commits.
 | The reply to a `truncate` or `chmod` carries the size of a notification that has not run yet, and the kernel zeroes the page from its old size | Known only by reading; a [helper's SETATTR](bugs/truncation-zeroed-concurrent-append.md) did that |
 | `files get` omits entries of a tree or snapshot that is being removed | Three attempts failed with `ENOENT`, and one was complete |
 | `lstat` gets `ESTALE` beside two remote exchanges | Seen once, and not in 5,986 further tries |
+| A [false `ENOSPC`](bugs/broken-link-kept-deleted-space.md) for one library call that rewrites half of the capacity | None on a mount, in 20 rewrites of 50% and 80% |
 | `snapshot delete` gets `ENOSPC` on full metadata disks; a paused mount does not reconnect after all metadata addresses have changed | Each seen once, and not traced |

@@ -210,6 +210,13 @@ fn known_issue_overlay_mapping_misses_later_writes_needs_root() {
 }
 
 #[test]
+#[should_panic(expected = "got 'EXDEV', expected '3'")]
+fn known_issue_overlay_copies_a_range_of_a_snapshot_file_needs_root() {
+    require_root();
+    run_fixture(&TestCluster::start(), "copy_range", "");
+}
+
+#[test]
 fn next_connection_removes_the_mountpoint_of_a_killed_cleaner_needs_root() {
     require_root();
     run_fixture(&TestCluster::start(), "cleaner", "");

@@ -12,7 +12,9 @@
   with 0.3.0, and 0.74 to 0.92 s with that change (release builds, four runs each).
 - A revocation's wait of up to 100 ms for late replies. Three instrumented runs had 27 such waits, all below 10 ms.
 
-**Fix.** A step that exceeds the limit runs again in a directory without cached names, and the limit applies to the difference. Each
-of the two runs must also end within an entry timeout. The product did not change.
+**Fix.** Each step also runs on one mount alone, which takes about as long: 1.0 and 1.5 s against 1.2 and 1.3 s on a loaded machine. The
+limit is five times that, but at least the former 5 s and less than an entry timeout. The product did not change. With the
+resolution of deadlocks removed, a step takes 27 to 51 s.
 
-**Check.** The test still fails if a GETATTR that holds the directory lock waits for the entry timeouts.
+**Failed attempt.** The first replacement subtracted a run of both mounts without cached names. An independent review, run by a model,
+found that it would hide any stall that both runs share.

@@ -477,6 +477,7 @@ fn concurrent_stores_to_remote_appends_of_many_files_are_saved() {
     // An overloaded machine can fail a call, which is no silent loss.
     let loss_count = results.iter().flatten().filter(|content| *content != b"headBXBB").count();
     assert_eq!(loss_count, 0, "lost stores");
+    assert!(results.iter().flatten().count() > FILE_COUNT / 2, "most stores have failed");
 }
 
 #[test]

@@ -11,6 +11,8 @@ use crate::harness::{TestCluster, WAIT_TIMEOUT, wait_until};
 
 /// Less than every entry timeout with `lease_term=30s`.
 const ENTRY_TIMEOUT: Duration = Duration::from_secs(20);
+/// How much longer an action may take on two mounts at once than twice on one mount.
+const MAX_CONTENTION_FACTOR: u32 = 5;
 
 #[test]
 fn pending_rename_does_not_hide_a_file_that_was_closed_below_its_target() {
@@ -52,15 +54,11 @@ fn check_concurrent_actions(cluster: &TestCluster, actions: &[(&str, Action)]) {
     let create_directory = |name: &str| {
         run_script(&mounts[0], &format!("mkdir {name}; cd {name}; touch old-{{a,b}} pad-{{1..9}}"));
     };
-    let measure_action = |name: &str, action: &Action| {
-        let [a, b] = mounts.each_ref().map(|mount| mount.join(name));
+    let measure_sequential_run = |name: &str, action: &Action| {
+        create_directory(name);
         let start = Instant::now();
-        run_concurrently(|| action(&a, "a"), || action(&b, "b"));
-        let duration = start.elapsed();
-        eprintln!("{name}: {duration:?}");
-        assert!(duration < ENTRY_TIMEOUT, "{name} waited {duration:?} for entry timeouts");
-        assert_eq!(list_names(a), list_names(b));
-        duration
+        ["a", "b"].into_iter().for_each(|mount| action(&mounts[0].join(name), mount));
+        start.elapsed()
     };
     actions.iter().for_each(|(name, _)| create_directory(name));
     for _ in 0..3 {
@@ -69,14 +67,16 @@ fn check_concurrent_actions(cluster: &TestCluster, actions: &[(&str, Action)]) {
     }
     for (name, action) in actions {
         cache_names(name);
-        let mut delay = measure_action(name, action);
-        // On an overloaded machine, 64 commits take that long without any cached name.
-        if delay >= ENTRY_TIMEOUT / 4 {
-            let control_name = format!("{name}-uncached");
-            create_directory(&control_name);
-            delay = delay.saturating_sub(measure_action(&control_name, action));
-        }
-        assert!(delay < ENTRY_TIMEOUT / 4, "{name} waited {delay:?} for entry timeouts");
+        let [a, b] = mounts.each_ref().map(|mount| mount.join(name));
+        let start = Instant::now();
+        run_concurrently(|| action(&a, "a"), || action(&b, "b"));
+        let duration = start.elapsed();
+        assert_eq!(list_names(a), list_names(b));
+        // The limit grows only on a machine that is slow without any conflict between mounts.
+        let baseline = measure_sequential_run(&format!(".{name}"), action);
+        let limit = (baseline * MAX_CONTENTION_FACTOR).clamp(ENTRY_TIMEOUT / 4, ENTRY_TIMEOUT);
+        eprintln!("{name}: {duration:?}, and {baseline:?} on one mount");
+        assert!(duration < limit, "{name} waited {duration:?} for entry timeouts");
     }
 }
 

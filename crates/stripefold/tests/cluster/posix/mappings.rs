@@ -308,10 +308,9 @@ fn read_directly_into_mapping(access_target: impl Fn(&Path, &File)) {
         cluster.resume_process("mount-1");
     });
     mapping.sync_pages().unwrap();
-    assert!(
-        fs::read(b.join("target")).unwrap().starts_with(&content),
-        "the bytes of the read are lost"
-    );
+    let mut expected = content;
+    expected.resize(expected.len().max(file.metadata().unwrap().len() as usize), 0);
+    assert!(fs::read(b.join("target")).unwrap() == expected, "the bytes of the read are lost");
 }
 
 #[test]

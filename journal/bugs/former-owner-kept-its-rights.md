@@ -8,17 +8,20 @@ of a directory or moved file. 31 of 44 calls were wrong, and 0.3.0 has the bug t
 they do not refresh invalidated attributes.
 
 **Fix.** The mount reads the current owners for each such request. If they have changed since its own last `chmod` or `chown`, it
-repeats the check, and that of the setgid bit. If `/proc` does not show the caller's capabilities for the inode, a helper gives the
-kernel the new owners and the call gets `ESTALE`, after which the kernel repeats a call by path.
+repeats the check, and that of the setgid bit. For a caller in another user namespace, it reads the id maps from `/proc`.
 
-**Cost.** One more request for such a call on an inode that no lease covers; not measured. A hidden caller, or one in another user
-namespace or on an id-mapped mount, can get `ESTALE` once through a descriptor.
+**Failed attempt.** For such a caller, a helper first gave the kernel the new owners, and `ESTALE` made the kernel repeat the call. An
+independent test of that fix, run by a model, got `ESTALE` from 15 of 15 valid `touch` and `cp -p` commands, which use a descriptor.
+
+**Cost.** One more request for such a call on an inode that no lease covers; not measured.
 
 **What remains.** The kernel refuses the new owner without a request, until a `stat`, a permission check or the expiry of the name
 refreshes the inode. No notification sets an owner. A helper's `stat` after each revocation would only shorten that time, since the
 revocation precedes the commit, and an idle descriptor has no lease to revoke. The finder's script therefore still fails for the
-new owner's calls. A call that overlaps the `chown` can be checked against the former owner.
+new owner's calls. A call that overlaps the `chown` can be checked against the former owner. So is each call on an id-mapped mount
+and of a thread that `/proc` does not show, whose capabilities the mount cannot know
+(`known_issue_former_owner_in_another_pid_namespace_loses_its_rights_needs_root`).
 
-**Tests.** `former_owner_loses_its_rights_after_a_remote_chown_needs_root`,
+**Tests.** `former_owner_loses_its_rights_*`, `root_of_a_user_namespace_can_change_*`,
 `chmod_after_a_remote_chgrp_sets_no_setgid_bit_of_another_group_needs_root` and the expected failure
 `known_issue_new_owner_has_its_rights_after_a_remote_chown_needs_root`.

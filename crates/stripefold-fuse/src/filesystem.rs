@@ -242,7 +242,8 @@ impl RequestHandler {
             let acl = parse_acl_name(name.as_bytes());
             let is_outside_group =
                 acl.is_some() && adapter.check_owner(caller, id, &Default::default()).await?;
-            if should_clear_setgid || is_outside_group && acl != Some(SecurityXattr::DefaultAcl) {
+            let sets_mode = acl == Some(SecurityXattr::AccessAcl) && value.is_some();
+            if should_clear_setgid || is_outside_group && sets_mode {
                 adapter.clear_setgid_bit(inode).await?;
             }
             let (name, value) = (name.as_bytes(), value.as_deref());

@@ -13,7 +13,7 @@ fn is_touch(changes: &AttributeChanges) -> bool {
     [changes.atime, changes.mtime] == [Some(TimeChange::Now); 2]
 }
 
-fn find_missing_capability(
+fn find_required_capability(
     user: &UserCredentials,
     inode: &Inode,
     changes: &AttributeChanges,
@@ -26,7 +26,7 @@ fn find_missing_capability(
         && changes.gid.is_none_or(|gid| gid == inode.gid || user.is_in_group(gid) == Some(true));
     let is_chown = changes.uid.or(changes.gid).is_some();
     let capability = if is_chown { Capability::Chown } else { Capability::Fowner };
-    (!is_permitted && !user.has_capability(capability)).then_some(capability)
+    (!is_permitted).then_some(capability)
 }
 
 impl Adapter {
@@ -34,7 +34,7 @@ impl Adapter {
     /// change must clear the setgid bit, which the kernel can have kept for the former group.
     pub async fn check_owner(
         &self,
-        caller @ (thread_id, ids): CallerIds,
+        caller: CallerIds,
         id: KernelId,
         changes: &AttributeChanges,
     ) -> Result<bool> {
@@ -42,25 +42,14 @@ impl Adapter {
         if !self.kernel_permissions.has_remote_chown(id, &inode) {
             return Ok(false);
         }
-        let lacks_capability = |capability| {
-            ids.and_then(|ids| self.processes.find_capability(thread_id, ids, capability))
-                == Some(false)
-        };
-        if let Some(user) = self.find_credentials(caller) {
-            let Some(capability) = find_missing_capability(&user, &inode, changes) else {
-                let is_outside_group = user.is_in_group(inode.gid) == Some(false);
-                return Ok(is_outside_group && lacks_capability(Capability::Fsetid));
-            };
-            if lacks_capability(capability) {
-                let errno =
-                    if is_touch(changes) { Errno::AccessDenied } else { Errno::NotPermitted };
-                return Err(errno.into());
-            }
+        let Some(user) = self.find_credentials(caller) else { return Ok(false) };
+        let lacks_capability =
+            |capability| self.processes.lacks_capability(caller.0, &user, capability, &inode);
+        if find_required_capability(&user, &inode, changes).is_some_and(lacks_capability) {
+            return Err(
+                if is_touch(changes) { Errno::AccessDenied } else { Errno::NotPermitted }.into()
+            );
         }
-        // Only the kernel knows the caller's capabilities for this inode, so it has to repeat its check.
-        match self.apply_new_permissions(thread_id, id, &inode).await? {
-            Some(true) => Err(Errno::Stale.into()),
-            _ => Ok(false),
-        }
+        Ok(user.is_in_group(inode.gid) == Some(false) && lacks_capability(Capability::Fsetid))
     }
 }

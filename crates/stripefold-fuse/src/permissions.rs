@@ -119,28 +119,15 @@ impl Adapter {
         if self.coherence.is_helper(caller.thread_id) {
             return Ok(reply);
         }
-        if self.apply_new_permissions(caller.thread_id, id, &reply.inode).await? == Some(false) {
-            // Without a helper, only this reply can give the kernel the new permissions.
-            self.clear_pending_decrement(reply.inode.id);
+        if let Some(version) = self.kernel_permissions.find_unapplied_version(id, &reply.inode) {
+            let refresh = self.coherence.apply_permissions(caller.thread_id, id, reply.inode.kind);
+            if Box::pin(refresh).await? {
+                self.kernel_permissions.confirm_version(id, version);
+            } else {
+                // Without a helper, only this reply can give the kernel the new permissions.
+                self.clear_pending_decrement(reply.inode.id);
+            }
         }
         self.include_mapped_stores(reply).await
-    }
-
-    /// Returns whether a helper has given the kernel the permissions of `inode`, or `None` if it had them.
-    pub async fn apply_new_permissions(
-        &self,
-        thread_id: u32,
-        id: KernelId,
-        inode: &Inode,
-    ) -> Result<Option<bool>> {
-        let Some(version) = self.kernel_permissions.find_unapplied_version(id, inode) else {
-            return Ok(None);
-        };
-        let is_applied =
-            Box::pin(self.coherence.apply_permissions(thread_id, id, inode.kind)).await?;
-        if is_applied {
-            self.kernel_permissions.confirm_version(id, version);
-        }
-        Ok(Some(is_applied))
     }
 }

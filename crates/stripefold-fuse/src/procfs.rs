@@ -7,6 +7,7 @@ use libc::c_long;
 use stripefold_coherence::{HelperThread, SystemCall, ThreadId, Threads};
 use stripefold_platform::Runtime;
 use stripefold_protocol::Capability;
+use stripefold_protocol::Inode;
 use stripefold_protocol::UserCredentials;
 use stripefold_protocol::timing::Tunable;
 
@@ -136,6 +137,33 @@ impl ProcessTable {
         let mask = u64::from_str_radix(find_field(&status, "CapEff:")?, 16).ok()?;
         // Overlayfs acts with the capabilities of its mounter, whose uid the thread can share.
         (mask >> capability as u32 & 1 == 0 && uid != 0).then_some(false)
+    }
+
+    /// True if `/proc` shows that the thread, which acts as `user`, does not have `capability` for `inode`.
+    pub fn lacks_capability(
+        &self,
+        thread_id: ThreadId,
+        user: &UserCredentials,
+        capability: Capability,
+        inode: &Inode,
+    ) -> bool {
+        let is_unmapped = |map_name, id: u32| {
+            let contains_id = |line: &str| {
+                let fields = Vec::from_iter(line.split_whitespace().flat_map(str::parse::<u64>));
+                matches!(fields[..], [_, start, count] if (start..start + count).contains(&id.into()))
+            };
+            self.read_file(thread_id, map_name).is_some_and(|map| !map.lines().any(contains_id))
+        };
+        match self.find_capability(thread_id, (user.uid, user.gid), capability) {
+            Some(has_capability) => !has_capability,
+            // Overlayfs acts with the credentials of its mounter.
+            None if user.uid == 0 || user.groups.is_none() => false,
+            None => {
+                is_unmapped("uid_map", inode.uid)
+                    || !matches!(capability, Capability::Fowner)
+                        && is_unmapped("gid_map", inode.gid)
+            }
+        }
     }
 
     /// The call in which the thread waits for a reply.

@@ -183,3 +183,13 @@ fn known_issue_sometimes_syncfs_saves_without_a_loop_device_needs_root_needs_hos
         },
     );
 }
+
+#[test]
+#[should_panic(expected = "the former owner was permitted")]
+fn known_issue_former_owner_in_another_pid_namespace_loses_its_rights_needs_root() {
+    run_command(&mut build_isolated_command(
+        "pid-namespace",
+        ":",
+        &["former_owner_loses_its_rights_after"],
+    ));
+}

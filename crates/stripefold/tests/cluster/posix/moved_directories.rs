@@ -233,7 +233,7 @@ fn race_removal_with_move(flags: RenameFlags, remove: fn(&Path) -> std::io::Resu
                 assert_eq!(error.raw_os_error(), Some(libc::ENOTEMPTY), "round {index}");
             }
         });
-        assert_eq!(list_names(a.join("old")), ["file"], "round {index}");
+        assert_eq!(list_names(a.join("old")), ["file"], "wrong listing in round {index}");
         save_file(a.join("old/second"), "").unwrap();
         rustix::fs::statat(&directory, "second", AtFlags::empty()).is_err()
     };
@@ -281,4 +281,19 @@ fn known_issue_directory_moves_into_its_former_child() {
     let child = File::open(a.join("parent/child")).unwrap();
     fs::rename(b.join("parent/child"), b.join("child")).unwrap();
     rustix::fs::renameat(CWD, a.join("parent"), child, "parent").expect("the rename was refused");
+}
+
+#[test]
+fn known_issue_sometimes_moved_directory_keeps_its_entries_beside_lookups() {
+    run_known_issue("wrong listing", || {
+        race_removal_with_move(RenameFlags::EXCHANGE, |parent| {
+            let mut result = Ok(());
+            repeat_during(
+                2,
+                |_, _| _ = parent.join("current").exists(),
+                || result = remove_current(parent),
+            );
+            result
+        });
+    });
 }

@@ -1,13 +1,13 @@
 //! Changes of the mode of a file that is in use on another mount.
 
-use std::fs::{File, Permissions};
+use std::fs::{self, File, Permissions};
 use std::os::unix::fs::{FileExt, MetadataExt, PermissionsExt, fchown};
 use std::path::Path;
 
 use rustix::fs::{FallocateFlags, Timespec, Timestamps, copy_file_range, fallocate};
 
 use super::support::*;
-use crate::harness::{TestCluster, create_directory};
+use crate::harness::{TestCluster, create_directory, run_known_issue};
 
 /// Changes the second file, and can read the first.
 type FileChange = fn(&File, &File);
@@ -201,9 +201,8 @@ fn former_owner_loses_its_rights_after_a_remote_chown_needs_root() {
             let name = format!("{command}-{name}");
             let file = open_before_remote_chown(&cluster, command, &name, "1002");
             run_as_user(1001, || {
-                // The first call of a thread that `/proc` does not show gets `ESTALE`.
-                assert!(call(&file).is_err(), "{name} succeeded");
-                assert_eq!(call(&file).unwrap_err().raw_os_error(), Some(expected), "{name}");
+                let error = call(&file).expect_err("the former owner was permitted");
+                assert_eq!(error.raw_os_error(), Some(expected), "{name}");
             });
             assert_eq!(file.metadata().unwrap().uid(), 1002, "{name}");
             run_as_user(1002, || call(&file).unwrap());
@@ -219,7 +218,9 @@ fn chmod_after_a_remote_chgrp_sets_no_setgid_bit_of_another_group_needs_root() {
     let [a, b] = cluster.get_mounts();
     run_script(&a, "touch file; chown 1001:0 file");
     let file = File::open(a.join("file")).unwrap();
-    run_script(&b, "chgrp 1002 file");
+    run_script(&b, "chgrp 1002 file; chmod 2755 file");
+    run_as_user(1001, || rustix::fs::fremovexattr(&file, "system.posix_acl_access").unwrap());
+    assert_eq!(run_script(&b, "stat -c %a file"), "2755");
     run_as_user(1001, || file.set_permissions(Permissions::from_mode(0o2755)).unwrap());
     assert_eq!(run_script(&b, "stat -c %a:%g file"), "755:1002");
 }
@@ -235,4 +236,70 @@ fn known_issue_new_owner_has_its_rights_after_a_remote_chown_needs_root() {
         run_as_user(1002, || errors.extend(call(&directory).err()));
     }
     assert!(errors.is_empty(), "the new owner was refused: {errors:?}");
+}
+
+#[test]
+fn root_of_a_user_namespace_can_change_a_file_of_a_mapped_new_owner_needs_root() {
+    require_root();
+    let cluster = TestCluster::start();
+    let file = open_before_remote_chown(&cluster, "touch", "file", "1002:1002");
+    assert_eq!(run_in_user_namespace(file, "os.fchmod(0, 0o600)"), "permitted");
+}
+
+#[test]
+fn former_owner_loses_its_rights_in_a_user_namespace_needs_root() {
+    require_root();
+    let cluster = TestCluster::start();
+    let file = open_before_remote_chown(&cluster, "touch", "file", "1003:1003");
+    assert_eq!(run_in_user_namespace(file, "os.fchmod(0, 0o600)"), "EPERM");
+}
+
+#[test]
+fn known_issue_sometimes_root_of_a_user_namespace_removes_a_changing_sticky_entry_needs_root() {
+    require_root();
+    run_known_issue("the removal failed", || {
+        let cluster = TestCluster::start();
+        let [a, b] = cluster.get_mounts();
+        let recreate_directory = |_, _| {
+            run_as_user(1002, || {
+                _ = fs::create_dir(b.join("sticky/target"));
+                _ = fs::remove_dir(b.join("sticky/target"));
+            })
+        };
+        run_script(&b, "mkdir -m 3777 sticky; chgrp 1002 sticky");
+        let target = a.join("sticky/target");
+        let statement = format!(
+            "for _ in range(500):\n try: os.rmdir({target:?})\n except FileNotFoundError: time.sleep(0.002)"
+        );
+        repeat_during(2, recreate_directory, || {
+            let result = run_in_user_namespace(File::open("/dev/null").unwrap(), &statement);
+            assert_eq!(result, "permitted", "the removal failed");
+        });
+    });
+}
+
+/// Runs the Python `statement` with `file` as descriptor 0, as root of a namespace that maps 1001 and 1002.
+fn run_in_user_namespace(file: File, statement: &str) -> String {
+    let script = r#"
+import ctypes, errno, os, signal, sys, time
+if pid := os.fork():
+    os.waitpid(pid, os.WUNTRACED)
+    for name in "uid_map", "gid_map":
+        os.write(os.open(f"/proc/{pid}/{name}", os.O_WRONLY), b"0 1001 2")
+    os.kill(pid, signal.SIGCONT)
+    os.wait()
+else:
+    CLONE_NEWUSER = 0x10000000
+    assert ctypes.CDLL(None).unshare(CLONE_NEWUSER) == 0
+    os.kill(os.getpid(), signal.SIGSTOP)
+    os.setgid(0)
+    os.setuid(0)
+    try:
+        exec(sys.argv[1])
+        print("permitted")
+    except OSError as error:
+        print(errno.errorcode[error.errno])"#;
+    capture_output(
+        std::process::Command::new("python3").args(["-c", script, statement]).stdin(file),
+    )
 }

@@ -6,6 +6,7 @@ The [README](../README.md#known-issues) lists the open bugs with their tests. Th
 
 | Bug | Next attempt |
 |---|---|
+| A [store after a remote truncation](bugs/store-after-remote-truncation-was-lost.md) is lost | Lower the kernel's size under the lease of the file's data, and let a READ raise it unless a smaller reply is pending |
 | A [cached write](bugs/page-fault-fails-beside-extending-write.md) at the end stalls beside a first read and a remote truncation; a read shows a cached append at a wrong offset | Fetch the extents after each extending commit, at one query per commit. Direct I/O for `O_RDWR` loses data |
 | Two mounts mix the bytes of one mapped page | Let the other mount win the bytes that its extents show. Analysed, not built |
 | A [blocked READ](bugs/blocked-read-mixed-two-versions.md) mixes two versions | Return the whole earlier page if the mount has no own changes, and drop it afterwards |
@@ -17,7 +18,8 @@ The [README](../README.md#known-issues) lists the open bugs with their tests. Th
 | [`--squash-root`](bugs/squashed-root-in-private-directories.md) | An attempt to refuse root's `stat` failed. Other users' `exec` needs the bytes on a machine whose root is not trusted |
 | A restricted mount loses an open file that it replaces, if that has an outer link | The shard cannot tell that from a move out of the subtree without a record of who removed the name |
 | A crash of the new binary during `restart-mount` ends the mount | A standby process was built, and the connection was aborted under it |
-| [`repair` on full metadata disks](bugs/repair-waits-on-full-metadata-disks.md) | Let a follower with the same state join a timeline without a snapshot |
+| [`repair` waits on full metadata disks](bugs/repair-waits-on-full-metadata-disks.md) | Bound level 0 by the free space while a drain is stalled. Smaller writes of received snapshots made the trigger rare |
+| [Changes in clones](bugs/changes-in-clones-exhaust-the-reserve.md) exhaust the metadata reserve | Apply the admission check to each stored inode that is no pin |
 | [Listing a large, changed clone on full metadata disks](bugs/clones-on-full-metadata-disks.md) | Merge the image with the stored entries in a listing |
 | A [receiver without links](bugs/receiver-without-links-keeps-slots.md) keeps its slots | Report the sources that are up and silent, and then move the slot |
 | A [late `ENOSPC`](bugs/unreachable-node-delayed-enospc.md) with an unreachable storage node | Wait for that node in `wait_for_space`, and not in the placement |

@@ -329,9 +329,13 @@ impl Client {
         let metadata = &self.0.metadata;
         self.commit_linked_file(directory, name).await;
         metadata.record_usage_release();
+        let guess = self.guess_named_inode((directory, name));
         if let Some(inode) = metadata.log_removal(directory, name, is_directory).await {
             metadata.forget_moved_name(inode.id, directory);
-            self.0.files.record_removed_name(directory, [inode.id]);
+            self.0.files.record_removed_name(
+                directory,
+                (inode.link_count == 0).then_some(inode.id).or(guess),
+            );
             return Ok(vec![Arc::unwrap_or_clone(inode)]);
         }
         let create_operation = || match (name.clone(), expected_directory) {
@@ -342,12 +346,10 @@ impl Client {
             (name, _) if is_directory => Operation::RemoveDirectory { directory, name },
             (name, _) => Operation::Unlink { directory, name },
         };
-        let guess = self.guess_named_inode((directory, name));
         let inodes = self.mutate_name(directory, name, create_operation).await?.inodes;
         inodes.iter().for_each(|inode| metadata.forget_moved_name(inode.id, directory));
-        self.0
-            .files
-            .record_removed_name(directory, inodes.iter().map(|inode| inode.id).chain(guess));
+        let unnamed_ids = inodes.iter().filter(|inode| inode.link_count == 0).map(|inode| inode.id);
+        self.0.files.record_removed_name(directory, unnamed_ids.chain(guess));
         Ok(inodes)
     }
 

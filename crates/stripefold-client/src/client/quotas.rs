@@ -156,14 +156,14 @@ impl Client {
         Ok((charge, moves))
     }
 
-    /// The reply to the removal of `name` can lack its inode.
+    /// The reply to the removal of `name` can lack its inode. Returns `None` if that has another name.
     pub(super) fn guess_named_inode(&self, (directory, name): (InodeId, &Name)) -> Option<InodeId> {
         let shard = self.0.metadata.locate_name(directory, name).shard;
         let entry = self
             .0
             .metadata
             .access_cache(shard, |cache| cache.get_last_known_entry(directory, name));
-        entry.map(|entry| entry.inode)
+        entry.map(|entry| entry.inode).filter(|id| !self.0.metadata.has_several_links(*id))
     }
 
     async fn get_name_usage(&self, (directory, name): (InodeId, &Name)) -> Result<Usage> {

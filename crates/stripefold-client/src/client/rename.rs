@@ -84,7 +84,8 @@ impl Client {
         let moved_ids = effects.entries.iter().filter_map(|change| Some(change.entry?.inode));
         let named_ids: Vec<_> = moved_ids.chain([source_directory, target_directory]).collect();
         let replaced = effects.inodes.into_iter().find(|inode| !named_ids.contains(&inode.id));
-        let replaced_id = replaced.as_ref().map(|inode| inode.id).or(replaced_id);
+        let unnamed = replaced.as_ref().filter(|inode| inode.link_count == 0);
+        let replaced_id = unnamed.map(|inode| inode.id).or(replaced_id);
         self.0.files.record_removed_name(target_directory, replaced_id);
         Ok(replaced)
     }

@@ -136,8 +136,9 @@ impl Client {
             (name, FileKind::Directory) => Operation::RemoveDirectory { directory, name },
             (name, _) => Operation::Unlink { directory, name },
         };
+        let is_last_name = !self.0.metadata.has_several_links(entry.inode);
         let inodes = self.mutate_name(directory, name, create_operation).await?.inodes;
-        self.0.files.record_removed_name(directory, [entry.inode]);
+        self.0.files.record_removed_name(directory, is_last_name.then_some(entry.inode));
         Ok(inodes)
     }
 

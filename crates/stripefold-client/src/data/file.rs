@@ -49,7 +49,7 @@ pub(super) struct FileState {
     pub streams: StreamDetector,
     pub should_cache_short_reads: bool,
     pub quotas: Option<super::quota::FileQuotas>,
-    /// The directory from which this client has last removed a name of the file, and its ancestors.
+    /// The directory from which this client has removed the file's last name, and its ancestors.
     pub former_ancestors: Vec<InodeId>,
 }
 

@@ -176,6 +176,11 @@ impl Metadata {
         self.find_last_known_inode(id).filter(|inode| inode.link_count == 0)
     }
 
+    /// True if the last known link count of `id` is above 1.
+    pub fn has_several_links(self: &Arc<Self>, id: InodeId) -> bool {
+        self.find_last_known_inode(id).is_some_and(|inode| inode.link_count > 1)
+    }
+
     fn find_last_known_inode(self: &Arc<Self>, id: InodeId) -> Option<Arc<Inode>> {
         self.access_cache(id.get_shard(), |cache| {
             cache.find_inode(id).or_else(|| cache.find_stale_inode(id))

@@ -182,3 +182,15 @@ fn moved_and_unlinked_file_has_the_quota_of_its_last_name() {
     assert!(!write_after_move_and_unlink("other", "limited"), "no quota applies");
     assert!(write_after_move_and_unlink("limited", "other"), "the former quota applies");
 }
+
+#[test]
+fn file_that_another_mount_unlinks_does_not_get_the_quota_of_a_removed_link() {
+    let cluster = TestCluster::start();
+    let remote = cluster.get_mountpoint(1);
+    let script = format!(
+        "mkdir limited other; stripefold quota set limited --bytes 4MiB >&2
+        exec 3> other/file; ln other/file limited; rm limited/file; sleep 4
+        rm {remote:?}/other/file; sleep 4; head -c 12M /dev/zero >&3"
+    );
+    run_cli_script(&cluster.get_mountpoint(0), &script);
+}

@@ -129,10 +129,10 @@ fn check_not_removed(source: &File, path: &Path) -> Result<()> {
         Err(errno) => matches!(errno, Errno::NOENT | Errno::STALE),
     };
     // The link of the descriptor follows a rename.
-    let is_removed = is_gone(std::path::absolute(path)?)
+    let is_removed = std::path::absolute(path).map_or(true, is_gone)
         && std::fs::read_link(format!("/proc/self/fd/{}", source.as_raw_fd()))
             .map_or(true, is_gone);
-    ensure!(!is_removed, "it was removed or replaced during the import");
+    ensure!(!is_removed, "it was removed or replaced, or another mount has changed its path");
     Ok(())
 }
 

@@ -143,9 +143,11 @@ impl<'a> TargetResolver<'a> {
     }
 
     fn is_working_directory_replaced(&mut self) -> Result<bool> {
+        // It has no path after a rename by another mount. `check_mount` then finds its replacement.
+        let Ok(working_directory) = current_dir() else { return Ok(false) };
         let mut walk = PathWalk::start_at("/".into());
         // The output can lack the rest of the path, and the caller the permission to search it.
-        drop(self.walk_path(&mut walk, &current_dir()?));
+        drop(self.walk_path(&mut walk, &working_directory));
         Ok(walk.has_entered_output)
     }
 

@@ -65,6 +65,31 @@ fn target_is_resolved_in_the_state_after_earlier_publications() {
 }
 
 #[test]
+fn relative_target_is_published_after_another_mount_renames_the_working_directory() {
+    run_fixture(&TestCluster::start(), "renamed_directory", "");
+}
+
+#[test]
+fn relative_source_is_imported_from_a_removed_working_directory() {
+    let script = r#"root=$PWD; mkdir removed source; touch source/file; cd removed; rmdir ../removed
+        stripefold tree import ../source "$root/copy"; test -e "$root/copy/file""#;
+    run_cli_script(&TestCluster::start().get_mountpoint(0), script);
+}
+
+#[test]
+#[should_panic(expected = "another mount has changed its path")]
+fn known_issue_relative_source_is_imported_after_another_mount_renames_the_working_directory() {
+    let cluster = TestCluster::start();
+    let remote = cluster.get_mountpoint(1);
+    let script = format!(
+        r#"root=$PWD; mkdir -p first/source; cd first; mv {remote:?}/first {remote:?}/second
+        test ! -e "$root/first"; stripefold tree import source "$root/copy" 2>&1 || true"#
+    );
+    let output = run_cli_script(&cluster.get_mountpoint(0), &script);
+    assert!(remote.join("copy").exists(), "{output}");
+}
+
+#[test]
 fn equal_inode_numbers_of_two_clusters_do_not_nest_targets() {
     let clusters = [TestCluster::start(), TestCluster::start()];
     let other_mount = clusters[1].get_mountpoint(0);

@@ -15,7 +15,9 @@ use stripefold_protocol::{
 };
 
 use super::remote::{RemoteFiles, split_path};
-use crate::import::{SourceReader, open_source, take_umask};
+use crate::import::{
+    SourceReader, check_not_removed, duplicate_named_directory, open_source, take_umask,
+};
 use crate::tree::create_transfer_progress;
 
 const WRITE_LENGTH: u64 = 1 << 20;
@@ -26,23 +28,31 @@ pub async fn upload_path(
     path: &Path,
     is_archive: bool,
 ) -> Result<()> {
+    let source_path = source;
     let (source, (parent_path, name)) = (open_source(source)?, split_path(path)?);
     let parent = files.resolve_path(parent_path).await?;
     ensure!(parent.kind == FileKind::Directory, "{parent_path:?} is not a directory");
     files.check_access(&parent, WRITE_ACCESS | EXECUTE_ACCESS)?;
     match is_archive || source.metadata()?.is_dir() {
-        true => upload_tree(files, source, (parent.id, name)).await,
+        true => upload_tree(files, source, source_path, (parent.id, name)).await,
         false => upload_file(files, source, (parent.id, name)).await,
     }
 }
 
-async fn upload_tree(files: &RemoteFiles, source: File, location: (InodeId, Name)) -> Result<()> {
+async fn upload_tree(
+    files: &RemoteFiles,
+    source: File,
+    source_path: &Path,
+    location: (InodeId, Name),
+) -> Result<()> {
+    let directory = duplicate_named_directory(&source, source_path)?;
     let mut import = files.client.begin_import(location, files.user.clone(), take_umask()).await?;
     let (reader, mut decoder) = (SourceReader::spawn_thread(source)?, RecordDecoder::default());
     for batch in &reader.batches {
         decoder.add_input(&batch, &mut import).await?;
     }
     reader.join_thread()?;
+    directory.iter().try_for_each(|directory| check_not_removed(directory, source_path))?;
     let tree = import.seal_image().await?;
     Ok(import.attach_tree(tree).await.map(drop)?)
 }

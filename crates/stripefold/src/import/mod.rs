@@ -122,7 +122,7 @@ pub fn import_tree(source: &Path, target: &Path) -> Result<()> {
 }
 
 /// A removed tree or snapshot first loses its path and then its entries, without an error of `readdir`.
-fn check_not_removed(source: &File, path: &Path) -> Result<()> {
+pub fn check_not_removed(source: &File, path: &Path) -> Result<()> {
     let expected = source.metadata()?;
     let is_gone = |path: PathBuf| match rustix::fs::stat(path) {
         Ok(status) => (status.st_dev, status.st_ino) != (expected.dev(), expected.ino()),
@@ -136,9 +136,14 @@ fn check_not_removed(source: &File, path: &Path) -> Result<()> {
     Ok(())
 }
 
+/// Returns `None` unless `source` needs `check_not_removed`.
+pub fn duplicate_named_directory(source: &File, path: &Path) -> Result<Option<File>> {
+    let is_named_directory = path != Path::new("-") && source.metadata()?.is_dir();
+    Ok(is_named_directory.then(|| source.try_clone()).transpose()?)
+}
+
 fn stream_source(source: File, source_path: &Path, target: &Path) -> Result<()> {
-    let is_named_directory = source_path != Path::new("-") && source.metadata()?.is_dir();
-    let directory = is_named_directory.then(|| source.try_clone()).transpose()?;
+    let directory = duplicate_named_directory(&source, source_path)?;
     let (channel, name) = CommandChannel::open_parent(target)?;
     channel.start_command(&ImportTree { name, umask: take_umask() })?;
     let reader = SourceReader::spawn_thread(source)?;

@@ -90,6 +90,11 @@ fn known_issue_relative_source_is_imported_after_another_mount_renames_the_worki
 }
 
 #[test]
+fn upload_of_a_removed_directory_fails() {
+    run_fixture(&TestCluster::start(), "removed_source", "");
+}
+
+#[test]
 fn equal_inode_numbers_of_two_clusters_do_not_nest_targets() {
     let clusters = [TestCluster::start(), TestCluster::start()];
     let other_mount = clusters[1].get_mountpoint(0);

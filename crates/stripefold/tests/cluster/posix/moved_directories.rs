@@ -233,7 +233,7 @@ fn race_removal_with_move(flags: RenameFlags, remove: fn(&Path) -> std::io::Resu
                 assert_eq!(error.raw_os_error(), Some(libc::ENOTEMPTY), "round {index}");
             }
         });
-        assert_eq!(list_names(a.join("old")), ["file"], "wrong listing in round {index}");
+        assert_eq!(list_names(a.join("old")), ["file"], "round {index}");
         save_file(a.join("old/second"), "").unwrap();
         rustix::fs::statat(&directory, "second", AtFlags::empty()).is_err()
     };
@@ -285,15 +285,28 @@ fn known_issue_directory_moves_into_its_former_child() {
 
 #[test]
 fn known_issue_sometimes_moved_directory_keeps_its_entries_beside_lookups() {
+    let cluster = TestCluster::start();
+    let deadline = std::time::Instant::now() + Duration::from_secs(20);
     run_known_issue("wrong listing", || {
-        race_removal_with_move(RenameFlags::EXCHANGE, |parent| {
-            let mut result = Ok(());
+        for index in (0..).take_while(|_| std::time::Instant::now() < deadline) {
+            let [a, b] = cluster.get_mounts().map(|mount| mount.join(u64::to_string(&index)));
+            for name in ["current/child", "old"] {
+                fs::create_dir_all(a.join(name)).unwrap();
+            }
+            let _directory = File::open(a.join("current")).unwrap();
+            let exchange = || {
+                thread::sleep(Duration::from_micros(index * 700 % 10_000));
+                let [current, old] = ["current", "old"].map(|name| b.join(name));
+                rustix::fs::renameat_with(CWD, current, CWD, old, RenameFlags::EXCHANGE).unwrap()
+            };
             repeat_during(
-                2,
-                |_, _| _ = parent.join("current").exists(),
-                || result = remove_current(parent),
+                3,
+                |_, _| _ = a.join("current").exists(),
+                || {
+                    run_concurrently(exchange, || while remove_current(&a).is_err() {});
+                },
             );
-            result
-        });
+            assert_eq!(list_names(a.join("old")), ["child"], "wrong listing in round {index}");
+        }
     });
 }

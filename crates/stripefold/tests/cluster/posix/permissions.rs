@@ -243,7 +243,7 @@ fn root_of_a_user_namespace_can_change_a_file_of_a_mapped_new_owner_needs_root()
     require_root();
     let cluster = TestCluster::start();
     let file = open_before_remote_chown(&cluster, "touch", "file", "1002:1002");
-    assert_eq!(run_in_user_namespace(file, "os.fchmod(0, 0o600)"), "permitted");
+    assert_eq!(run_in_user_namespace(file, "os.fchmod(3, 0o600)"), "permitted");
 }
 
 #[test]
@@ -251,7 +251,7 @@ fn former_owner_loses_its_rights_in_a_user_namespace_needs_root() {
     require_root();
     let cluster = TestCluster::start();
     let file = open_before_remote_chown(&cluster, "touch", "file", "1003:1003");
-    assert_eq!(run_in_user_namespace(file, "os.fchmod(0, 0o600)"), "EPERM");
+    assert_eq!(run_in_user_namespace(file, "os.fchmod(3, 0o600)"), "EPERM");
 }
 
 #[test]
@@ -278,7 +278,7 @@ fn known_issue_sometimes_root_of_a_user_namespace_removes_a_changing_sticky_entr
     });
 }
 
-/// Runs the Python `statement` with `file` as descriptor 0, as root of a namespace that maps 1001 and 1002.
+/// Runs the Python `statement` with `file` as descriptor 3, as root of a namespace that maps 1001 and 1002.
 fn run_in_user_namespace(file: File, statement: &str) -> String {
     let script = r#"
 import ctypes, errno, os, signal, sys, time
@@ -299,7 +299,7 @@ else:
         print("permitted")
     except OSError as error:
         print(errno.errorcode[error.errno])"#;
-    capture_output(
-        std::process::Command::new("python3").args(["-c", script, statement]).stdin(file),
-    )
+    // Python calls `fstat` on its standard input, which would give the kernel the new owner.
+    let arguments = ["-c", r#"exec python3 -c "$0" "$1" 3<&0 </dev/null"#, script, statement];
+    capture_output(std::process::Command::new("sh").args(arguments).stdin(file))
 }

@@ -19,6 +19,7 @@ use crate::admin::certificate_index::find_expiry_warning;
 use crate::config::ClusterOptions;
 
 const STATUS_TIMEOUT: Duration = Duration::from_secs(5);
+const CONFIRMATION_DELAY: Duration = Duration::from_millis(500);
 const WATCH_INTERVAL: Duration = Duration::from_secs(1);
 const CLEAR_SCREEN: &str = "\x1b[H\x1b[2J";
 pub(crate) const STATUS_ROLES: &[Role] = &[Role::Admin, Role::Client, Role::Node];
@@ -49,7 +50,7 @@ impl StatusArguments {
             };
             let backup = self.backup.as_ref().map(read_manifest).transpose()?;
             loop {
-                let status = fetch_status(&cluster).await;
+                let status = fetch_confirmed_status(&cluster).await;
                 let (mut report, advice) = futures::join!(
                     build_report(&cluster, status.clone()),
                     advise_recovery(&cluster, status.as_ref().ok(), backup.as_ref())
@@ -134,6 +135,16 @@ pub struct NodeReport {
 pub(crate) async fn fetch_status(cluster: &ClusterClient) -> Result<ClusterStatus, Error> {
     let deadline = cluster.get_runtime().now() + STATUS_TIMEOUT;
     cluster.call_leader(RaftGroupId::CONTROLLER, &GetClusterStatus, deadline).await
+}
+
+/// During a planned transfer of its leadership, a group has no leader for a moment.
+async fn fetch_confirmed_status(cluster: &ClusterClient) -> Result<ClusterStatus, Error> {
+    let status = fetch_status(cluster).await?;
+    if status.health != Health::Unavailable {
+        return Ok(status);
+    }
+    tokio::time::sleep(CONFIRMATION_DELAY).await;
+    fetch_status(cluster).await
 }
 
 pub async fn fetch_report(cluster: &ClusterClient) -> StatusReport {

@@ -1,0 +1,14 @@
+# `status` called a healthy cluster unavailable
+
+**Found by** a run of CI, once. In `a_rolling_upgrade_under_load_causes_no_error`, `status` exited with 1 for two groups without a leader,
+while all nodes were up.
+
+**Cause** (from the logs). Three leaderships were being transferred at that moment, to balance the nodes after their restarts.
+
+**Fix.** The command asks again after 500 ms before it reports `unavailable`.
+
+**Cost.** In an outage, `status` takes 500 ms longer.
+
+**What remains.** `local status` and the health metric can still show that moment.
+
+**Test.** Only that test, which rarely meets a transfer. The failure was not reproduced.

@@ -24,6 +24,11 @@ The [README](../README.md#known-issues) lists the open bugs with their tests. Th
 | A [receiver without links](bugs/receiver-without-links-keeps-slots.md) keeps its slots | Report the sources that are up and silent, and then move the slot |
 | A [late `ENOSPC`](bugs/unreachable-node-delayed-enospc.md) with an unreachable storage node | Wait for that node in `wait_for_space`, and not in the placement |
 | A [rename into a former child](bugs/rename-into-a-former-child.md) | Let a helper walk the child's new path, and repeat the call |
+| Lookups in changed clones get `ENOSPC` on full metadata disks | Answer them without storing the name |
+| User 0 without capabilities [keeps an owner's rights](bugs/former-owner-kept-its-rights.md); `touch` ignores `CAP_DAC_OVERRIDE` in a user namespace | Tell that caller from overlayfs in `lacks_capability`, and check the second capability there |
+| An open file escapes its quota if two mounts each remove one of its names | Keep the ancestors of the first name until the last one is known |
+| `--publish` resolves `..` through a replaced directory if the working directory has no path | Resolve it before the first publication |
+| `exit_process` drops its reason if the log pipe is full | Wait for the reader as at a failed start |
 | A [moved directory](bugs/moved-directory-appeared-empty.md) appears empty after a removal that a lookup overtook | Also mark the dentries that were unhashed at that name during the call |
 | A [sticky removal](bugs/sticky-removal-in-a-user-namespace.md) in a user namespace gets `ESTALE` | Decide it from the id maps |
 | The rebuild's rate on 400 nodes | The [unlanded](unlanded-work.md) rate control reached 7.8 of 8.4 MB/s |

@@ -220,7 +220,12 @@ impl Thread {
         if let Some(mode) = mode {
             (words[0], words[8]) = (words[0] | FATTR_MODE, pack_fields(0, mode.into()));
         }
-        let reply = self.send_request(Message::new(Opcode::Setattr, inode.id, &words)).await;
+        let message = Message::new(Opcode::Setattr, inode.id, &words);
+        let reply = match (mode, truncation) {
+            // Only a helper sends this. The mount refuses it if the kernel must not apply the size.
+            (None, None) => self.send_optional_request(message).await,
+            _ => self.send_request(message).await,
+        };
         let reply = reply.map(Attributes::decode_reply);
         drop(gate);
         if let Ok((new, timeout)) = reply {

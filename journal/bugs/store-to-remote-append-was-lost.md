@@ -14,7 +14,7 @@ and the READ is answered after that. The script then lost 0 of 20.
 | Take the lease at each `O_RDWR` open | Not built. It costs a log entry, and the first revocation ends it |
 | Fail the READ, so that the kernel repeats it | Not built. Only readahead is repeated; otherwise the process gets `SIGBUS` |
 
-**What remains.** The READ leaves the size alone while the file is being truncated or its size lowered, since the kernel can still zero
+**What remains.** The READ leaves the size alone while the file is being truncated or a [smaller size](store-after-remote-truncation-was-lost.md) is pending, since the kernel can still zero
 the page. It waits only 250 ms for the [caller of a SETATTR](late-setattr-undid-growth.md), which can be waiting for that page.
 
 **Cost.** Such a READ sends two notifications, starts at least one helper and reads its bytes twice.

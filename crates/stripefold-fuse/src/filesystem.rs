@@ -326,6 +326,9 @@ impl Filesystem for RequestHandler {
         respond!(call, reply, |adapter| {
             adapter.coherence.pass_gate(&tracking, kernel_id).await?;
             adapter.wait_for_link_count(caller, inode).await;
+            if adapter.coherence.is_refreshing_helper(caller.thread_id) && adapter.is_lowering_size(inode) {
+                adapter.lease_reply_size(caller.thread_id, inode).await;
+            }
             let attributes = match handle {
                 Some(handle) => adapter.prepare_read(caller, inode, to_handle(handle)).await?,
                 None => adapter.get_checked_attributes(caller, kernel_id).await?,

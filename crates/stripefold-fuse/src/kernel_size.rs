@@ -28,6 +28,7 @@ use crate::adapter::Adapter;
 use crate::admission::Gate;
 use crate::dispatch::Caller;
 use crate::file_data::WriteRequest;
+use crate::lowering_replies::LoweringReply;
 use crate::size_replies::SizeReply;
 
 /// A helper can wait for an inode or page lock that the waiting request holds.
@@ -59,7 +60,7 @@ pub struct KernelSize {
     /// The largest size that it has been given since a helper began to read its size.
     #[serde(skip)]
     recent_size: u64,
-    /// The size that a helper has read last.
+    /// The size that a helper has read last, or that a GETATTR can have lowered it to since.
     #[serde(skip)]
     observed_size: u64,
     /// That of an append or a helper's SETATTR. Both hold the inode lock until it is applied.
@@ -72,6 +73,8 @@ pub struct KernelSize {
     setattr_thread: Option<u32>,
     #[serde(skip)]
     pub size_reply: Option<Arc<SizeReply>>,
+    #[serde(skip)]
+    pub lowering_replies: Vec<LoweringReply>,
     #[serde(skip)]
     lowering: Lowering,
     /// Exists while the size is being lowered.
@@ -95,9 +98,9 @@ struct Lowering {
     has_direct_appends: bool,
     /// A truncation since the last SETATTR of a helper can have outdated `observed_size`.
     has_truncation: bool,
+    /// Exists during a SETATTR with a size.
+    truncation: Weak<()>,
     can_use_getattr: bool,
-    /// A helper has read a size that is too large, so `max_size` is not merely outdated.
-    is_required: bool,
     /// The helpers whose GETATTR can still be lowering the size.
     getattr_threads: Vec<u32>,
 }
@@ -121,6 +124,7 @@ impl KernelSize {
             pending_notification,
             setattr_thread,
             size_reply: None,
+            lowering_replies: Vec::new(),
             lowering,
             lock,
         }
@@ -198,9 +202,16 @@ impl Adapter {
         self.access_size(inode, |kernel| kernel.pending_reply = None);
     }
 
-    /// Call for a SETATTR with a size.
-    pub fn record_truncation(&self, inode: InodeId) {
-        self.access_size(inode, |kernel| kernel.lowering.has_truncation = true);
+    /// Keep the result during a SETATTR with a size.
+    pub fn record_truncation(&self, inode: InodeId) -> Arc<()> {
+        self.access_size(inode, |kernel| {
+            kernel.lowering.has_truncation = true;
+            upgrade_or_create(&mut kernel.lowering.truncation)
+        })
+    }
+
+    pub fn is_truncating(&self, inode: InodeId) -> bool {
+        self.access_size(inode, |kernel| kernel.lowering.truncation.strong_count() > 0)
     }
 
     /// The reply to the SETATTR of the helper `caller`.
@@ -210,6 +221,7 @@ impl Adapter {
         inode: InodeId,
     ) -> Result<AttributeReply> {
         self.end_pending_reply(inode);
+        self.lease_reply_size(caller.thread_id, inode).await;
         let attributes = self.client.get_attributes(inode).await?;
         self.prepare_attribute_reply(caller, &attributes.inode).await;
         self.access_size(inode, |kernel| kernel.setattr_thread = Some(caller.thread_id));
@@ -223,6 +235,7 @@ impl Adapter {
                     .client
                     .find_padding(inode)
                     .is_some_and(|start| start < attributes.inode.size)
+            || !self.record_lowering_reply(caller.thread_id, inode, attributes.inode.size)
         {
             return Err(Errno::WouldBlock.into());
         }
@@ -298,16 +311,6 @@ impl Adapter {
         self.access_size(inode, |kernel| kernel.lock.strong_count() > 0)
     }
 
-    /// True if a helper can still lower the kernel's size of `inode`, or zero a page after that.
-    pub fn can_size_fall(&self, inode: InodeId) -> bool {
-        let thread_ids: Vec<u32> = self.access_size(inode, |kernel| {
-            kernel.lowering.getattr_threads.iter().copied().chain(kernel.setattr_thread).collect()
-        });
-        self.is_lowering_size(inode)
-            || self.has_shrunk(inode)
-            || thread_ids.into_iter().any(|id| self.coherence.is_helper(id))
-    }
-
     fn get_max_size(&self, inode: InodeId) -> u64 {
         self.access_size(inode, |kernel| kernel.max_size)
     }
@@ -345,7 +348,12 @@ impl Adapter {
         if is_allowed && is_helper {
             self.access_size(id, |kernel| kernel.lowering.getattr_threads.push(caller.thread_id));
         }
-        !is_allowed
+        if !is_allowed || !self.record_lowering_reply(caller.thread_id, id, inode.size) {
+            return true;
+        }
+        // A SETATTR with a larger size would no longer lower it.
+        self.access_size(id, |kernel| kernel.observed_size = kernel.observed_size.min(inode.size));
+        false
     }
 
     /// Returns true if the helper `thread_id` may lower the size to end a stalled READ. Nothing shows whether
@@ -414,19 +422,6 @@ impl Adapter {
         self.client.get_runtime().spawn(async move { drop(adapter.lower_size(inode).await) });
     }
 
-    /// A truncation leaves `max_size` too large until a helper reads the size. This waits for that, but not
-    /// for a smaller size, which can depend on the caller's READ.
-    pub async fn refresh_max_size(self: &Arc<Self>, inode: InodeId) {
-        while (self.has_shrunk(inode) || self.is_lowering_size(inode))
-            && !self.access_size(inode, |kernel| kernel.lowering.is_required)
-        {
-            if !self.is_lowering_size(inode) {
-                self.start_lowering_size(inode);
-            }
-            self.client.get_runtime().sleep(MIN_RETRY_DELAY.get_value()).await;
-        }
-    }
-
     /// A READ of pages. It is short only if the kernel's size ends there too.
     pub async fn load_pages(
         self: &Arc<Self>,
@@ -441,10 +436,14 @@ impl Adapter {
             let pages = offset..offset + length as u64;
             if can_raise_size
                 && let Some(growth) = self.client.find_growth(inode)
-                && pages.contains(&growth.start)
+                && growth.start < pages.end
             {
                 can_raise_size = false;
-                Box::pin(self.raise_size_during_load(inode, pages.end, growth.end)).await;
+                // All hidden callers have the id 0.
+                if thread_id != 0 {
+                    self.confirm_lowering_replies(thread_id, inode);
+                }
+                Box::pin(self.raise_size_during_load(inode, pages, growth)).await;
                 continue;
             }
             if data.len() == length || offset + data.len() as u64 >= self.get_max_size(inode) {
@@ -571,7 +570,8 @@ impl Adapter {
         let mut setattr_call = None::<Shared<BoxFuture<'static, bool>>>;
         let start = runtime.now();
         scopeguard::defer!(self.access_size(inode, |kernel| {
-            (kernel.lowering.can_use_getattr, kernel.lowering.is_required) = (false, false)
+            kernel.lowering.can_use_getattr = false;
+            kernel.lowering_replies.retain(|reply| reply.is_helper);
         }));
         while self.is_kernel_size_larger(inode).await {
             // Writes can overtake each GETATTR, but no SETATTR, which takes the inode lock. While that
@@ -583,7 +583,6 @@ impl Adapter {
                 !self.client.can_have_cached_writes(inode) || previous_result == Some(Some(false));
             let should_send_getattr = self.access_size(inode, |kernel| {
                 let lowering = &mut kernel.lowering;
-                lowering.is_required = true;
                 lowering.can_use_getattr = is_required
                     || lowering.lock_holder.strong_count() > 0
                     || !should_set_times

@@ -1,6 +1,9 @@
 //! FUSE adapter for the client library. docs/design/fuse.md describes the kernel behavior that it
 //! depends on.
 
+// The `Send` check of the nested futures of a WRITE exceeds the default.
+#![recursion_limit = "256"]
+
 pub mod commands;
 
 mod acls;
@@ -26,6 +29,7 @@ mod link_counts;
 mod linux;
 mod load_growth;
 mod locks;
+mod lowering_replies;
 mod mount;
 mod overlayfs;
 mod owner_checks;

@@ -4,6 +4,7 @@
 //! sets the size and then waits for the READ's page, so a helper reads the size back.
 
 use std::convert::Infallible;
+use std::ops::Range;
 use std::pin::pin;
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
@@ -21,17 +22,17 @@ const MIN_POLL_INTERVAL: Tunable = Tunable::from_millis(1);
 const SIZE_REPLY_TIMEOUT: Duration = Duration::from_millis(250);
 
 impl Adapter {
-    /// Call during a READ that ends at `pages_end` and includes the padded page. Load its bytes afterwards.
+    /// Call during a READ of `pages` that ends beyond the start of `growth`. Load its bytes afterwards.
     pub async fn raise_size_during_load(
         self: &Arc<Self>,
         inode: InodeId,
-        pages_end: u64,
-        size: u64,
+        pages: Range<u64>,
+        growth: Range<u64>,
     ) {
         let (adapter, (sender, receiver)) = (self.clone(), oneshot::channel());
         let runtime = self.client.get_runtime();
         runtime.spawn(async move {
-            drop(adapter.send_growth_during_load(inode, pages_end, size, &mut Some(sender)).await)
+            drop(adapter.send_growth_during_load(inode, pages, growth, &mut Some(sender)).await)
         });
         let timeout = self.client.get_cluster().get_settings().request_timeout;
         drop(runtime.run_with_timeout(timeout, receiver).await);
@@ -41,24 +42,34 @@ impl Adapter {
     async fn send_growth_during_load(
         self: &Arc<Self>,
         inode: InodeId,
-        pages_end: u64,
-        size: u64,
+        pages: Range<u64>,
+        growth: Range<u64>,
         sender: &mut Option<oneshot::Sender<Infallible>>,
     ) -> Result<bool> {
         let runtime = self.client.get_runtime();
-        let wait_for_reply =
-            || runtime.run_with_timeout(SIZE_REPLY_TIMEOUT, self.wait_for_size_reply(inode));
-        if self.can_size_fall(inode) {
-            wait_for_reply().await?;
-            self.refresh_max_size(inode).await;
-            if self.can_size_fall(inode) {
-                return Ok(false);
-            }
+        let size = growth.end.min(self.get_min_pending_size(inode));
+        if size <= growth.start.max(pages.start) {
+            return Ok(false);
         }
-        let load_count = self.drop_padding(inode, pages_end..u64::MAX).await?;
-        wait_for_reply().await?;
+        let load_count = self.drop_padding(inode, pages.end..u64::MAX).await?;
+        // A helper zeroes no byte below the size in its reply, and can be waiting for the READ's page.
+        if self
+            .find_size_reply(inode)
+            .is_some_and(|reply| !self.coherence.is_helper(reply.thread_id))
+        {
+            runtime.run_with_timeout(SIZE_REPLY_TIMEOUT, self.wait_for_size_reply(inode)).await?;
+        }
+        // The READ of an earlier page can be waiting for this one, so those pages are dropped only afterwards.
+        // A larger size exposes no padding in them if the kernel's size is already beyond them.
+        let earlier_range = growth.start..pages.start;
+        if !earlier_range.is_empty()
+            && (self.read_kernel_size(inode).await <= Some(pages.start)
+                || self.is_truncating(inode))
+        {
+            return Ok(false);
+        }
         let raise = |size| async move {
-            if self.can_size_fall(inode)
+            if self.get_min_pending_size(inode) < size
                 || self.find_size_reply(inode).is_some_and(|reply| reply.min_size < size)
             {
                 return Ok(None);
@@ -78,19 +89,31 @@ impl Adapter {
                 }
             }
         };
-        self.client.raise_kernel_size(inode, (size, load_count), true, raise).await
+        let result = self.client.raise_kernel_size(inode, (size, load_count), true, raise).await;
+        if !earlier_range.is_empty() {
+            let invalidator = self.invalidator.clone();
+            runtime.spawn(
+                async move { drop(invalidator.drop_page_range(inode, earlier_range).await) },
+            );
+        }
+        result
+    }
+
+    async fn read_kernel_size(&self, inode: InodeId) -> Option<u64> {
+        let size = Arc::new(OnceLock::new());
+        let action = HelperAction::ReadSize(size.clone());
+        drop(self.coherence.start_file_action(inode.into(), action).await);
+        size.get().copied()
     }
 
     /// Returns false if no helper can read the kernel's size, or if that can stay below `min_size`.
     async fn wait_for_kernel_size(&self, inode: InodeId, min_size: u64) -> bool {
         let runtime = self.client.get_runtime();
         let start = runtime.now();
-        while !self.can_size_fall(inode) {
-            let size = Arc::new(OnceLock::new());
-            let action = HelperAction::ReadSize(size.clone());
-            drop(self.coherence.start_file_action(inode.into(), action).await);
-            if size.get().is_none_or(|size| *size >= min_size) {
-                return size.get().is_some();
+        while self.get_min_pending_size(inode) >= min_size {
+            let size = self.read_kernel_size(inode).await;
+            if size.is_none_or(|size| size >= min_size) {
+                return size.is_some();
             }
             runtime.sleep(MIN_POLL_INTERVAL.get_value().max((runtime.now() - start) / 4)).await;
         }

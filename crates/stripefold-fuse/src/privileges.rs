@@ -87,9 +87,7 @@ impl Adapter {
         if changes.should_clear_setid {
             self.clear_inactive_setgid_bit(caller, inode).await?;
         }
-        if size.is_some() {
-            self.record_truncation(inode);
-        }
+        let _truncation = size.map(|_| self.record_truncation(inode));
         if size.is_some() && has_handle {
             self.remove_known_capability(inode).await?;
         }

@@ -64,12 +64,18 @@ impl Adapter {
     pub fn register_page_invalidation(self: &Arc<Self>) {
         let adapter = Arc::downgrade(self);
         self.client.set_page_invalidation(move |inode| {
-            let adapter =
-                adapter.upgrade().filter(|adapter| adapter.client.has_mapped_pages(inode));
-            let Some(adapter) = adapter else { return Box::pin(async {}) };
+            let Some(adapter) = adapter.upgrade() else { return Box::pin(async {}) };
+            let helper_ids = adapter.list_lowering_helpers(inode);
+            if helper_ids.is_empty() && !adapter.client.has_mapped_pages(inode) {
+                return Box::pin(async {});
+            }
             let (client, (sender, mut receiver)) = (adapter.client.clone(), oneshot::channel());
             // It continues after the caller's timeout. The calls fail only after the unmount.
             client.get_runtime().spawn(async move {
+                adapter.wait_for_helpers(&helper_ids).await;
+                if !adapter.client.has_mapped_pages(inode) {
+                    return;
+                }
                 // The notification would write one page at a time.
                 drop(adapter.write_back_mappings(inode).await);
                 drop(sender.send(adapter.reload_file(inode).await));

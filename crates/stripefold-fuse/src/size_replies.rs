@@ -24,7 +24,7 @@ const CONFIRMATION_TIMEOUT: Duration = Duration::from_secs(1);
 
 /// A reply that the kernel may not have applied yet.
 pub struct SizeReply {
-    thread_id: u32,
+    pub thread_id: u32,
     has_inode_lock: bool,
     /// The reply has at least this size.
     pub min_size: u64,

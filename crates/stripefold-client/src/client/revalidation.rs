@@ -122,11 +122,16 @@ impl Client {
     /// Makes another client's commit to `id` wait until the kernel has dropped the pages that it loads
     /// from now on. A later store to a stale page would be invisible if it restored the old bytes.
     pub async fn lease_mapped_pages(&self, id: InodeId) -> Result<()> {
+        if self.has_mapped_pages(id) { self.lease_file_data(id).await } else { Ok(()) }
+    }
+
+    /// Like [`Self::lease_mapped_pages`], even if the kernel has no page of `id` yet.
+    pub async fn lease_file_data(&self, id: InodeId) -> Result<()> {
         let (metadata, shard, key) = (&self.0.metadata, id.get_shard(), LeaseKey::Contents(id));
         let Some((open, file)) = self.0.open_inodes.find(id).zip(self.0.files.reopen(id)) else {
             return Ok(());
         };
-        if !self.needs_page_lease(id) {
+        if !self.can_lease_pages() {
             return Ok(());
         }
         let find_grant = || metadata.access_cache(shard, |cache| cache.find_grant_index(key));
@@ -150,16 +155,16 @@ impl Client {
         Ok(())
     }
 
-    fn needs_page_lease(&self, id: InodeId) -> bool {
-        self.has_mapped_pages(id)
-            && self.0.metadata.page_cache.invalidation.get().is_some()
+    fn can_lease_pages(&self) -> bool {
+        self.0.metadata.page_cache.invalidation.get().is_some()
             && self.get_cluster().get_map().is_version_active(4)
     }
 
     /// True if the kernel must not keep a page of `id`. See [`Self::lease_mapped_pages`].
     pub fn lacks_page_lease(&self, id: InodeId) -> bool {
         let (metadata, key) = (&self.0.metadata, LeaseKey::Contents(id));
-        self.needs_page_lease(id)
+        self.has_mapped_pages(id)
+            && self.can_lease_pages()
             && metadata.access_cache(id.get_shard(), |cache| cache.find_grant_index(key)).is_none()
     }
 

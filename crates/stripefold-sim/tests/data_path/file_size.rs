@@ -342,3 +342,61 @@ fn read_that_blocks_a_direct_append_returns_one_version_of_a_rewritten_file() {
 fn known_issue_read_that_blocks_a_cached_write_returns_one_version_of_a_rewritten_file() {
     check_read_of_a_rewritten_file(libc::O_RDWR);
 }
+
+/// Another mount truncates the file from `old_size` to 4 bytes and extends it to `new_size`, with a
+/// local `stat` in between. The last two bytes are then stored through a mapping.
+fn check_store_after_a_remote_truncation(old_size: usize, new_size: usize) {
+    for seed in 0..8 {
+        Simulation::new(seed).run(|world| async move {
+            let cluster = SimulatedCluster::start(&world, ClusterOptions::default()).await;
+            let other = cluster.add_mount("other").await;
+            let options = KernelOptions {
+                visibility: [Visibility::Full, Visibility::Hidden][seed as usize % 2],
+                max_starvation: Duration::from_millis(200),
+                ..KernelOptions::HEALTHY
+            };
+            let mount = cluster.with_kernel(Some(options)).add_mount("mount").await;
+            let thread = Thread::new(mount.get_kernel());
+            let flags = libc::O_RDWR | [0, libc::O_APPEND][seed as usize / 4];
+            for round in 0..2 * ROUND_COUNT {
+                let location = create_location(InodeId::ROOT, round.to_string());
+                let inode = other.write_file(&location, &vec![1; old_size]).await.unwrap();
+                let remote_file = other.open_for_writing(inode).await.unwrap();
+                let path = Path::new(&mount.get_kernel().root, round.to_string());
+                let file = thread.open_file(&path, flags).await.unwrap();
+                thread.map_file(&file).await;
+                other.client.set_attributes(inode, Some(4), Default::default()).await.unwrap();
+                thread.stat_path(&path).await.unwrap();
+                other.client.write(remote_file.handle, 4, &vec![2; new_size - 4]).await.unwrap();
+                other.client.fsync(remote_file.handle).await.unwrap();
+                // A page beyond the kernel's size causes `SIGBUS`, which is no silent loss.
+                let is_stored = thread.store_range(&file, new_size - 2, &[3, 0]).await.unwrap();
+                assert!(is_stored || new_size > PAGE_SIZE, "SIGBUS in round {round}");
+                thread.sync_file(&file).await.unwrap();
+                thread.close_file(file).await.unwrap();
+                let tail = if is_stored { vec![3, 0] } else { vec![2, 2] };
+                let expected = [vec![1; 4], vec![2; new_size - 6], tail].concat();
+                let reopened_file = other.open_for_writing(inode).await.unwrap();
+                let data = other.client.read(reopened_file.handle, 0, LONG_SIZE).await.unwrap();
+                let tail = &data[data.len() - 4..];
+                assert!(data == expected, "[wrong data] round {round} ends with {tail:?}");
+            }
+        });
+    }
+}
+
+#[test]
+fn store_beyond_the_size_from_before_a_remote_truncation_is_saved() {
+    check_store_after_a_remote_truncation(80, 200);
+}
+
+#[test]
+fn store_within_the_size_from_before_a_remote_truncation_is_saved() {
+    check_store_after_a_remote_truncation(200, 80);
+}
+
+#[test]
+fn store_to_a_later_page_is_saved_after_a_remote_truncation() {
+    check_store_after_a_remote_truncation(PAGE_SIZE + 80, PAGE_SIZE + 200);
+    check_store_after_a_remote_truncation(LONG_SIZE, PAGE_SIZE + 200);
+}

@@ -545,8 +545,7 @@ fn remote_append_during_a_local_truncation_is_not_saved_as_zeros() {
 }
 
 #[test]
-fn known_issue_sometimes_store_after_a_remote_truncation_is_saved() {
-    const SYMPTOM: &str = "lost stores";
+fn store_after_a_remote_truncation_is_saved() {
     let cluster = TestCluster::start();
     let is_store_lost = |index: &usize| {
         let [a, b] = cluster.get_mounts().map(|mount| mount.join(index.to_string()));
@@ -561,6 +560,5 @@ fn known_issue_sometimes_store_after_a_remote_truncation_is_saved() {
         mapping.sync_pages().unwrap();
         fs::read(&b).unwrap()[203..] != *b"X"
     };
-    let loss_count = (0..20).filter(is_store_lost).count();
-    run_known_issue(SYMPTOM, || assert_eq!(loss_count, 0, "{SYMPTOM}"));
+    assert_eq!((0..20).filter(is_store_lost).count(), 0, "lost stores");
 }

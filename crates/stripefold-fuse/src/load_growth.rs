@@ -20,6 +20,8 @@ use crate::adapter::Adapter;
 const MIN_POLL_INTERVAL: Tunable = Tunable::from_millis(1);
 /// A caller whose reply changes the size waits for the READ's page.
 const SIZE_REPLY_TIMEOUT: Duration = Duration::from_millis(250);
+/// A cached write can keep a later page locked while its WRITE waits for the READ's page.
+const INVALIDATION_TIMEOUT: Duration = Duration::from_secs(1);
 
 impl Adapter {
     /// Call during a READ of `pages` that ends beyond the start of `growth`. Load its bytes afterwards.
@@ -51,7 +53,8 @@ impl Adapter {
         if size <= growth.start.max(pages.start) {
             return Ok(false);
         }
-        let load_count = self.drop_padding(inode, pages.end..u64::MAX).await?;
+        let (max_size, load_count) = self.drop_later_pages(inode, pages.end).await?;
+        let size = size.min(max_size);
         // A helper zeroes no byte below the size in its reply, and can be waiting for the READ's page.
         if self
             .find_size_reply(inode)
@@ -104,6 +107,24 @@ impl Adapter {
         let action = HelperAction::ReadSize(size.clone());
         drop(self.coherence.start_file_action(inode.into(), action).await);
         size.get().copied()
+    }
+
+    /// Like [`Self::drop_padding`] from `offset` on. Also returns the largest size that exposes no padding.
+    async fn drop_later_pages(&self, inode: InodeId, offset: u64) -> Result<(u64, u64)> {
+        let (runtime, mut max_size) = (self.client.get_runtime(), u64::MAX);
+        let invalidation = async {
+            let invalidation = self.invalidator.drop_page_range(inode, offset..u64::MAX);
+            runtime.run_with_timeout(INVALIDATION_TIMEOUT, invalidation).await.unwrap_or_else(
+                |_| {
+                    self.client.record_kept_padding(inode);
+                    max_size = offset;
+                    Ok(())
+                },
+            )
+        };
+        let wait_for_threads = |ids| self.processes.wait_for_progress(runtime, ids);
+        let load_count = self.client.drop_padding(inode, invalidation, wait_for_threads).await?;
+        Ok((max_size, load_count))
     }
 
     /// Returns false if no helper can read the kernel's size, or if that can stay below `min_size`.

@@ -143,6 +143,13 @@ impl Client {
         Ok(load_count)
     }
 
+    /// The invalidation of [`Self::drop_padding`] has timed out, so readers can still take a padded page.
+    pub fn record_kept_padding(&self, inode: InodeId) {
+        if let Some(open) = self.0.open_inodes.find(inode) {
+            open.padding.page_count.fetch_add(1, SeqCst);
+        }
+    }
+
     /// Where padding can start, if the kernel can have loaded pages of the open file `inode`.
     pub fn find_padding(&self, inode: InodeId) -> Option<u64> {
         let open = self.0.open_inodes.find(inode)?;

@@ -562,3 +562,31 @@ fn store_after_a_remote_truncation_is_saved() {
     };
     assert_eq!((0..20).filter(is_store_lost).count(), 0, "lost stores");
 }
+
+#[test]
+fn extending_write_does_not_wait_for_a_read_that_raises_the_size() {
+    let cluster = TestCluster::configure().with_setting("request_timeout=60s").start();
+    let path = cluster.get_mounts()[0].join("log");
+    save_file(&path, [1; 100]).unwrap();
+    let (writer, reader) = (open_read_write(&path), File::open(&path).unwrap());
+    let mapping = SharedMapping::new(&reader, 1 << 20, false).unwrap();
+    let page_index = AtomicUsize::new(0);
+    let access_file = |thread_index, _| {
+        match thread_index {
+            0 => _ = reader.read_at(&mut [0], 0).unwrap(),
+            1 => _ = reader.metadata().unwrap(),
+            _ => assert_eq!(mapping.load_bytes(page_index.load(Ordering::SeqCst) * 4096, 1), [1]),
+        }
+        sleep(Duration::from_micros(50));
+    };
+    repeat_during(4, access_file, || {
+        for index in 0..10 {
+            page_index.store(index, Ordering::SeqCst);
+            sleep(Duration::from_millis(5));
+            let start = std::time::Instant::now();
+            writer.write_all_at(&[1; 4096], index as u64 * 4096 + 100).unwrap();
+            assert!(start.elapsed().as_secs() < 50, "the write has waited for request_timeout");
+        }
+    });
+    assert_eq!(fs::read(&path).unwrap(), [1; 10 * 4096 + 100]);
+}

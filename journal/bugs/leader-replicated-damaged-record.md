@@ -26,6 +26,17 @@ checksums only once protocol version 4 is active. One damaged value that a leade
 authenticated index or a second replica's read: `known_issue_leader_does_not_replicate_the_loss_of_a_record`. Decoded tables in memory,
 such as the sessions, are not covered.
 
+**Failed attempt for lost keys.** Before the leader called a name absent, it counted the directory's stored entries, and stopped its replicas
+if the directory's record had a higher count. In the simulator, the next leader then refused the duplicate name, and the expected failure passed.
+It was not adopted:
+
+- It protects only names. When the leader lost the records with the files' inline data instead, a new mount still found a saved file missing.
+- Each create and each lookup of a missing name scans the directory. A scenario with 4,000 creates in one directory took 27.7 s of
+  user CPU time instead of 6.2 s (one run each, debug build).
+
+A fix for all keys needs evidence of each absence, such as a link from every record to its successor. That changes the stored format, and adds
+a search and a write to every insertion and deletion. It was not built.
+
 **Tests.** `leader_does_not_replicate_a_damaged_record`, which was an expected failure, `leader_does_not_answer_from_a_damaged_record`,
 `equal_damage_of_two_replicas_does_not_outvote_the_intact_one`, `damaged_value_of_an_overlay_is_not_read`,
 `values_from_before_version_4_get_checksums` and `no_flipped_bit_yields_another_value`.

@@ -1,4 +1,4 @@
-# Changes in clones exhaust the reserve of full metadata disks (open for `chmod`)
+# Changes in clones exhaust the reserve of full metadata disks (open for writable opens)
 
 **Found by** an independent test of the servers, run by a model.
 
@@ -7,12 +7,18 @@ attribute of 60 kB. The usage rose from 53 MiB to over 120 MiB. After the rename
 After `chmod`, the cluster was unavailable.
 
 **Cause.** An [earlier fix](clones-on-full-metadata-disks.md) let every materialization of a name use the reserves, including the space for
-compaction, which was a regression. By reading, `chmod` materializes by inode, which has no admission, because a pin must not fail.
+compaction, which was a regression. `chmod` materializes by inode, which had no admission, because a pin must not fail.
 
-**Fix.** Names count toward the limited share of directories. No fix was attempted for `chmod`: the admission would have to know the operation.
+**Fix.** Names count toward the limited share of directories. So does the inode for a change of attributes or extended attributes, whose call
+is still waiting. The leader logs the refusal like that of a create, also for a removal or a `rename`, which got `EIO` after 20 s before.
+With the finder's `chmod` calls, the usage then rose from 52 to 53 MiB.
 
-**Cost.** Beyond that share, `unlink` in a clone fails again on full disks. `tree remove` of the whole clone works.
+**Cost.** Beyond that share, `unlink`, `rename` and `chmod` in a clone fail on full disks. `tree remove` of the whole clone works.
+
+**Left.** Other requests still materialize an inode without admission. Writable opens with a truncation exhausted the reserve in 21 of 21 runs;
+by reading, locks and pins can too. A writable `open` sends the same request as a `stat` without a lease, so refusing it would fail reads.
 
 **Tests.** `renames_in_clones_leave_the_metadata_reserve_needs_root`,
-`known_issue_sometimes_chmod_in_clones_leaves_the_metadata_reserve_needs_root` and
+`chmod_in_clones_leaves_the_metadata_reserve_needs_root`, which was an expected failure,
+`known_issue_sometimes_truncations_in_clones_leave_the_metadata_reserve_needs_root` and
 `known_issue_sometimes_many_files_of_clones_are_unlinked_on_full_metadata_disks_needs_root`.

@@ -26,4 +26,5 @@ but one node installed no snapshot of the new timeline before the timeout of 60 
 **Test.** `known_issue_sometimes_repair_finishes_on_full_metadata_disks_needs_root` repeats the restore, because the repair's writes must
 arrive during step 2. Extended attributes did not show the bug; the repair does not rewrite them.
 In 20 runs, the repair stalled in 6. In one more it exited with `request timed out` while a node's compactions failed, and in another with
-`node is not the leader`, which is not traced. The test counts both errors as this issue.
+`node is not the leader`. By reading, a call that finds no leader until its deadline returns the error of its last attempt, which can be
+a follower's refusal. Why that shard had no leader is not traced. The test counts all four transient errors as this issue.

@@ -13,9 +13,12 @@ use stripefold_protocol::usage::{
     CheckUsageDelivery, CheckUsagePropagation, GetNameCounts, GetQuotaUsage, GetRetainedBytes,
     GetUsage, ListUsage, RequestQuotaCredit,
 };
-use stripefold_protocol::{Errno, Error, Inode, InodeId, Peer, Request, Result, Role, ShardId};
+use stripefold_protocol::{
+    Entry, Errno, Error, Inode, InodeId, Peer, Request, Result, Role, ShardId,
+};
 use stripefold_rpc::Router;
 
+use crate::leader::unstored_entries::fall_back_to_image;
 use crate::leader::{Leader, send_deletion};
 use crate::node::Shards;
 use crate::requests::{
@@ -288,14 +291,23 @@ fn add_session_routes(routes: &mut Routes<'_>) {
 
 async fn look_up_name(
     leader: Arc<Leader>,
+    peer: Peer,
     Lookup { directory, name, cache, is_prefetch, .. }: Lookup,
     should_lease: bool,
 ) -> Result<Versioned<(Option<FoundEntry>, bool)>> {
     leader.load_samples.record_load(directory, DirectoryLoad::ONE_READ);
+    let unstored =
+        leader.find_unstored_entry(peer, || Prefetch::Name(directory, name.clone())).await?;
     let query_leader = leader.clone();
     let read_entry = move |reader: Reader<'_>| {
         query_leader.check_no_logged_changes(reader, directory, cache)?;
-        let Exposure { value: found, index } = reader.look_up(directory, name.clone())?;
+        let result = reader.look_up(directory, name.clone());
+        let Exposure { value: found, index } =
+            fall_back_to_image(reader, result, unstored.as_deref(), |unstored| {
+                let entry = Entry { inode: unstored.inode.id, kind: unstored.inode.kind };
+                let inode = Some(unstored.inode.clone());
+                Exposure { value: Some(FoundEntry { entry, inode, is_hidden: false }), index: 0 }
+            })?;
         let inodes = found.iter().flat_map(|found| &found.inode);
         let is_leased = query_leader.admit_inode_read(reader, inodes, cache, should_lease)?;
         Ok(Exposure { value: (found, is_leased), index })
@@ -310,6 +322,7 @@ async fn look_up_name(
     leader.expose_entries(directory, entry, mark_hidden).await
 }
 
+/// Materializes the inodes on full disks too, because a client relies on that before it writes.
 async fn read_inodes(
     leader: Arc<Leader>,
     peer: Peer,
@@ -334,13 +347,13 @@ async fn read_inodes(
 fn add_query_routes(routes: &mut Routes<'_>) {
     routes.add(
         |request: &Lookup| request.shard,
-        |leader, _, request| async move {
-            Ok(look_up_name(leader, request, false).await?.map_value(|(found, _)| found))
+        |leader, peer, request| async move {
+            Ok(look_up_name(leader, peer, request, false).await?.map_value(|(found, _)| found))
         },
     );
     routes.add(
         |request: &LookupAndLease| request.0.shard,
-        |leader, _, request| look_up_name(leader, request.0, true),
+        |leader, peer, request| look_up_name(leader, peer, request.0, true),
     );
     routes.add(
         |request: &WaitForRevocations| request.shard,
@@ -422,17 +435,13 @@ fn add_query_routes(routes: &mut Routes<'_>) {
     );
     routes.add(
         |request: &GetXattrs| request.inode.get_shard(),
-        |leader, _, request| async move {
-            leader.query(move |reader| reader.get_xattrs(request.inode)).await
-        },
+        |leader, peer, request| async move { leader.query_xattrs(peer, request.inode).await },
     );
     routes.add(
         |request: &ListXattrNames| request.inode.get_shard(),
-        |leader, _, request| async move {
-            let list_names = move |reader: Reader<'_>| {
-                Ok(reader.get_xattrs(request.inode)?.into_iter().map(|(name, _)| name).collect())
-            };
-            leader.query(list_names).await
+        |leader, peer, request| async move {
+            let xattrs = leader.query_xattrs(peer, request.inode).await?;
+            Ok(xattrs.map_value(|xattrs| xattrs.into_iter().map(|(name, _)| name).collect()))
         },
     );
     routes.add(
@@ -529,10 +538,33 @@ async fn prepare_change(
 /// Returns true if the disks are too full for `request`. That refusal is logged, because an earlier
 /// attempt can have succeeded.
 async fn prepare_mutation(leader: &Arc<Leader>, request: &Mutate) -> Result<bool> {
-    leader.materialize_items(Prefetch::list_for_operation(&request.operation)).await;
+    let items = Prefetch::list_for_operation(&request.operation);
+    if !leader.try_materialize_items(items, is_refusable(&request.operation)).await {
+        return Ok(true);
+    }
     match leader.disks.admit_operation(&request.operation).await {
         Err(Error::Posix(Errno::NoSpace)) => Ok(true),
         result => result.map(|()| false),
+    }
+}
+
+/// True if `operation` may fail for lack of space to materialize its files. Its call has not returned.
+fn is_refusable(operation: &Operation) -> bool {
+    match operation {
+        // A `chmod` that a client repeats after its call has returned has no `change_time`.
+        Operation::Commit { changes, attributes, .. } => {
+            attributes.change_time.is_some()
+                && attributes.write_time.is_none()
+                && changes.iter().all(|change| matches!(change, FileChange::RemoveCapability))
+        }
+        Operation::SetXattr { .. }
+        | Operation::Unlink { .. }
+        | Operation::RemoveExpected { .. }
+        | Operation::RemoveDirectory { .. }
+        | Operation::RemoveTree { .. }
+        | Operation::Rename(_)
+        | Operation::RenameExpected(..) => true,
+        _ => false,
     }
 }
 

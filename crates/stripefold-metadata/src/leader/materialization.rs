@@ -21,9 +21,9 @@ const MAX_BATCH_RUN_COUNT: usize = 64;
 
 type Completion = Shared<oneshot::Receiver<Result<()>>>;
 
-/// The items that are being materialized.
+/// The items that are being materialized, and whether full disks may refuse an inode.
 #[derive(Default)]
-pub struct Materializations(BTreeMap<LazyItem, Completion>);
+pub struct Materializations(BTreeMap<(LazyItem, bool), Completion>);
 
 impl Leader {
     /// Returns once `directory` is not lazy.
@@ -39,35 +39,69 @@ impl Leader {
         self: &Arc<Self>,
         item: LazyItem,
     ) -> impl Future<Output = Result<()>> + Send + use<> {
-        let start_task = |item: &LazyItem| {
+        self.start_materialization(item, false)
+    }
+
+    fn start_materialization(
+        self: &Arc<Self>,
+        item: LazyItem,
+        may_refuse_inode: bool,
+    ) -> impl Future<Output = Result<()>> + Send + use<> {
+        let start_task = |key: &(LazyItem, bool)| {
             let (sender, receiver) = oneshot::channel();
-            let (leader, item) = (self.clone(), item.clone());
+            let (leader, key) = (self.clone(), key.clone());
             self.spawn(async move {
-                let result = leader.run_materialization(&item).await;
-                leader.materializations.lock().0.remove(&item);
+                let result = leader.run_materialization(&key.0, may_refuse_inode).await;
+                leader.materializations.lock().0.remove(&key);
                 drop(sender.send(result));
             });
             receiver.shared()
         };
+        let key = (item, may_refuse_inode);
         let completion =
-            self.materializations.lock().0.entry(item).or_insert_with_key(start_task).clone();
+            self.materializations.lock().0.entry(key).or_insert_with_key(start_task).clone();
         completion.map(|result| result.unwrap_or(Err(Error::NotLeader { leader: None })))
     }
 
     /// Saves a command that needs `items` a refusal. It meets any failure itself.
-    pub async fn materialize_items(self: &Arc<Self>, mut items: Vec<Prefetch>) {
+    pub async fn materialize_items(self: &Arc<Self>, items: Vec<Prefetch>) {
+        self.try_materialize_items(items, false).await;
+    }
+
+    /// Like [`Self::materialize_items`]. With `may_refuse`, inodes need admission too, and the result is
+    /// false if the disks are too full for an item.
+    pub async fn try_materialize_items(
+        self: &Arc<Self>,
+        mut items: Vec<Prefetch>,
+        may_refuse: bool,
+    ) -> bool {
         items.retain(|item| is_image_id(item.get_inode()));
         let materialize_item = async |item: Prefetch| {
+            let may_refuse_inode = may_refuse && matches!(item, Prefetch::Inode(_));
             let check = Arc::new(move |reader: Reader<'_>| reader.check_materialized(&item));
+            let mut result = Ok(());
             while let Err(error) = self.read_with_disk(check.clone(), false).await
                 && let Ok(item) = LazyItem::from_error(error)
-                && self.materialize_item(item).await.is_ok()
-            {}
+            {
+                // A failure counts only if no other request has materialized the item meanwhile.
+                result?;
+                result = self.start_materialization(item, may_refuse_inode).await;
+            }
+            Ok(())
         };
-        if !items.is_empty() {
-            let all = join_all(items.into_iter().map(|item| materialize_item(item).boxed()));
-            drop(self.runtime.run_with_timeout(super::LOCKED_ENTRY_TIMEOUT.get_value(), all).await);
+        if items.is_empty() {
+            return true;
         }
+        let mut all = join_all(items.into_iter().map(|item| materialize_item(item).boxed()));
+        let timeout = super::LOCKED_ENTRY_TIMEOUT.get_value();
+        let results: Vec<Result<()>> = match self.runtime.run_with_timeout(timeout, &mut all).await
+        {
+            Ok(results) => results,
+            // The command would materialize an inode without admission.
+            Err(_) if may_refuse && self.disks.is_full() => all.await,
+            Err(_) => return true,
+        };
+        !(may_refuse && results.contains(&Err(Errno::NoSpace.into())))
     }
 
     /// Materializes those of `directories` that are short enough for a write lease.
@@ -93,7 +127,11 @@ impl Leader {
         Ok(self.stop_on_disk_error(self.read_with_disk(Arc::new(read_state), false).await)?.value)
     }
 
-    async fn run_materialization(self: &Arc<Self>, item: &LazyItem) -> Result<()> {
+    async fn run_materialization(
+        self: &Arc<Self>,
+        item: &LazyItem,
+        may_refuse_inode: bool,
+    ) -> Result<()> {
         let directory = match *item {
             LazyItem::Directory(directory) => return self.materialize_batches(directory).await,
             LazyItem::Name(directory, _) => directory,
@@ -104,10 +142,10 @@ impl Leader {
                 }
             }
         };
-        match self.materialize_entry(directory, item).await {
+        match self.materialize_entry(directory, item, may_refuse_inode).await {
             Ok(false) => self.record_absent_item(directory, item.clone()).await?,
             Err(Error::LazyDirectory(directory)) => self.materialize_batches(directory).await?,
-            // The repeated read meets the fence of a removal that has begun.
+            // The repeated read meets the inode's new run, or the fence of a removal that has begun.
             Ok(true) | Err(Error::Conflict | Error::Posix(Errno::NotFound)) => {}
             Err(error) => return Err(error),
         }
@@ -151,17 +189,17 @@ impl Leader {
         Ok(())
     }
 
-    /// Returns false if the runs of `directory` have nothing to store for `item`.
-    async fn materialize_entry(
+    /// The lazy entries from `directory` down to `item`, and whether their tree is removed.
+    pub(super) async fn read_lazy_path(
         self: &Arc<Self>,
         directory: InodeId,
         item: &LazyItem,
-    ) -> Result<bool> {
+    ) -> Result<Option<(Vec<DirectoryRecords>, bool)>> {
         let read_source = move |reader: Reader<'_>| {
             Ok((reader.find_image_source(directory)?, reader.is_removed(directory)?))
         };
         let (Some(source), is_removed) = self.read_store(read_source).await? else {
-            return Ok(false);
+            return Ok(None);
         };
         if !is_removed && !self.cluster.get_map().is_version_active(3) {
             return Err(Error::LazyDirectory(directory));
@@ -176,28 +214,40 @@ impl Leader {
         let (first_id, path) = match *item {
             LazyItem::Directory(_) => return Err(Error::LazyDirectory(directory)),
             LazyItem::Name(_, ref name) => {
-                let Some(entry_index) = index.find_name(name) else { return Ok(false) };
+                let Some(entry_index) = index.find_name(name) else { return Ok(None) };
                 let position = index.get_record_range(entry_index).start;
                 match self.read_store(move |reader| reader.find_run(directory, position)).await? {
                     Some(_) if is_removed => return Err(Errno::NotFound.into()),
                     Some(run) if run.range.contains(&position) => {
                         (get_first_id(&run), vec![(index.clone(), entry_index)])
                     }
-                    _ => return Ok(false),
+                    _ => return Ok(None),
                 }
             }
             LazyItem::Inode(id) => {
                 let run = self.read_store(move |reader| reader.find_run_by_id(id)).await?;
                 let Some(run) = run.filter(|run| run.directory == directory) else {
-                    return Ok(true);
+                    return Err(Error::Conflict);
                 };
                 let first_id = get_first_id(&run);
                 let search = self.image_reader.find_path(image, range, id.0 - first_id);
                 (first_id, self.read_image(image, search).await?)
             }
         };
-        let mut path =
-            self.read_image(image, self.read_path_records(directory, first_id, path)).await?;
+        let records = self.read_path_records(directory, first_id, path);
+        Ok(Some((self.read_image(image, records).await?, is_removed)))
+    }
+
+    /// Returns false if the runs of `directory` have nothing to store for `item`.
+    async fn materialize_entry(
+        self: &Arc<Self>,
+        directory: InodeId,
+        item: &LazyItem,
+        may_refuse_inode: bool,
+    ) -> Result<bool> {
+        let Some((mut path, is_removed)) = self.read_lazy_path(directory, item).await? else {
+            return Ok(false);
+        };
         if !is_removed {
             let mut weight = 0;
             // The repeated read names the rest of a long path.
@@ -207,8 +257,9 @@ impl Leader {
                 has_room
             });
             // A pin must not fail on a full disk, because the purges wait for it.
-            if let LazyItem::Name(..) = item {
-                self.disks.admit_records(1, count_bytes(&path[0]) as usize).await?;
+            if may_refuse_inode || matches!(item, LazyItem::Name(..)) {
+                let byte_count = path.iter().map(count_bytes).sum::<u64>();
+                self.disks.admit_records(path.len(), byte_count as usize).await?;
             }
             self.log_records(directory, path.len(), Command::MaterializePath(path)).await?;
             return Ok(true);
@@ -309,6 +360,6 @@ impl Leader {
     }
 }
 
-fn count_bytes(batch: &DirectoryRecords) -> u64 {
+pub(super) fn count_bytes(batch: &DirectoryRecords) -> u64 {
     batch.records.iter().map(|(range, _)| range.end - range.start).sum()
 }

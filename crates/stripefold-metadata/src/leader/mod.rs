@@ -35,6 +35,7 @@ mod storage_isolation;
 mod temporary_trees;
 mod transactions;
 mod tree_reads;
+pub mod unstored_entries;
 mod usage;
 
 use std::collections::BTreeSet;

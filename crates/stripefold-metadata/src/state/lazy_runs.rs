@@ -9,7 +9,9 @@ use std::sync::Arc;
 use parking_lot::Mutex;
 use rustc_hash::FxHashSet;
 use serde::{Deserialize, Serialize};
-use stripefold_protocol::image::{IMAGE_ID_FLAG, ImageId, MAX_IMAGE_ENTRY_COUNT, is_image_id};
+use stripefold_protocol::image::{
+    AttachOptions, IMAGE_ID_FLAG, ImageId, MAX_IMAGE_ENTRY_COUNT, is_image_id,
+};
 use stripefold_protocol::{Errno, Error, FileKind, Inode, InodeId, Name, Result, encode};
 
 use super::attached_trees::TreeRecord;
@@ -210,6 +212,16 @@ impl Reader<'_> {
         match self.find_inode(id)?.map(|record| self.check_links_stored(&record)) {
             Some(Err(Error::LazyInode(_))) => self.find_attached_image(id),
             result => result.transpose().map(|_| None),
+        }
+    }
+
+    /// `None` unless the image has the current state of the inode `id` and of its name.
+    pub fn find_options_of_lazy_inode(&self, id: InodeId) -> Result<Option<AttachOptions>> {
+        match (self.find_run_by_id(id)?, self.find_tree_record(id)?) {
+            (Some(run), Some((_, tree))) if !self.is_removed(run.directory)? => {
+                Ok(self.find_attachment(tree.attachment)?.map(|attachment| attachment.options))
+            }
+            _ => Ok(None),
         }
     }
 

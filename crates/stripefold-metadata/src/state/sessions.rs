@@ -164,7 +164,10 @@ impl Applier<'_> {
         self.state.sessions.insert(self.store, id, session);
 
         self.cache = request.cache;
-        let progress = if is_disk_full && super::mutations::needs_space(&request.operation) {
+        // From version 3 on, the leader also refuses operations whose materialization needs space.
+        let needs_space =
+            self.is_version_3_active || super::mutations::needs_space(&request.operation);
+        let progress = if is_disk_full && needs_space {
             Progress::Finished(Outcome::from_effects(Err(Errno::NoSpace.into()), Vec::new()))
         } else {
             self.execute_operation(id, sequence, request.operation)?

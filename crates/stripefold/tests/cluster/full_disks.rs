@@ -11,6 +11,7 @@ use std::time::{Duration, Instant};
 use rustix::fs::{FallocateFlags, Mode, XattrFlags};
 use rustix::mount::{MountFlags, UnmountFlags};
 use rustix::process::Signal;
+use stripefold_protocol::Error;
 use stripefold_protocol::controller::Health;
 
 use crate::harness::*;
@@ -230,9 +231,15 @@ fn renames_in_clones_leave_the_metadata_reserve_needs_root() {
 }
 
 #[test]
-fn known_issue_sometimes_chmod_in_clones_leaves_the_metadata_reserve_needs_root() {
+fn chmod_in_clones_leaves_the_metadata_reserve_needs_root() {
+    let errors = change_clones_on_full_disks(|path| Ok(rustix::fs::chmod(path, Mode::RUSR)?));
+    assert!(errors.iter().all(|error| error.kind() == ErrorKind::StorageFull), "{errors:?}");
+}
+
+#[test]
+fn known_issue_sometimes_truncations_in_clones_leave_the_metadata_reserve_needs_root() {
     run_known_issue("the reserve is exhausted", || {
-        change_clones_on_full_disks(|path| Ok(rustix::fs::chmod(path, Mode::RUSR)?));
+        change_clones_on_full_disks(|path| File::options().write(true).open(path)?.set_len(0));
     });
 }
 
@@ -269,6 +276,70 @@ fn clones_on_full_metadata_disks_can_be_checked_and_removed_needs_root() {
     let script = r#"rm b/1; rm -r c; "$0" tree remove d/nested; ls b | wc -l; stat -c %h d/9"#;
     assert_eq!(Vec::from_iter(run_script(1, script).lines()), ["10", "1"]);
     assert_no_metadata_node_exited(&cluster);
+}
+
+/// The lookups exceed the share of the reserve for materializations.
+#[test]
+fn files_in_a_changed_directory_of_a_clone_are_read_on_full_metadata_disks_needs_root() {
+    const FILE_COUNT: u64 = 100;
+    require_root();
+    let cluster = TestCluster::configure().with_storage_nodes(3).start();
+    let _disks = move_to_small_disks(&cluster, &METADATA_NODES.map(|name| (name, 64)));
+    let [source, target] = ["source", "target"].map(|name| cluster.get_mountpoint(0).join(name));
+    fs::create_dir_all(source.join("nested")).unwrap();
+    write_file(&source.join("nested/large"), 0, 1 << 20).unwrap();
+    symlink("nested/large", source.join("link")).unwrap();
+    for index in 0..FILE_COUNT {
+        write_file_with_xattr(&source.join(index.to_string()), index).unwrap();
+    }
+    run_command(cluster.create_command(&["tree", "clone"]).args([&source, &target]));
+    fs::remove_file(target.join("0")).unwrap();
+    fill_directory(&cluster, "first", write_file_with_xattr);
+    fill_directory(&cluster, "second", write_file_with_xattr);
+
+    let other_target = cluster.get_mountpoint(1).join("target");
+    for index in 1..FILE_COUNT {
+        let (path, mut value) = (other_target.join(index.to_string()), vec![0; XATTR_LENGTH]);
+        assert!(fs::read(&path).unwrap() == generate_bytes(index, 1000), "{path:?}");
+        rustix::fs::getxattr(&path, "user.large", &mut value[..]).unwrap();
+        assert!(value == generate_bytes(index, XATTR_LENGTH), "{path:?}");
+    }
+    assert!(!other_target.join("0").try_exists().unwrap());
+    assert!(fs::read(other_target.join("link")).unwrap() == generate_bytes(0, 1 << 20));
+
+    let (path, other_path) = (target.join("99"), other_target.join("99"));
+    File::options().write(true).open(path).unwrap().set_len(10).unwrap();
+    assert_eq!(fs::metadata(other_path).unwrap().len(), 10);
+    let mut open_file = File::open(other_target.join("98")).unwrap();
+    run_command(cluster.create_command(&["tree", "remove"]).arg(&target));
+    assert!(!other_target.join("97").try_exists().unwrap());
+    let mut content = Vec::new();
+    io::Read::read_to_end(&mut open_file, &mut content).unwrap();
+    assert!(content == generate_bytes(98, 1000));
+}
+
+#[test]
+fn known_issue_sometimes_hard_links_of_a_clone_are_read_on_full_metadata_disks_needs_root() {
+    const FILE_COUNT: u64 = 20;
+    require_root();
+    let cluster = TestCluster::configure().with_storage_nodes(3).start();
+    let _disks = move_to_small_disks(&cluster, &METADATA_NODES.map(|name| (name, 64)));
+    let [source, target] = ["source", "target"].map(|name| cluster.get_mountpoint(0).join(name));
+    fs::create_dir(&source).unwrap();
+    for index in 0..FILE_COUNT {
+        let path = source.join(index.to_string());
+        write_file_with_xattr(&path, index).unwrap();
+        fs::hard_link(&path, path.with_extension("link")).unwrap();
+    }
+    run_command(cluster.create_command(&["tree", "clone"]).args([&source, &target]));
+    fill_directory(&cluster, "first", write_file_with_xattr);
+    fill_directory(&cluster, "second", write_file_with_xattr);
+    run_known_issue("cannot read a hard link", || {
+        for index in 0..FILE_COUNT {
+            let result = fs::read(target.join(index.to_string()));
+            assert!(result.expect("cannot read a hard link") == generate_bytes(index, 1000));
+        }
+    });
 }
 
 #[test]
@@ -316,10 +387,16 @@ fn known_issue_sometimes_repair_finishes_on_full_metadata_disks_needs_root() {
         child.kill().unwrap();
         let Output { status, stderr, .. } = child.wait_with_output().unwrap();
         let stderr = String::from_utf8_lossy(&stderr);
-        // The command exits by itself if a shard has no leader that answers.
-        let has_no_leader = ["request timed out", "not the leader of the Raft group"]
-            .iter()
-            .any(|message| stderr.trim_end().ends_with(message));
+        // The command exits by itself if a shard has no leader that answers. It reports the transient
+        // error of its last attempt.
+        let errors = [
+            Error::Timeout,
+            Error::NotLeader { leader: None },
+            Error::Busy,
+            Error::Unreachable(String::new()),
+        ];
+        let last_line = stderr.lines().last().unwrap_or_default();
+        let has_no_leader = errors.iter().any(|error| last_line.contains(&error.to_string()));
         assert_no_metadata_node_exited(&cluster);
         assert!(
             status.signal() != Some(Signal::KILL.as_raw()) && !has_no_leader,

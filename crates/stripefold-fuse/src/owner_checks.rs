@@ -43,13 +43,18 @@ impl Adapter {
             return Ok(false);
         }
         let Some(user) = self.find_credentials(caller) else { return Ok(false) };
-        let lacks_capability =
-            |capability| self.processes.lacks_capability(caller.0, &user, capability, &inode);
-        if find_required_capability(&user, &inode, changes).is_some_and(lacks_capability) {
+        let runtime = self.client.get_runtime();
+        let lacks_capability = |capability| {
+            self.processes.lacks_capability(runtime, caller.0, &user, capability, &inode)
+        };
+        if let Some(capability) = find_required_capability(&user, &inode, changes)
+            && lacks_capability(capability).await
+            && (!is_touch(changes) || lacks_capability(Capability::DacOverride).await)
+        {
             return Err(
                 if is_touch(changes) { Errno::AccessDenied } else { Errno::NotPermitted }.into()
             );
         }
-        Ok(user.is_in_group(inode.gid) == Some(false) && lacks_capability(Capability::Fsetid))
+        Ok(user.is_in_group(inode.gid) == Some(false) && lacks_capability(Capability::Fsetid).await)
     }
 }

@@ -133,37 +133,58 @@ impl ProcessTable {
             return Some(true);
         }
         credentials.groups?;
-        let status = self.read_file(thread_id, "status")?;
-        let mask = u64::from_str_radix(find_field(&status, "CapEff:")?, 16).ok()?;
         // Overlayfs acts with the capabilities of its mounter, whose uid the thread can share.
-        (mask >> capability as u32 & 1 == 0 && uid != 0).then_some(false)
+        (!self.find_effective_capability(thread_id, capability)? && uid != 0).then_some(false)
     }
 
     /// True if `/proc` shows that the thread, which acts as `user`, does not have `capability` for `inode`.
-    pub fn lacks_capability(
+    pub async fn lacks_capability(
         &self,
+        runtime: &Runtime,
         thread_id: ThreadId,
         user: &UserCredentials,
         capability: Capability,
         inode: &Inode,
     ) -> bool {
-        let is_unmapped = |map_name, id: u32| {
-            let contains_id = |line: &str| {
-                let fields = Vec::from_iter(line.split_whitespace().flat_map(str::parse::<u64>));
-                matches!(fields[..], [_, start, count] if (start..start + count).contains(&id.into()))
-            };
-            self.read_file(thread_id, map_name).is_some_and(|map| !map.lines().any(contains_id))
-        };
         match self.find_capability(thread_id, (user.uid, user.gid), capability) {
             Some(has_capability) => !has_capability,
-            // Overlayfs acts with the credentials of its mounter.
-            None if user.uid == 0 || user.groups.is_none() => false,
+            None if user.groups.is_none() => false,
             None => {
-                is_unmapped("uid_map", inode.uid)
+                let is_missing = self.find_effective_capability(thread_id, capability)
+                    == Some(false)
+                    || self.is_id_mapped(thread_id, "uid_map", inode.uid) == Some(false)
                     || !matches!(capability, Capability::Fowner)
-                        && is_unmapped("gid_map", inode.gid)
+                        && self.is_id_mapped(thread_id, "gid_map", inode.gid) == Some(false);
+                is_missing && (user.uid != 0 || self.has_own_credentials(runtime, thread_id).await)
             }
         }
+    }
+
+    /// Whether the thread has `capability` in its own user namespace.
+    fn find_effective_capability(
+        &self,
+        thread_id: ThreadId,
+        capability: Capability,
+    ) -> Option<bool> {
+        let status = self.read_file(thread_id, "status")?;
+        let mask = u64::from_str_radix(find_field(&status, "CapEff:")?, 16).ok()?;
+        Some(mask >> capability as u32 & 1 != 0)
+    }
+
+    fn is_id_mapped(&self, thread_id: ThreadId, map_name: &str, id: u32) -> Option<bool> {
+        let contains_id = |line: &str| {
+            let fields = Vec::from_iter(line.split_whitespace().flat_map(str::parse::<u64>));
+            matches!(fields[..], [_, start, count] if (start..start + count).contains(&id.into()))
+        };
+        Some(self.read_file(thread_id, map_name)?.lines().any(contains_id))
+    }
+
+    /// True if the kernel's stack shows a call outside overlayfs, which acts with the credentials of its mounter.
+    async fn has_own_credentials(&self, runtime: &Runtime, thread_id: ThreadId) -> bool {
+        // The stack of a running thread can end before the entry of its system call.
+        self.find_system_call(runtime, thread_id).await;
+        self.read_file(thread_id, "stack")
+            .is_some_and(|stack| stack.contains("syscall") && !stack.contains(" ovl_"))
     }
 
     /// The call in which the thread waits for a reply.

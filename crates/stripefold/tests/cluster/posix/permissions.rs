@@ -255,6 +255,51 @@ fn former_owner_loses_its_rights_in_a_user_namespace_needs_root() {
 }
 
 #[test]
+fn former_owner_loses_its_rights_as_user_0_without_capabilities_needs_root() {
+    require_root();
+    let cluster = TestCluster::start();
+    let [a, b] = cluster.get_mounts();
+    for prefix in ["setpriv --bounding-set -all --inh-caps -all", "unshare --map-root-user"] {
+        let script = format!(
+            "rm -f file; touch file; exec 3< file; chown 1002:1002 {b:?}/file
+            {prefix} python3 -c 'import os; os.fchmod(3, 0o4777)' 2>&1 || :"
+        );
+        let output = run_script(&a, &script);
+        assert!(output.contains("[Errno 1]"), "the former owner was permitted: {prefix}: {output}");
+    }
+}
+
+#[test]
+fn overlayfs_keeps_the_capabilities_of_its_mounter_after_a_remote_chown_needs_root() {
+    require_root();
+    let (cluster, local) = (TestCluster::start(), create_directory());
+    let [a, b] = cluster.get_mounts();
+    // The copy-up restores the times of the upper directory, which needs `CAP_FOWNER`.
+    let script = format!(
+        r#"mkdir -p lower/directory merged {a:?}/upper/directory {a:?}/work; touch lower/directory/file
+        exec 3< {a:?}/upper/directory
+        chown 1002:1002 {b:?}/upper/directory; touch -d @1000 {b:?}/upper/directory
+        unshare --mount sh -ec '
+            mount -t overlay -o lowerdir=lower,upperdir="$0/upper",workdir="$0/work" overlay merged
+            setpriv --bounding-set -all --inh-caps -all chmod 600 merged/directory/file' {a:?}
+        stat -c %Y {a:?}/upper/directory; stat -c %a {a:?}/upper/directory/file"#
+    );
+    assert_eq!(run_script(local.path(), &script), "1000\n600");
+}
+
+#[test]
+fn dac_override_in_a_user_namespace_permits_touch_after_a_remote_chown_needs_root() {
+    require_root();
+    let cluster = TestCluster::start();
+    let file = open_before_remote_chown(&cluster, "touch", "file", "1002:1002");
+    let statement = "import struct; VERSION_3, DAC_OVERRIDE_MASK = 0x20080522, 2
+masks = struct.pack('6I', DAC_OVERRIDE_MASK, DAC_OVERRIDE_MASK, 0, 0, 0, 0)
+assert ctypes.CDLL(None).capset(struct.pack('Ii', VERSION_3, 0), masks) == 0
+os.utime(3)";
+    assert_eq!(run_in_user_namespace(file, statement), "permitted");
+}
+
+#[test]
 fn known_issue_sometimes_root_of_a_user_namespace_removes_a_changing_sticky_entry_needs_root() {
     require_root();
     run_known_issue("the removal failed", || {

@@ -328,6 +328,7 @@ impl Client {
     ) -> Result<Vec<Inode>> {
         let metadata = &self.0.metadata;
         self.commit_linked_file(directory, name).await;
+        self.load_fallback_quotas((directory, name)).await;
         metadata.record_usage_release();
         let guess = self.guess_named_inode((directory, name));
         if let Some(inode) = metadata.log_removal(directory, name, is_directory).await {

@@ -157,13 +157,27 @@ impl Client {
     }
 
     /// The reply to the removal of `name` can lack its inode. Returns `None` if that has another name.
-    pub(super) fn guess_named_inode(&self, (directory, name): (InodeId, &Name)) -> Option<InodeId> {
+    pub(super) fn guess_named_inode(&self, location: (InodeId, &Name)) -> Option<InodeId> {
+        self.find_last_known_target(location).filter(|id| !self.0.metadata.has_several_links(*id))
+    }
+
+    /// Call before the name at `location` is removed.
+    pub(super) async fn load_fallback_quotas(&self, location: (InodeId, &Name)) {
+        if let Some(id) = self.find_last_known_target(location)
+            && self.is_open_for_writing(id)
+            && self.0.metadata.has_several_links(id)
+        {
+            Box::pin(self.0.files.load_fallback_quotas(location.0, id)).await;
+        }
+    }
+
+    fn find_last_known_target(&self, (directory, name): (InodeId, &Name)) -> Option<InodeId> {
         let shard = self.0.metadata.locate_name(directory, name).shard;
         let entry = self
             .0
             .metadata
             .access_cache(shard, |cache| cache.get_last_known_entry(directory, name));
-        entry.map(|entry| entry.inode).filter(|id| !self.0.metadata.has_several_links(*id))
+        entry.map(|entry| entry.inode)
     }
 
     async fn get_name_usage(&self, (directory, name): (InodeId, &Name)) -> Result<Usage> {

@@ -44,6 +44,7 @@ impl Client {
             .await
             .transpose()?;
         self.commit_linked_file(target_directory, target_name).await;
+        self.load_fallback_quotas(names[1]).await;
         self.check_renamed_names(names).await?;
         let can_raise_usage =
             source_directory != target_directory || matches!(mode, RenameMode::Whiteout { .. });

@@ -128,6 +128,7 @@ impl Client {
         name: &Name,
         entry: Entry,
     ) -> Result<Vec<Inode>> {
+        self.load_fallback_quotas((directory, name)).await;
         self.0.metadata.record_usage_release();
         let create_operation = || match (name.clone(), entry.kind) {
             (name, _) if self.can_expect_entries() => {

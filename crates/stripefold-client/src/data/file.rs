@@ -51,6 +51,8 @@ pub(super) struct FileState {
     pub quotas: Option<super::quota::FileQuotas>,
     /// The directory from which this client has removed the file's last name, and its ancestors.
     pub former_ancestors: Vec<InodeId>,
+    /// The quotas of the names that this client's last removal has left, while `quotas` was `None`.
+    pub fallback_quotas: crate::quota::QuotaList,
 }
 
 impl FileState {
@@ -88,6 +90,7 @@ impl File {
                 should_cache_short_reads: false,
                 quotas: None,
                 former_ancestors: Vec::new(),
+                fallback_quotas: Default::default(),
             }),
             context,
         }

@@ -61,6 +61,20 @@ impl Files {
             file.state.lock().former_ancestors = ancestors;
         }
     }
+
+    /// Call before one of several names of `id` is removed from `directory`. The open of such a file
+    /// reads no quotas, and nothing shows them once another client has removed its other names.
+    pub async fn load_fallback_quotas(&self, directory: InodeId, id: InodeId) {
+        let Some(file) = self.find_file(id).filter(|file| file.state.lock().quotas.is_none())
+        else {
+            return;
+        };
+        let inode = file.state.lock().inode.clone();
+        let query = self.0.metadata.list_name_quotas(&inode, Some(directory));
+        if let Ok(Ok(Some(list))) = self.0.runtime.run_with_timeout(MAX_USAGE_DELAY, query).await {
+            file.state.lock().fallback_quotas = list;
+        }
+    }
 }
 
 impl OpenFile {
@@ -196,7 +210,7 @@ impl File {
                 let result = runtime.run_until(now + timeout, refresh).await;
                 result.ok().and_then(Result::ok).flatten().unwrap_or(list)
             }
-            None => refresh.await?.unwrap_or_default(),
+            None => refresh.await?.unwrap_or_else(|| self.state.lock().fallback_quotas.clone()),
         };
         let refresh_time = runtime.now() + REFRESH_INTERVAL.get_value();
         self.state.lock().quotas =

@@ -227,6 +227,15 @@ impl Metadata {
         if !self.needs_name_counts(inode) {
             return self.list_directory_quotas(inode.parent).await.map(Some);
         }
+        self.list_name_quotas(inode, None).await
+    }
+
+    /// The quotas above all names of the file `inode`, except for one name in `excluded_directory`.
+    pub async fn list_name_quotas(
+        self: &Arc<Self>,
+        inode: &Inode,
+        excluded_directory: Option<InodeId>,
+    ) -> Result<Option<QuotaList>> {
         let new_directories = self.list_new_directories(inode.id);
         let (request, mut quotas) = (GetNameCounts { inode: inode.id }, QuotaList::new());
         let reply = Box::pin(self.query_shard(inode.id.get_shard(), &request)).await?;
@@ -235,6 +244,10 @@ impl Metadata {
             if new_directories.is_empty() { u64::MAX } else { inode.link_count.max(1).into() };
         let mut name_counts = BTreeMap::from_iter(new_directories.into_iter().map(|id| (id, 1)));
         name_counts.extend(reply.value);
+        name_counts.retain(|directory, name_count| {
+            *name_count -= i64::from(Some(*directory) == excluded_directory);
+            *name_count > 0
+        });
         if name_counts.is_empty() {
             return Ok(None);
         }

@@ -194,3 +194,22 @@ fn file_that_another_mount_unlinks_does_not_get_the_quota_of_a_removed_link() {
     );
     run_cli_script(&cluster.get_mountpoint(0), &script);
 }
+
+#[test]
+fn file_whose_names_two_mounts_remove_has_the_quota_of_its_last_name() {
+    let cluster = TestCluster::start();
+    let [a, b] = cluster.get_mounts();
+    // The directories of the name that is removed first, and of the last name.
+    let cases = ["limited-limited", "other-limited", "limited-other"].join(" ");
+    let script = format!(
+        r#"for case in {cases}; do (
+            mkdir -p $case/limited $case/other; cd $case; first=${{case%-*}}/link last=${{case#*-}}/file
+            stripefold quota set limited --bytes 4MiB >&2
+            touch $last; ln $last $first; sleep 4; exec 3>> $last
+            rm $first; sleep 4; rm {b:?}/$case/$last; sleep 4
+            if head -c 12M /dev/zero >&3; then echo $case; fi
+        ) & jobs+=($!); done
+        for job in "${{jobs[@]}}"; do wait $job; done"#
+    );
+    assert_eq!(run_cli_script(&a, &script), "limited-other", "the cases in which 12 MiB fit");
+}

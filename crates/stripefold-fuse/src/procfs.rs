@@ -137,6 +137,24 @@ impl ProcessTable {
         (!self.find_effective_capability(thread_id, capability)? && uid != 0).then_some(false)
     }
 
+    /// Like [`Self::find_capability`], but also true in a user namespace that maps both owners of `inode`.
+    pub fn find_inode_capability(
+        &self,
+        thread_id: ThreadId,
+        (uid, gid): (u32, u32),
+        capability: Capability,
+        inode: &Inode,
+    ) -> Option<bool> {
+        self.find_capability(thread_id, (uid, gid), capability).or_else(|| {
+            // The groups are unknown unless the thread has the ids of the request.
+            self.read_credentials(thread_id, uid, gid).groups?;
+            (self.find_effective_capability(thread_id, capability)?
+                && self.is_id_mapped(thread_id, "uid_map", inode.uid)?
+                && self.is_id_mapped(thread_id, "gid_map", inode.gid)?)
+            .then_some(true)
+        })
+    }
+
     /// True if `/proc` shows that the thread, which acts as `user`, does not have `capability` for `inode`.
     pub async fn lacks_capability(
         &self,

@@ -10,7 +10,7 @@ use super::Client;
 use crate::LookupReply;
 
 /// Tells whether the user may remove another user's inode from a name of a directory.
-type PrivilegeCheck<'a> = &'a (dyn Fn((InodeId, &Name), InodeId) -> bool + Sync);
+type PrivilegeCheck<'a> = &'a (dyn Fn((InodeId, &Name), &Inode) -> bool + Sync);
 
 /// A user who may write the directories of the names.
 pub struct Remover<'a> {
@@ -167,7 +167,7 @@ impl Client {
         };
         let LookupReply::Found(entry) = reply else { return Ok(Expectation::Absent) };
         let inode = entry.attributes.inode;
-        if remover.uid != Some(inode.uid) && !(remover.has_privilege)(location, inode.id) {
+        if remover.uid != Some(inode.uid) && !(remover.has_privilege)(location, &inode) {
             return Err(Errno::NotPermitted.into());
         }
         Ok(Expectation::Entry(Entry { inode: inode.id, kind: inode.kind }))

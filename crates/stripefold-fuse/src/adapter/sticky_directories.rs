@@ -10,7 +10,7 @@ use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
 use stripefold_client::{LookupReply, Remover};
 use stripefold_coherence::RemovalTarget;
-use stripefold_protocol::{Capability, Errno, InodeId, Name, Result};
+use stripefold_protocol::{Capability, Errno, Inode, InodeId, Name, Result};
 
 use crate::adapter::{Adapter, CallerIds};
 
@@ -72,11 +72,12 @@ impl Adapter {
         change: impl AsyncFnOnce(&Remover<'_>) -> Result<T>,
     ) -> Result<T> {
         let is_undecided = AtomicBool::new(false);
-        let has_privilege = |location: (InodeId, &Name), inode| {
-            let known = ids
-                .and_then(|ids| self.processes.find_capability(thread_id, ids, Capability::Fowner));
+        let has_privilege = |location: (InodeId, &Name), inode: &Inode| {
+            let known = ids.and_then(|ids| {
+                self.processes.find_inode_capability(thread_id, ids, Capability::Fowner, inode)
+            });
             known.unwrap_or_else(|| {
-                let has_checked = self.watched_names.has_kernel_checked(location, inode);
+                let has_checked = self.watched_names.has_kernel_checked(location, inode.id);
                 is_undecided.store(!has_checked, Ordering::Relaxed);
                 has_checked
             })

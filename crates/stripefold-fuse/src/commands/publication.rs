@@ -35,7 +35,7 @@ impl MountCommand for RenameOwnDirectory {
             }
         }
         let mode = if self.should_exchange { RenameMode::Exchange } else { RenameMode::NoReplace };
-        let has_privilege = &|_: (_, &_), _| credentials.has_capability(Capability::Fowner);
+        let has_privilege = &|_: (_, &_), _: &_| credentials.has_capability(Capability::Fowner);
         let remover =
             Remover { uid: Some(credentials.uid), has_privilege, expected_directory: None };
         let result = client.rename_as(names, mode, &remover).await;

@@ -77,7 +77,7 @@ async fn upload_file(files: &RemoteFiles, source: File, location: (InodeId, Name
             let staged_name = format!(".stripefold-put-{:016x}", rand::random::<u64>());
             let staged_name = Name::new(staged_name.as_bytes())?;
             client.link(inode.id, directory, &staged_name).await?;
-            let has_privilege = &|_: (_, &_), _| user.has_capability(Capability::Fowner);
+            let has_privilege = &|_: (_, &_), _: &_| user.has_capability(Capability::Fowner);
             let remover = Remover { uid: Some(user.uid), has_privilege, expected_directory: None };
             let names = [(directory, &staged_name), (directory, &name)];
             if let Err(error) = client.rename_as(names, RenameMode::Replace, &remover).await {

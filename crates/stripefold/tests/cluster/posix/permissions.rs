@@ -7,7 +7,7 @@ use std::path::Path;
 use rustix::fs::{FallocateFlags, Timespec, Timestamps, copy_file_range, fallocate};
 
 use super::support::*;
-use crate::harness::{TestCluster, create_directory, run_known_issue};
+use crate::harness::{TestCluster, create_directory};
 
 /// Changes the second file, and can read the first.
 type FileChange = fn(&File, &File);
@@ -300,27 +300,38 @@ os.utime(3)";
 }
 
 #[test]
-fn known_issue_sometimes_root_of_a_user_namespace_removes_a_changing_sticky_entry_needs_root() {
+fn root_of_a_user_namespace_removes_a_changing_sticky_entry_needs_root() {
     require_root();
-    run_known_issue("the removal failed", || {
-        let cluster = TestCluster::start();
-        let [a, b] = cluster.get_mounts();
-        let recreate_directory = |_, _| {
-            run_as_user(1002, || {
-                _ = fs::create_dir(b.join("sticky/target"));
-                _ = fs::remove_dir(b.join("sticky/target"));
-            })
-        };
-        run_script(&b, "mkdir -m 3777 sticky; chgrp 1002 sticky");
-        let target = a.join("sticky/target");
-        let statement = format!(
-            "for _ in range(500):\n try: os.rmdir({target:?})\n except FileNotFoundError: time.sleep(0.002)"
-        );
-        repeat_during(2, recreate_directory, || {
-            let result = run_in_user_namespace(File::open("/dev/null").unwrap(), &statement);
-            assert_eq!(result, "permitted", "the removal failed");
-        });
+    let cluster = TestCluster::start();
+    let [a, b] = cluster.get_mounts();
+    let recreate_directory = |_, _| {
+        run_as_user(1002, || {
+            _ = fs::create_dir(b.join("sticky/target"));
+            _ = fs::remove_dir(b.join("sticky/target"));
+        })
+    };
+    run_script(&b, "mkdir -m 3777 sticky; chgrp 1002 sticky");
+    let target = a.join("sticky/target");
+    let statement = format!(
+        "for _ in range(500):\n try: os.rmdir({target:?})\n except FileNotFoundError: time.sleep(0.002)"
+    );
+    repeat_during(2, recreate_directory, || {
+        let result = run_in_user_namespace(File::open("/dev/null").unwrap(), &statement);
+        assert_eq!(result, "permitted", "the removal failed");
     });
+}
+
+#[test]
+fn root_of_a_user_namespace_removes_no_sticky_entry_with_an_unmapped_id_needs_root() {
+    require_root();
+    let cluster = TestCluster::start();
+    let [a, b] = cluster.get_mounts();
+    run_script(&b, "mkdir -m 1777 sticky");
+    for owners in ["1002:1003", "1003:1002"] {
+        run_script(&b, &format!("touch sticky/{owners}; chown {owners} sticky/{owners}"));
+        let statement = format!("os.unlink({:?})", a.join("sticky").join(owners));
+        assert_eq!(run_in_user_namespace(File::open("/dev/null").unwrap(), &statement), "EPERM");
+    }
 }
 
 /// Runs the Python `statement` with `file` as descriptor 3, as root of a namespace that maps 1001 and 1002.

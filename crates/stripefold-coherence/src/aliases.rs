@@ -53,6 +53,15 @@ pub struct RemovalTarget {
     pub expected_inode: Option<InodeId>,
 }
 
+/// A LOOKUP has shown that the directory `id` is no longer at `location`. A call that holds the
+/// parent's lock can still use it there, and the thread of that LOOKUP then waits for the lock.
+#[derive(Clone)]
+pub struct Displacement {
+    location: Location,
+    id: KernelId,
+    sequence: Sequence,
+}
+
 impl Usage {
     fn is_used(&self) -> bool {
         *self == Self::Used
@@ -319,7 +328,10 @@ impl Coherence {
         thread: ThreadId,
         location: &Location,
     ) -> Option<RemovalTarget> {
-        let id = self.0.state.lock().aliases.find_directory(location)?;
+        self.poll_threads(|_, other| {
+            other.reply.displacements.iter().any(|displacement| displacement.location == *location)
+        });
+        let id = self.0.state.lock().find_resolved_directory(thread, location)?;
         let is_repeatable = thread != 0 && self.is_first_attempt(thread, None);
         Some(RemovalTarget { id, expected_inode: is_repeatable.then(|| self.get_inode_id(id)) })
     }
@@ -340,6 +352,53 @@ impl Coherence {
 }
 
 impl State {
+    /// The directory that the call of `thread` has found at `location`. Revalidations need no lock, so
+    /// those of other threads can have replaced or moved its record since.
+    fn find_resolved_directory(&self, thread: ThreadId, location: &Location) -> Option<KernelId> {
+        let recorded = self.aliases.find_directory(location);
+        let change_end = self.directories.get(&location.0).map_or(0, |parent| parent.change_end);
+        // The call has got the lock after `change_end`, which a sweep can have dropped.
+        let start = change_end.max(self.previous_period_start);
+        let resolved = match self.find_last_lookup(thread, location, start) {
+            Some(None) => None,
+            Some(Some(inode))
+                if recorded.is_some_and(|id| self.aliases.get_inode_id(id) == inode) =>
+            {
+                None
+            }
+            Some(Some(inode)) => (self.aliases.list_dentries(inode).iter())
+                .max_by_key(|dentry| (!dentry.is_dead, dentry.location.0 == location.0))
+                .map(|dentry| dentry.id),
+            None => (self.threads.values().flat_map(|other| &other.reply.displacements))
+                .filter(|displaced| displaced.location == *location && displaced.sequence > start)
+                .min_by_key(|displaced| displaced.sequence)
+                .map(|displaced| displaced.id),
+        };
+        resolved.or(recorded)
+    }
+
+    /// Call it before the table follows a LOOKUP of `thread` that finds `inode` at `location`.
+    pub fn record_displacements(
+        &mut self,
+        thread: ThreadId,
+        location: &Location,
+        inode: Option<InodeId>,
+    ) {
+        let aliases = &self.aliases;
+        let replaced = (aliases.find_directory(location))
+            .filter(|id| Some(aliases.get_inode_id(*id)) != inode)
+            .and_then(|id| aliases.list_ancestors(id).next());
+        let moved =
+            (inode.iter().flat_map(|inode| aliases.list_dentries(*inode))).filter(|dentry| {
+                dentry.location != *location && aliases.find_hashed_location(dentry).is_some()
+            });
+        let dentries = replaced.into_iter().chain(moved).filter(|dentry| !dentry.is_dead);
+        for Dentry { location, id, .. } in Vec::from_iter(dentries.cloned()) {
+            let displacement = Displacement { location, id, sequence: self.create_sequence() };
+            self.threads.entry(thread).or_default().reply.displacements.push(displacement);
+        }
+    }
+
     /// Counts a reply with the result.
     pub fn create_alias(&mut self, inode: &Inode, location: &Location) -> KernelId {
         self.aliases.alias_count += 1;

@@ -148,6 +148,17 @@ impl State {
         }
     }
 
+    /// The result of the last LOOKUP of `thread`, if that was of `location` and arrived after `start`.
+    pub(crate) fn find_last_lookup(
+        &self,
+        thread: ThreadId,
+        location: &Location,
+        start: Sequence,
+    ) -> Option<Option<InodeId>> {
+        let last = &self.threads.get(&thread)?.lookups.as_ref()?.last;
+        (last.arrival > start && last.location == *location).then_some(last.inode)
+    }
+
     /// Returns the other names under which the call of `request` can have found `inode`.
     pub(crate) fn record_lookup(
         &mut self,

@@ -61,6 +61,7 @@ impl Coherence {
     ) -> Duration {
         let now = self.0.client.get_runtime().now();
         self.update_state(|state| {
+            state.record_displacements(request.thread, &location, None);
             state.aliases.clear_location(&location);
             if !state.begin_grant(request, ReplyKind::Lookup, location.0) {
                 return Duration::ZERO;
@@ -115,6 +116,9 @@ impl State {
         now: Instant,
     ) -> Option<EntryTimeouts> {
         let inode = &attributes.inode;
+        if kind == ReplyKind::Lookup {
+            self.record_displacements(request.thread, &location, Some(inode.id));
+        }
         let (id, needs_getattr) = match inode.kind {
             FileKind::Directory => {
                 let placement = self.place_directory(request, kind, &location, inode)?;

@@ -11,7 +11,7 @@ use stripefold_platform::Instant;
 use stripefold_protocol::timing::MAX_KERNEL_TIMEOUT_DELAY;
 use stripefold_protocol::{Inode, InodeId, Name};
 
-use crate::aliases::Aliases;
+use crate::aliases::{Aliases, Displacement};
 use crate::directory::{CachedAnswer, Directory, Expiry, Hazard, HazardKind, Sequence};
 use crate::moved_directories::MoveAttempt;
 use crate::moved_sources::LookupHistory;
@@ -48,6 +48,9 @@ pub struct SentReply {
     pub revalidation: Option<(InodeId, Vec<Location>)>,
     /// The directories whose dentries the reply puts into a parent, with or without a timeout.
     pub placements: Vec<(KernelId, KernelId)>,
+    /// The directories whose names the reply takes away.
+    #[serde(skip)]
+    pub displacements: Vec<Displacement>,
     /// The hazards that depend on the application of the reply.
     pub hazards: Vec<(KernelId, Sequence)>,
     /// The longest of `entries`.

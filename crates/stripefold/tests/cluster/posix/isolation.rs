@@ -193,3 +193,16 @@ fn known_issue_former_owner_in_another_pid_namespace_loses_its_rights_needs_root
         &["former_owner_loses_its_rights_after"],
     ));
 }
+
+#[test]
+fn known_issue_sometimes_hidden_root_removes_a_changing_sticky_entry_needs_root() {
+    let tests = ["user_namespace_removes_a_changing_sticky_entry"];
+    let mut command = build_isolated_command("pid-namespace", ":", &tests);
+    run_known_issue("the removal failed", || drop(run_command(&mut command)));
+}
+
+#[test]
+fn known_issue_sometimes_moved_directory_outlasts_a_removal_by_a_hidden_caller_needs_root() {
+    let mut command = build_isolated_command("pid-namespace", ":", &["entries_beside_lookups"]);
+    run_known_issue("wrong listing", || drop(run_command(&mut command)));
+}

@@ -284,29 +284,25 @@ fn known_issue_directory_moves_into_its_former_child() {
 }
 
 #[test]
-fn known_issue_sometimes_moved_directory_keeps_its_entries_beside_lookups() {
+fn moved_directory_keeps_its_entries_beside_lookups() {
     let cluster = TestCluster::start();
     let deadline = std::time::Instant::now() + Duration::from_secs(20);
-    run_known_issue("wrong listing", || {
-        for index in (0..).take_while(|_| std::time::Instant::now() < deadline) {
-            let [a, b] = cluster.get_mounts().map(|mount| mount.join(u64::to_string(&index)));
-            for name in ["current/child", "old"] {
-                fs::create_dir_all(a.join(name)).unwrap();
-            }
-            let _directory = File::open(a.join("current")).unwrap();
-            let exchange = || {
-                thread::sleep(Duration::from_micros(index * 700 % 10_000));
-                let [current, old] = ["current", "old"].map(|name| b.join(name));
-                rustix::fs::renameat_with(CWD, current, CWD, old, RenameFlags::EXCHANGE).unwrap()
-            };
-            repeat_during(
-                3,
-                |_, _| _ = a.join("current").exists(),
-                || {
-                    run_concurrently(exchange, || while remove_current(&a).is_err() {});
-                },
-            );
-            assert_eq!(list_names(a.join("old")), ["child"], "wrong listing in round {index}");
-        }
-    });
+    for index in (0..).take_while(|_| std::time::Instant::now() < deadline) {
+        let [a, b] = cluster.get_mounts().map(|mount| mount.join(u64::to_string(&index)));
+        fs::create_dir_all(a.join("current")).unwrap();
+        save_file(a.join("current/file"), "data").unwrap();
+        fs::create_dir(b.join("old")).unwrap();
+        let _file = File::open(a.join("current/file")).unwrap();
+        let exchange = || {
+            thread::sleep(Duration::from_micros(index * 700 % 10_000));
+            let [current, old] = ["current", "old"].map(|name| b.join(name));
+            rustix::fs::renameat_with(CWD, current, CWD, old, RenameFlags::EXCHANGE).unwrap()
+        };
+        let lookup_name =
+            |thread_index: usize, _| _ = a.join(["current", "old"][thread_index % 2]).exists();
+        repeat_during(4, lookup_name, || {
+            run_concurrently(exchange, || while remove_current(&a).is_err() {});
+        });
+        assert_eq!(list_names(a.join("old")), ["file"], "wrong listing in round {index}");
+    }
 }

@@ -19,9 +19,27 @@ has used its one repetition proceeds, and the moved directory then gets an [alia
 
 **What remains.** A descriptor or working directory of the moved directory stays dead if the removal was not repeatable, was written
 back, or ran before protocol version 4 was active. Refusing it would give `ESTALE` to a valid call.
-If another thread's lookup of the name overtakes the removal, the mount expects the wrong inode, and the directory is empty by path too.
-An independent test of this fix, run by a model, had that in 8 of 1,103 rounds
-(`known_issue_sometimes_moved_directory_keeps_its_entries_beside_lookups` did not show it in 20 runs).
 
 **Tests.** `directory_that_is_moved_during_the_removal_of_its_name_keeps_its_entries`, and the expected failure
 `known_issue_sometimes_open_directory_outlasts_the_removal_of_its_former_name`.
+
+## A lookup that overtakes the removal
+
+An independent test of this fix, run by a model, still had an empty directory by path in 8 of 1,103 rounds. A revalidation needs no lock,
+so another thread could change the mount's record of the name after the removal had resolved it.
+
+**Fix.** The mount expects the directory of the remover's own last LOOKUP. If the remover used a cached name, it expects the one that
+another thread's LOOKUP has displaced, while that thread can still be waiting for the parent's lock. The cost is a scan of the
+mount's thread records per `rmdir` and rename; not measured.
+
+| Four variants of the finder's script | Wrong listings | Rounds |
+|---|---|---|
+| Before | 13 | 2,422 |
+| Failed attempt: only the remover's own LOOKUP | 2 | 1,682 |
+| After | 0 | 4,200 |
+
+**Test.** `moved_directory_keeps_its_entries_beside_lookups` failed in 6 of 7 runs without the fix, and in 0 of 100 with it.
+
+**What remains.** With hidden callers it still fails: in 3 of 7 runs from another PID namespace, whose requests have no thread id, and in 1 of 10 without
+`CAP_SYS_PTRACE` (`known_issue_sometimes_moved_directory_outlasts_a_removal_by_a_hidden_caller_needs_root`). By reading, the
+second is due to the aliases of `check_sources`, which record no displacement. That was not tried.

@@ -542,7 +542,8 @@ async fn prepare_mutation(leader: &Arc<Leader>, request: &Mutate) -> Result<bool
     if !leader.try_materialize_items(items, is_refusable(&request.operation)).await {
         return Ok(true);
     }
-    match leader.disks.admit_operation(&request.operation).await {
+    match leader.disks.admit_mutation((request.session, request.sequence), &request.operation).await
+    {
         Err(Error::Posix(Errno::NoSpace)) => Ok(true),
         result => result.map(|()| false),
     }

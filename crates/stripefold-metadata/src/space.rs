@@ -3,15 +3,18 @@
 //! Every node asks all metadata nodes for their space, once per round. A round allows only a part of
 //! what is left, so that no burst outruns the measurement.
 
+use std::collections::BTreeMap;
+use std::pin::pin;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicI64, AtomicU64, Ordering};
 use std::time::Duration;
 
+use futures::FutureExt;
 use futures::future::join_all;
 use metrics::gauge;
 use parking_lot::{Mutex, RwLock};
 use stripefold_platform::{Instant, Runtime};
-use stripefold_protocol::metadata::{ApplyLog, FileChange, LoggedChange, Operation};
+use stripefold_protocol::metadata::{ApplyLog, FileChange, LoggedChange, Operation, SessionHandle};
 use stripefold_protocol::space::MAX_RECLAMATION_WAIT;
 use stripefold_protocol::space::compute_share;
 use stripefold_protocol::timing::Tunable;
@@ -46,6 +49,8 @@ pub struct DiskSpaces {
     /// The part of `Limits::materialization_bytes` that was used since space was last available.
     materialized_bytes: AtomicU64,
     last_deletion_time: Mutex<Option<Instant>>,
+    /// When each recent mutation first had to wait, by its session and sequence number.
+    wait_start_times: Mutex<BTreeMap<(SessionHandle, u64), Instant>>,
     round_requested: Notify,
     round_finished: Notify,
 }
@@ -109,6 +114,7 @@ impl DiskSpaces {
             budget_bytes,
             materialized_bytes: AtomicU64::new(0),
             last_deletion_time,
+            wait_start_times: Mutex::default(),
             round_requested,
             round_finished,
         }
@@ -134,8 +140,30 @@ impl DiskSpaces {
         Some(self.compute_grant(rank)).filter(|bytes| *bytes > 0).ok_or(Error::Busy)
     }
 
+    /// Like [`Self::admit_operation`], and limits the total wait of all attempts of `mutation_id`. One
+    /// that is admitted late has to be repeated, and only a refusal renews its client's deadline.
+    pub async fn admit_mutation(
+        &self,
+        mutation_id: (SessionHandle, u64),
+        operation: &Operation,
+    ) -> Result<()> {
+        let mut admission = pin!(self.admit_operation(operation));
+        if let Some(result) = admission.as_mut().now_or_never() {
+            return result;
+        }
+        let start_time =
+            *self.wait_start_times.lock().entry(mutation_id).or_insert(self.runtime.now());
+        let deadline = start_time + MAX_RECLAMATION_WAIT.get_value();
+        match self.runtime.run_until(deadline, admission.as_mut()).await {
+            Ok(result) => result,
+            Err(_) if self.limits.read().start_time > start_time => Err(Errno::NoSpace.into()),
+            // No round has measured the space meanwhile.
+            Err(_) => admission.await,
+        }
+    }
+
     /// Fails with `NoSpace` if `operation` must be refused. Deletions are always admitted.
-    pub async fn admit_operation(&self, operation: &Operation) -> Result<()> {
+    async fn admit_operation(&self, operation: &Operation) -> Result<()> {
         if !needs_space(operation) {
             if can_free_space(operation) {
                 *self.last_deletion_time.lock() = Some(self.runtime.now());
@@ -221,6 +249,8 @@ impl DiskSpaces {
     }
 
     fn finish_round(&self, mut limits: Limits, is_deleting: bool, node_count: usize) {
+        let (now, max_age) = (self.runtime.now(), 2 * MAX_RECLAMATION_WAIT.get_value());
+        self.wait_start_times.lock().retain(|_, start_time| now < *start_time + max_age);
         let mut current = self.limits.write();
         // The space falls for a moment while the store flushes or compacts.
         let is_changing = is_deleting || current.available_bytes > 0;
@@ -338,5 +368,36 @@ impl Shards {
                 .for_each(|(_, leader)| _ = leader.request_collection());
         }
         Some(reports.len())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use futures::future::join;
+    use stripefold_protocol::metadata::NewInode;
+    use stripefold_protocol::{FileKind, InodeId, SessionId};
+
+    use super::*;
+
+    #[test]
+    fn attempts_of_one_mutation_share_their_wait_for_space() {
+        let tokio = tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap();
+        let runtime = Runtime::from_tokio(tokio.handle().clone());
+        let disks = DiskSpaces::new(runtime.clone());
+        let session = SessionHandle { shard: ShardId(0), id: SessionId(1) };
+        let inode = NewInode::new(FileKind::Regular, 0o644, 0, 0);
+        let operation = Operation::CreateUnlinked { directory: InodeId::ROOT, inode };
+        let return_one_byte = async || {
+            runtime.sleep(MAX_RECLAMATION_WAIT.get_value() / 4).await;
+            let limits =
+                Limits { start_time: runtime.now(), available_bytes: 1, ..Limits::default() };
+            disks.finish_round(limits, false, 1);
+        };
+        let run_attempt = |sequence| {
+            let admission = disks.admit_mutation((session, sequence), &operation);
+            tokio.block_on(join(admission, return_one_byte())).0
+        };
+        assert_eq!((0..7).try_for_each(|_| run_attempt(0)), Err(Errno::NoSpace.into()));
+        assert_eq!((1..3).try_for_each(run_attempt), Ok(()));
     }
 }

@@ -7,8 +7,11 @@ use std::os::unix::fs::MetadataExt;
 use std::path::{Component, Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
+use rustix::fs::{Mode, OFlags};
 use rustix::io::Errno;
 use stripefold_fuse::commands::{CommandChannel, LocateDirectory};
+
+use super::get_descriptor_path;
 
 /// Linux's limit for one path.
 const MAX_SYMLINK_COUNT: usize = 40;
@@ -76,6 +79,8 @@ impl<'a> TargetResolver<'a> {
 
     /// Call it for each target, in the order of publication.
     pub fn add_target(&mut self, target: &Path) -> Result<ResolvedTarget> {
+        let absolute_target = resolve_from_ancestor(target);
+        let target = absolute_target.as_deref().unwrap_or(target);
         let name = target.file_name().context("TARGET must end in a name")?;
         let walk = self.walk_to_directory(&target.with_file_name("."))?;
         let parent = walk.get_directory();
@@ -120,6 +125,19 @@ impl<'a> TargetResolver<'a> {
         Ok(())
     }
 
+    /// `..` leaves a replaced directory for its staging directory, not for its former parent.
+    fn check_ancestor(&self, ancestor: &Path) -> Result<()> {
+        for index in
+            self.replaced_directories.get(&ancestor.metadata()?.ino()).into_iter().flatten()
+        {
+            ensure!(
+                !is_in_same_cluster(&self.parents[*index].current_path, ancestor)?,
+                "an earlier target replaces {ancestor:?}, and the working directory has no path"
+            );
+        }
+        Ok(())
+    }
+
     fn walk_to_directory(&mut self, path: &Path) -> Result<PathWalk> {
         let mut walk = PathWalk::start_at(".".into());
         let result = if path.is_relative() && self.is_working_directory_replaced()? {
@@ -157,7 +175,10 @@ impl<'a> TargetResolver<'a> {
                 Component::CurDir | Component::Prefix(_) => {}
                 Component::RootDir => walk.directories = vec![Entry::from_path("/".into())],
                 Component::ParentDir => match &mut walk.directories[..] {
-                    [start] => *start = Entry::from_path(start.path.join("..")),
+                    [start] => {
+                        self.check_ancestor(&start.path)?;
+                        *start = Entry::from_path(start.path.join(".."));
+                    }
                     _ => drop(walk.directories.pop()),
                 },
                 Component::Normal(name) => {
@@ -206,6 +227,20 @@ impl<'a> TargetResolver<'a> {
         }
         Ok(None)
     }
+}
+
+/// If the working directory has no path, replaces the leading `..` components of `target` with the
+/// absolute path of that ancestor. An earlier publication can remove the directories in between.
+fn resolve_from_ancestor(target: &Path) -> Option<PathBuf> {
+    current_dir().err()?;
+    let prefix = target.ancestors().find(|prefix| {
+        prefix.components().all(|part| matches!(part, Component::CurDir | Component::ParentDir))
+    })?;
+    let ancestor = rustix::fs::open(prefix, OFlags::PATH | OFlags::CLOEXEC, Mode::empty()).ok()?;
+    let path = get_descriptor_path(&ancestor).read_link().ok()?;
+    let (expected, actual) = (rustix::fs::fstat(&ancestor).ok()?, rustix::fs::stat(&path).ok()?);
+    let is_same_directory = (expected.st_dev, expected.st_ino) == (actual.st_dev, actual.st_ino);
+    is_same_directory.then_some(path.join(target.strip_prefix(prefix).ok()?))
 }
 
 /// A mount before release 0.4.0 does not report its cluster, and matches any other.

@@ -70,6 +70,11 @@ fn relative_target_is_published_after_another_mount_renames_the_working_director
 }
 
 #[test]
+fn all_or_no_targets_are_published_from_a_working_directory_without_a_path() {
+    run_fixture(&TestCluster::start(), "removed_directory", "");
+}
+
+#[test]
 fn relative_source_is_imported_from_a_removed_working_directory() {
     let script = r#"root=$PWD; mkdir removed source; touch source/file; cd removed; rmdir ../removed
         stripefold tree import ../source "$root/copy"; test -e "$root/copy/file""#;

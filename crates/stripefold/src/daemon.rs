@@ -10,9 +10,10 @@ use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use stripefold_platform::{FATAL_LOG_TARGET, Runtime, ThreadingOptions};
 use tokio::signal::unix::{SignalKind, signal};
 use tracing_subscriber::EnvFilter;
+use tracing_subscriber::fmt::writer::MakeWriterExt;
 
 use crate::log_filter::parse_log_filter;
-use crate::log_output::{LogOutput, wait_until_writable};
+use crate::log_output::{LogOutput, enlarge_full_pipe, wait_until_writable};
 use crate::monitoring::serve_metrics;
 
 /// Printed on standard output when the process serves requests.
@@ -109,6 +110,12 @@ impl DaemonOptions {
     fn install_logger(&self) {
         let filter = EnvFilter::new(&self.log_level);
         let output = std::sync::Mutex::new(LogOutput::new(std::io::stderr()));
+        let output = output.with_filter(|event| {
+            if event.target() == FATAL_LOG_TARGET {
+                enlarge_full_pipe(std::io::stderr());
+            }
+            true
+        });
         let logger = tracing_subscriber::fmt().with_env_filter(filter).with_writer(output);
         // The report of a failed write would go to the same descriptor, and panic.
         let logger = logger.log_internal_errors(false);

@@ -24,6 +24,16 @@ pub fn wait_until_writable(output: impl AsFd, timeout: Duration) -> bool {
     rustix::io::retry_on_intr(|| poll(&mut descriptors, timeout.as_ref())) != Ok(0)
 }
 
+/// Makes room for a last line. After a fatal error, a node must not serve while it waits for the reader.
+pub fn enlarge_full_pipe(output: impl AsFd) {
+    if !wait_until_writable(&output, Duration::ZERO)
+        && let Ok(capacity) = rustix::pipe::fcntl_getpipe_size(&output)
+    {
+        // At the system's limit the line is dropped like any other.
+        _ = rustix::pipe::fcntl_setpipe_size(&output, 2 * capacity);
+    }
+}
+
 impl<W> LogOutput<W> {
     pub fn new(output: W) -> Self {
         Self { output, is_stalled: false, has_partial_line: false }

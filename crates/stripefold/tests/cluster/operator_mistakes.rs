@@ -21,6 +21,14 @@ fn create_node_command(cluster: &TestCluster, name: &str, data_directory: &Path)
     command
 }
 
+fn create_full_pipe() -> (std::io::PipeReader, std::io::PipeWriter) {
+    let (reader, mut writer) = std::io::pipe().unwrap();
+    rustix::io::ioctl_fionbio(&writer, true).unwrap();
+    while writer.write(&[b'\n'; 4096]).is_ok() {}
+    rustix::io::ioctl_fionbio(&writer, false).unwrap();
+    (reader, writer)
+}
+
 #[test]
 fn no_log_level_hides_a_fatal_error() {
     let cluster = start_small_cluster();
@@ -68,10 +76,7 @@ fn stalled_log_reader_blocks_no_node() {
         let mut command =
             create_node_command(&cluster, name, &cluster.get_process(name).data_directory);
         cluster.kill_process(name);
-        let (_log_reader, mut log_writer) = std::io::pipe().unwrap();
-        rustix::io::ioctl_fionbio(&log_writer, true).unwrap();
-        while log_writer.write(&[b'\n'; 4096]).is_ok() {}
-        rustix::io::ioctl_fionbio(&log_writer, false).unwrap();
+        let (_log_reader, log_writer) = create_full_pipe();
         command.env("STRIPEFOLD_LOG", "info").stderr(log_writer).stdout(Stdio::piped());
         let mut child = command.spawn().unwrap();
         let output = BufReader::new(child.stdout.take().unwrap());
@@ -89,10 +94,7 @@ fn stalled_log_reader_blocks_no_node() {
 fn fatal_error_reaches_a_paused_log_reader() {
     let cluster = start_small_cluster();
     let locked_directory = cluster.get_process("storage-0").data_directory;
-    let (log_reader, mut log_writer) = std::io::pipe().unwrap();
-    rustix::io::ioctl_fionbio(&log_writer, true).unwrap();
-    while log_writer.write(&[b'\n'; 4096]).is_ok() {}
-    rustix::io::ioctl_fionbio(&log_writer, false).unwrap();
+    let (log_reader, log_writer) = create_full_pipe();
     let mut child = create_node_command(&cluster, "storage-0", &locked_directory)
         .args(["--log-format", "json"])
         .stderr(log_writer)
@@ -102,6 +104,26 @@ fn fatal_error_reaches_a_paused_log_reader() {
     let log = std::io::read_to_string(log_reader).unwrap();
     assert!(!child.wait().unwrap().success());
     assert!(log.contains("exiting"), "the log has no fatal error: {:?}", log.trim());
+}
+
+#[test]
+fn running_node_logs_its_fatal_error_to_a_full_pipe() {
+    let cluster = start_small_cluster();
+    let name = cluster.add_process(stripefold::local::ProcessRole::Metadata);
+    wait_until("the node has joined", || cluster.get_status().nodes.len() == 7);
+    let mut command =
+        create_node_command(&cluster, &name, &cluster.get_process(&name).data_directory);
+    run_command(&mut cluster.create_command(&["admin", "drain", &name, "--wait"]));
+    cluster.kill_process(&name);
+    let (log_reader, log_writer) = create_full_pipe();
+    let mut child = command.stderr(log_writer).stdout(Stdio::piped()).spawn().unwrap();
+    drop(command);
+    let first_line = BufReader::new(child.stdout.take().unwrap()).lines().next();
+    assert_eq!(first_line.map(Result::unwrap), Some("ready".into()));
+    run_command(&mut cluster.create_command(&["admin", "remove", &name]));
+    assert!(!child.wait().unwrap().success());
+    let log = std::io::read_to_string(log_reader).unwrap();
+    assert!(log.contains("was removed"), "the log has no fatal error: {:?}", log.trim());
 }
 
 #[test]

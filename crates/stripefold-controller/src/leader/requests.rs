@@ -91,6 +91,11 @@ impl Leader {
             let is_live = |node: &Arc<Node>| {
                 observations.is_live_or_awaited(node) && !unanswered_ids.contains(&node.id)
             };
+            if let Some(id) = removed_id {
+                let is_live = |id| draft.map.nodes.get(&id).is_some_and(is_live);
+                let reports = observations.collect_leader_reports(is_live);
+                administration::check_voter_quorum(draft, id, &reports, is_live)?;
+            }
             administration::administer(draft, settings, &request, now, |state, id| {
                 state.map.nodes.get(&id).is_some_and(is_live)
             })

@@ -1,13 +1,16 @@
 //! An operator's changes. Each is safe to repeat.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use stripefold_protocol::controller::Administer;
-use stripefold_protocol::{Error, Membership, Node, NodeId, NodeKind, Result, Settings, Timestamp};
+use stripefold_protocol::{
+    Error, Membership, Node, NodeId, NodeKind, RaftGroupId, Result, Settings, Timestamp,
+};
 
 use super::nodes::mark_removed;
-use super::replicas::{add_groups, count_required_nodes};
+use super::replicas::{add_groups, count_required_nodes, iterate_group_ids};
+use crate::messages::LeaderReport;
 use crate::state::ClusterState;
 
 const MAX_SHARD_COUNT: u16 = 1024;
@@ -153,10 +156,38 @@ fn check_removal(
             && 2 * replicas.iter().filter(|id| is_up(**id)).count() <= replicas.len()
     });
     if (is_last_source && !is_loss_accepted) || is_needed_for_quorum {
-        return Err(Error::Invalid(format!(
-            "{:?} has data that the live nodes cannot rebuild: start it or another failed node",
-            node.name
-        )));
+        return Err(describe_needed_node(node));
+    }
+    Ok(())
+}
+
+fn describe_needed_node(node: &Node) -> Error {
+    Error::Invalid(format!(
+        "{:?} has data that the live nodes cannot rebuild: start it or another failed node",
+        node.name
+    ))
+}
+
+/// Refuses the removal of `id` while the quorum of one of its groups can depend on it. The map also
+/// lists the replacement of each leaving replica, which has no vote until a leader has added it.
+pub fn check_voter_quorum(
+    state: &ClusterState,
+    id: NodeId,
+    reports: &BTreeMap<RaftGroupId, (NodeId, LeaderReport)>,
+    is_live: impl Fn(NodeId) -> bool,
+) -> Result<()> {
+    let Ok(node) = find_member(state, id) else { return Ok(()) };
+    for group in iterate_group_ids(&state.map) {
+        let replicas = state.map.get_replicas(group);
+        let target_count = state.map.list_target_replicas(group).len();
+        let failed_count = replicas.iter().filter(|replica| !is_live(**replica)).count();
+        let has_reported_quorum = reports.get(&group).is_some_and(|(_, report)| {
+            let voters = &report.members.voters;
+            2 * voters.iter().filter(|voter| is_live(**voter)).count() > voters.len()
+        });
+        if replicas.contains(&id) && 2 * failed_count >= target_count && !has_reported_quorum {
+            return Err(describe_needed_node(node));
+        }
     }
     Ok(())
 }

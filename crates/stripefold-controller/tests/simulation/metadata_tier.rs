@@ -226,6 +226,39 @@ fn added_nodes_get_replicas_and_every_founder_can_be_removed() {
     });
 }
 
+#[test]
+fn removal_of_a_voter_is_refused_while_its_replacement_has_no_data() {
+    run_scenario(4, 6, async |mut cluster| {
+        cluster.wait_for_status(30 * SECOND, is_balanced).await;
+        cluster.wait_until_settled(30 * SECOND).await;
+        cluster.check_and_raise_shards(0).await;
+        let map = cluster.fetch_map().await;
+        let is_controller = |id: &NodeId| map.raft_groups[0].contains(id);
+        let index = map.raft_groups.iter().position(|ids| !ids.iter().all(is_controller)).unwrap();
+        let mut failed_ids = map.raft_groups[index].clone();
+        failed_ids.sort_by_key(is_controller);
+        failed_ids.truncate(2);
+        let mut failed_nodes = Vec::new();
+        for machine in &cluster.metadata {
+            if failed_ids.contains(&cluster.find_id(machine).await) {
+                failed_nodes.push(machine.clone());
+            }
+        }
+        failed_nodes.iter().for_each(Machine::kill);
+        cluster.add_metadata();
+        cluster.world.sleep(NODE_OUT_TIMEOUT + 20 * SECOND).await;
+        assert_eq!(cluster.fetch_map().await.raft_groups[index].len(), 5);
+
+        for id in failed_ids {
+            let error = cluster.administer(Administer::RemoveNode(id)).await.unwrap_err();
+            assert!(error.to_string().contains("the live nodes cannot rebuild"), "{error}");
+        }
+        cluster.start_metadata(&failed_nodes[0]);
+        cluster.wait_for_status(60 * SECOND, |status| status.health == Health::Ok).await;
+        cluster.check_and_raise_shards(1).await;
+    });
+}
+
 async fn check_drain_refusal(cluster: &Cluster, id: NodeId) {
     let error = cluster.administer(Administer::DrainNode(id)).await.unwrap_err().to_string();
     assert!(error.contains("would leave 4 live metadata nodes, but its groups need 5"), "{error}");

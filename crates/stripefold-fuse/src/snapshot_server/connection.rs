@@ -16,6 +16,7 @@ use rustix::fs::{OFlags, fcntl_setfl};
 use rustix::io::{Errno, FdFlags, fcntl_setfd};
 use serde::{Deserialize, Serialize};
 use stripefold_client::ImageFile;
+use stripefold_protocol::image::ImageId;
 
 use super::ServerContext;
 use super::mountpoint::{Mountpoint, SavedMountpoint, take_descriptor};
@@ -46,7 +47,7 @@ pub struct Connection {
     /// Held while a view is added.
     pub update_lock: tokio::sync::Mutex<()>,
     /// By node id, the files that take several requests to read.
-    pub streamed_files: Cache<u64, ImageFile>,
+    pub streamed_files: Cache<(u64, ImageId), ImageFile>,
     processes: ProcessTable,
     has_ended: AtomicBool,
 }

@@ -109,13 +109,15 @@ impl Connection {
 
     /// Keeps the file for later requests if it continues after `end`.
     async fn open_file(&self, node: u64, end: u64) -> Result<ImageFile> {
-        if let Some(file) = self.streamed_files.get(&node) {
+        // A hard link has one node in all views, but extents that last only as long as their image.
+        let key = (node, self.find_location(node)?.0.tree.image);
+        if let Some(file) = self.streamed_files.get(&key) {
             return Ok(file);
         }
         let inode = self.read_node(node).await?.inode;
         let (size, file) = (inode.size, self.context.client.open_image_file(inode));
         if end < size {
-            self.streamed_files.insert(node, file.clone());
+            self.streamed_files.insert(key, file.clone());
         }
         Ok(file)
     }

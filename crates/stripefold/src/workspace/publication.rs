@@ -226,11 +226,14 @@ impl Publication {
         ensure!(metadata.is_file(), "it is neither a regular file nor a directory");
         let copy = create_unnamed_file(&staging_sibling.with_file_name("."))?;
         // A program that is still open for writing could not be executed.
-        let handle = rustix::fs::open(
-            get_descriptor_path(&copy),
-            OFlags::PATH | OFlags::CLOEXEC,
-            Mode::empty(),
-        )?;
+        let reopen_copy = |flags| {
+            rustix::fs::open(get_descriptor_path(&copy), flags | OFlags::CLOEXEC, Mode::empty())
+        };
+        // `O_PATH` keeps a file only for `garbage_retention`, but needs no permission.
+        let handle = match reopen_copy(OFlags::RDONLY) {
+            Err(Errno::ACCESS) => reopen_copy(OFlags::PATH),
+            result => result,
+        }?;
         match metadata.blocks() * STAT_BLOCK_LENGTH < metadata.len() {
             true => copy_sparse_file(&source, &copy, metadata.len()),
             false => copy_bytes(&source, &copy, metadata.len()),

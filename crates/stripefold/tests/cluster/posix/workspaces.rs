@@ -75,6 +75,18 @@ fn all_or_no_targets_are_published_from_a_working_directory_without_a_path() {
 }
 
 #[test]
+fn staged_file_outlasts_garbage_retention() {
+    let cluster = TestCluster::configure().with_setting("garbage_retention=2s").start();
+    run_fixture(&cluster, "delayed_publication", "");
+}
+
+#[test]
+fn linked_file_is_readable_after_the_deletion_of_the_previous_snapshot() {
+    let cluster = TestCluster::configure().with_setting("garbage_retention=2s").start();
+    run_fixture(&cluster, "linked_file", "");
+}
+
+#[test]
 fn relative_source_is_imported_from_a_removed_working_directory() {
     let script = r#"root=$PWD; mkdir removed source; touch source/file; cd removed; rmdir ../removed
         stripefold tree import ../source "$root/copy"; test -e "$root/copy/file""#;

@@ -87,13 +87,20 @@ impl Guard {
             LeaseKey::Exclusive(_) => Permission::Own,
             LeaseKey::Removal(..) => return Ok(false),
         };
-        let mut directory = key.get_directory();
-        if key == LeaseKey::Contents(directory) && scope.needs_capabilities() {
-            let inode = self.find_inode(directory, MAX_SCOPE_CHECK_AGE).await;
-            let file = inode.ok().flatten().filter(|inode| inode.kind == FileKind::Regular);
-            directory = file.map_or(directory, |file| file.parent);
+        let id = key.get_directory();
+        if key == LeaseKey::Contents(id)
+            && scope.needs_capabilities()
+            && let Ok(Some(file)) = self.find_inode(id, MAX_SCOPE_CHECK_AGE).await
+            && file.kind == FileKind::Regular
+        {
+            if self.is_directory_permitted(scope, file.parent, permission).await? {
+                return Ok(true);
+            }
+            // `parent` is only the directory in which the file was created.
+            let names = self.read_inode(id).await?.map(|(_, names)| names).unwrap_or_default();
+            return self.has_name_in_scope(scope, names.into_iter(), Duration::ZERO).await;
         }
-        self.is_directory_permitted(scope, directory, permission).await
+        self.is_directory_permitted(scope, id, permission).await
     }
 
     /// A refusal never rests on cached directories.

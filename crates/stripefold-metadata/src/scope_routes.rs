@@ -70,7 +70,7 @@ async fn get_capability_key(shards: Arc<Shards>) -> Result<[u8; 32]> {
     read_key().await?.value.ok_or(Error::Busy)
 }
 
-/// Refuses the keys outside `scope`. A file that was moved into the subtree has such a key.
+/// Refuses the keys outside `scope`.
 pub async fn grant_permitted_leases(
     leader: Arc<Leader>,
     scope: Scope,

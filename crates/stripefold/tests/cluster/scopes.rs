@@ -629,6 +629,30 @@ fn file_in_the_subtree_is_permitted_without_a_lookup() {
 }
 
 #[test]
+fn store_is_saved_in_a_file_that_was_created_outside_the_subtree() {
+    let cluster = start_cluster();
+    let remote = cluster.get_mountpoint(0).join("tenant/packed");
+    let caller = Caller::connect(&cluster, "tenant", &["--subtree", "/tenant"]);
+    let has_name = || caller.read_first_extent(get_inode_id(&remote)).is_ok();
+    wait_until("the file's shard knows its new name", has_name);
+    let script = format!(
+        r#"python3 -c '
+import mmap
+file = open("packed", "r+b")
+mapping = mmap.mmap(file.fileno(), 0)
+for _ in range(10):
+    value = mapping[0]
+    with open({remote:?}, "r+b") as writer:
+        writer.write(bytes([value ^ 1]))
+    mapping[0] = value
+    mapping.flush()
+    assert open({remote:?}, "rb").read()[0] == value, "the store is lost"
+'"#
+    );
+    run_cli_script(&caller.start_mount(&cluster).mountpoint, &script);
+}
+
+#[test]
 fn known_issue_sometimes_replaced_open_file_with_an_outer_link_stays_usable() {
     let cluster = start_cluster();
     let root = cluster.get_mountpoint(0);

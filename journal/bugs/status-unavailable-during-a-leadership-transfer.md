@@ -9,6 +9,7 @@ while all nodes were up.
 
 **Cost.** In an outage, `status` takes 500 ms longer.
 
-**What remains.** `local status` and the health metric can still show that moment.
+**What remains.** `local status` and the health metric can still show that moment. So can `status`, if each request meets another
+transfer. In an independent test, a drain with 8 shards showed it in 0 of 8 runs (before: 4), and one with 128 shards in 3 of 8.
 
-**Test.** Only that test, which rarely meets a transfer. The failure was not reproduced.
+**Test.** `known_issue_sometimes_status_stays_available_during_many_leadership_transfers`.

@@ -4,6 +4,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Result, ensure};
 use indicatif::{ProgressBar, ProgressStyle};
+use stripefold_protocol::Role;
 use stripefold_protocol::controller::Health;
 
 use crate::config::ClusterOptions;
@@ -12,6 +13,8 @@ use crate::status::{STATUS_ROLES, StatusReport, fetch_report};
 const POLL_INTERVAL: Duration = Duration::from_millis(500);
 /// Longer than the time for which a replica that is behind still counts as redundancy.
 const STABLE_PERIOD: Duration = Duration::from_millis(2500);
+/// The controller probes no node for a client, and takes 3 s to notice a silent one.
+const CLIENT_STABLE_PERIOD: Duration = Duration::from_secs(6);
 
 #[derive(clap::Args)]
 pub struct WaitArguments {
@@ -28,6 +31,8 @@ pub struct WaitArguments {
 impl WaitArguments {
     pub fn run(self) -> Result<()> {
         self.cluster.run_with_client(STATUS_ROLES, async |cluster| {
+            let role = self.cluster.load_credentials(STATUS_ROLES)?.get_identity().role;
+            let period = if role == Role::Client { CLIENT_STABLE_PERIOD } else { STABLE_PERIOD };
             let style = ProgressStyle::with_template("{bar:20} {elapsed} {wide_msg}")?;
             let progress = ProgressBar::new(1).with_style(style);
             let (start, mut healthy_since, mut max_slot_count) = (Instant::now(), None, 1);
@@ -38,8 +43,7 @@ impl WaitArguments {
                     healthy_since = None;
                     let has_expired = self.timeout.is_some_and(|limit| start.elapsed() >= limit);
                     ensure!(!has_expired, "timed out: {problem}");
-                } else if healthy_since.get_or_insert_with(Instant::now).elapsed() >= STABLE_PERIOD
-                {
+                } else if healthy_since.get_or_insert_with(Instant::now).elapsed() >= period {
                     progress.finish_and_clear();
                     print_line!("health: ok");
                     return Ok(());

@@ -79,6 +79,8 @@ impl Leader {
         if let Some(removed_id) = removed_id {
             unanswered_ids = self.probe_nodes().await;
             unanswered_ids.remove(&removed_id);
+        } else if matches!(request, Administer::SetShardCount(_)) {
+            unanswered_ids = self.probe_nodes().await;
         }
         let administer = |draft: &mut ClusterState| {
             let observations = self.observations.lock();

@@ -67,6 +67,16 @@ pub fn administer(
                 )));
             }
             add_groups(&mut state.map, settings, usize::from(shard_count) + 1)?;
+            // Nothing replaces the founders of a group that has never had a leader.
+            for founders in &state.map.raft_groups[current_count + 1..] {
+                let live_count = founders.iter().filter(|id| is_live(state, **id)).count();
+                if 2 * live_count <= founders.len() {
+                    return Err(Error::Invalid(format!(
+                        "only {live_count} of the {} replicas of a new shard would be live: start or replace metadata nodes first",
+                        founders.len()
+                    )));
+                }
+            }
         }
         Administer::RevokeCertificate(certificate_id) => {
             let revoked = &mut state.map.revoked_certificates;

@@ -35,14 +35,16 @@ pub async fn check_cluster(reader: &ClusterReader<'_>, scratch: &Scratch) -> Res
     let progress = &create_progress_bar("inodes", 0);
     let data = DataCheck::new(reader, scratch, progress);
     let PassResult { mut errors, directory_count, file_count } =
-        run_pass(reader, scratch, progress, Some(&data)).await?;
-    for _ in 1..PASS_COUNT {
+        run_pass(reader, scratch, progress, Some(&data), None).await?;
+    for pass_number in 2..=PASS_COUNT {
         if !errors.is_empty() {
             // The inodes of a removed tree have links and no reachable name until they are deleted.
             wait_for_removals(reader.cluster).await?;
             tokio::time::sleep(MAX_USAGE_DELAY / (PASS_COUNT - 1)).await;
             let previous_errors = std::mem::replace(&mut errors, scratch.create_map());
-            for error in run_pass(reader, scratch, progress, None).await?.errors.iterate_keys() {
+            let repeated_errors = (pass_number == PASS_COUNT).then_some(&previous_errors);
+            let pass = run_pass(reader, scratch, progress, None, repeated_errors).await?;
+            for error in pass.errors.iterate_keys() {
                 let error = error?;
                 if previous_errors.contains_key(&error)? {
                     errors.insert(&error, &())?;
@@ -72,6 +74,7 @@ async fn run_pass(
     scratch: &Scratch,
     progress: &ProgressBar,
     data: Option<&DataCheck<'_>>,
+    repeated_errors: Option<&ScratchMap<String>>,
 ) -> Result<PassResult> {
     let cluster = reader.cluster;
     let shards = (0..cluster.get_map().shard_count).map(ShardId);
@@ -107,6 +110,7 @@ async fn run_pass(
         scratch,
         data,
         should_check_usage,
+        repeated_errors,
         progress,
         links: &links,
         lazy_directories,

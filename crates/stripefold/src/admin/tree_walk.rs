@@ -54,6 +54,8 @@ pub struct TreeWalk<'a> {
     pub scratch: &'a Scratch,
     pub data: Option<&'a DataCheck<'a>>,
     pub should_check_usage: bool,
+    /// In the last pass, the errors that all earlier ones have found.
+    pub repeated_errors: Option<&'a ScratchMap<String>>,
     pub progress: &'a ProgressBar,
     pub links: &'a RefCell<LinkChecker>,
     pub lazy_directories: ScratchMap<InodeId>,
@@ -168,7 +170,11 @@ impl TreeWalk<'_> {
             if self.should_check_usage
                 && let Some(error) = listing.usage.find_error(cluster, path).await?
             {
-                self.links.borrow_mut().errors.insert(&error, &())?;
+                let is_repeated =
+                    self.repeated_errors.map_or(Ok(false), |errors| errors.contains_key(&error))?;
+                if !is_repeated || listing.usage.is_error_stable(cluster).await? {
+                    self.links.borrow_mut().errors.insert(&error, &())?;
+                }
             }
         }
         Ok(subdirectories)

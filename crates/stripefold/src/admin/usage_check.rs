@@ -1,10 +1,13 @@
 //! The usage rule of `fsck`: a directory counts itself, its files and what its subdirectories count.
 
+use stripefold_protocol::timing::MAX_USAGE_DELAY;
 use stripefold_protocol::usage::{GetUsage, TreeUsage};
 use stripefold_protocol::{Error, FileKind, Inode, InodeId, Result, ShardId};
 use stripefold_rpc::ClusterClient;
 
 use super::call_leader;
+
+const SAMPLE_COUNT: u32 = 30;
 
 /// False while a shard is counting the entries of format 1.
 pub async fn is_usage_counted(cluster: &ClusterClient) -> Result<bool> {
@@ -24,6 +27,8 @@ pub async fn is_usage_counted(cluster: &ClusterClient) -> Result<bool> {
 pub struct UsageCheck {
     directory: InodeId,
     expected: TreeUsage,
+    subdirectories: Vec<InodeId>,
+    subdirectory_usage: TreeUsage,
     /// Part of the error, which so repeats only while the entries are unchanged.
     version_sum: u64,
 }
@@ -33,6 +38,8 @@ impl UsageCheck {
         Self {
             directory: directory.id,
             expected: TreeUsage::from_inode(directory),
+            subdirectories: Vec::new(),
+            subdirectory_usage: TreeUsage::ZERO,
             version_sum: directory.version,
         }
     }
@@ -49,7 +56,26 @@ impl UsageCheck {
         cluster: &ClusterClient,
         ids: Vec<InodeId>,
     ) -> Result<()> {
-        sum_usages(cluster, ids).await.map(|usage| self.expected += usage)
+        self.subdirectories.extend(&ids);
+        let usage = sum_usages(cluster, ids).await?;
+        self.subdirectory_usage += usage;
+        self.expected += usage;
+        Ok(())
+    }
+
+    /// A total lags those of the subdirectories, whose files `version_sum` does not cover. A file
+    /// that alternates between two sizes can so cause the same error in every pass.
+    pub async fn is_error_stable(&self, cluster: &ClusterClient) -> Result<bool> {
+        for _ in 0..if self.subdirectories.is_empty() { 0 } else { SAMPLE_COUNT } {
+            tokio::time::sleep(MAX_USAGE_DELAY / SAMPLE_COUNT).await;
+            if sum_usages(cluster, vec![self.directory]).await? == self.expected
+                || sum_usages(cluster, self.subdirectories.clone()).await?
+                    != self.subdirectory_usage
+            {
+                return Ok(false);
+            }
+        }
+        Ok(true)
     }
 
     pub async fn find_error(&self, cluster: &ClusterClient, path: &str) -> Result<Option<String>> {

@@ -3,12 +3,14 @@
 use std::ffi::OsStr;
 use std::fs;
 use std::os::unix::ffi::OsStrExt;
+use std::os::unix::fs::FileExt;
 use std::sync::atomic::{AtomicBool, Ordering};
 
 use stripefold::local::ProcessRole;
 use stripefold_protocol::controller::Health;
 
-use crate::harness::{TestCluster, generate_bytes, run_command, run_failing_command, wait_until};
+use crate::harness::*;
+use crate::posix::support::repeat_during;
 
 fn run_admin(cluster: &TestCluster, arguments: &[&str]) -> String {
     run_command(cluster.create_command(&["admin"]).args(arguments))
@@ -63,6 +65,85 @@ fn fsck_reports_no_error_while_the_namespace_changes() {
         for output in outputs.map(Result::unwrap) {
             assert!(output.status.success(), "{output:?}");
         }
+    });
+}
+
+#[test]
+fn fsck_reports_no_error_while_files_alternate_between_two_sizes() {
+    let cluster = TestCluster::start();
+    let root = cluster.get_mountpoint(0);
+    let files = Vec::from_iter((0..8).map(|index| {
+        let mut path = root.join("file");
+        let file = fs::File::create(&path).unwrap();
+        // Directories that are created in the root are spread over the shards.
+        for depth in 0..16 {
+            let parent = root.join(format!("{index}-{depth}"));
+            fs::create_dir(&parent).unwrap();
+            fs::rename(&path, parent.join("child")).unwrap();
+            path = parent;
+        }
+        file
+    }));
+    let resize_file = |index: usize, _| {
+        let file = &files[index];
+        let result = if rand::random() { file.set_len(0) } else { file.write_all_at(b"text", 0) };
+        result.and_then(|()| file.sync_all()).unwrap();
+        std::thread::sleep(std::time::Duration::from_millis(rand::random_range(0..100)));
+    };
+    repeat_during(8, resize_file, || (0..6).for_each(|_| drop(run_admin(&cluster, &["fsck"]))));
+}
+
+#[test]
+fn shards_are_added_only_once_most_of_their_replicas_are_live() {
+    let cluster = TestCluster::configure().with_mounts(0).with_storage_nodes(3).start();
+    cluster.wait_for_health(Health::Ok);
+    let lost_names = ["metadata-1", "metadata-2"];
+    lost_names.iter().for_each(|name| cluster.destroy_disk(name));
+    wait_until("the groups have no leader", || cluster.get_status().health == Health::Unavailable);
+    run_admin(&cluster, &["accept-rollback", "--ignore-unreachable"]);
+    run_admin(&cluster, &["repair"]);
+    let message = run_failing_command(&mut cluster.create_command(&["admin", "add-shards", "9"]));
+    assert!(message.contains("only 1 of the 3 replicas"), "{message}");
+
+    lost_names.iter().for_each(|name| cluster.start_process(name));
+    cluster.wait_for_health(Health::Ok);
+    let expected_count = cluster.get_status().shard_count + 9;
+    run_admin(&cluster, &["add-shards", "9"]);
+    wait_until("the new shards serve", || cluster.get_status().shard_count == expected_count);
+}
+
+#[test]
+fn wait_with_a_client_certificate_notices_a_stopped_node() {
+    let cluster = TestCluster::configure().with_mounts(0).with_storage_nodes(3).start();
+    let path = cluster.get_state_directory().join("job.pem");
+    run_admin(&cluster, &["issue-certificate", "job", "--output", path.to_str().unwrap()]);
+    cluster.wait_for_health(Health::Ok);
+    cluster.pause_process("storage-0");
+    let mut command = cluster.create_command(&["wait", "--node", "storage-0", "--timeout", "1s"]);
+    let message = run_failing_command(command.arg("--credentials").arg(path));
+    assert!(message.contains("timed out"), "{message}");
+    cluster.resume_process("storage-0");
+}
+
+#[test]
+fn known_issue_sometimes_status_stays_available_during_many_leadership_transfers() {
+    let builder = TestCluster::configure().with_mounts(0).with_storage_nodes(3);
+    let cluster = builder.with_metadata_nodes(4).with_setting("shard_count=128").start();
+    cluster.wait_for_health(Health::Ok);
+    let has_failed = AtomicBool::new(false);
+    let check_status = |_, _| {
+        let output = cluster.create_command(&["status"]).output().unwrap().stdout;
+        let is_unavailable = String::from_utf8_lossy(&output).contains("groups without a leader");
+        has_failed.fetch_or(is_unavailable, Ordering::Relaxed);
+    };
+    repeat_during(2, check_status, || {
+        for action in ["drain", "resume"].repeat(4) {
+            run_admin(&cluster, &[action, "metadata-3"]);
+            std::thread::sleep(std::time::Duration::from_millis(1500));
+        }
+    });
+    run_known_issue("status was unavailable", || {
+        assert!(!has_failed.into_inner(), "status was unavailable");
     });
 }
 

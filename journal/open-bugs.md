@@ -6,7 +6,6 @@ The [README](../README.md#known-issues) lists the open bugs with their tests. Th
 
 | Bug | Next attempt |
 |---|---|
-| A [store after a remote truncation](bugs/store-after-remote-truncation-was-lost.md) is lost | Lower the kernel's size under the lease of the file's data, and let a READ raise it unless a smaller reply is pending |
 | A [cached write](bugs/page-fault-fails-beside-extending-write.md) at the end stalls beside a first read and a remote truncation; a read shows a cached append at a wrong offset | Fetch the extents after each extending commit, at one query per commit. Direct I/O for `O_RDWR` loses data |
 | Two mounts mix the bytes of one mapped page | Let the other mount win the bytes that its extents show. Analysed, not built |
 | A [blocked READ](bugs/blocked-read-mixed-two-versions.md) mixes two versions | Return the whole earlier page if the mount has no own changes, and drop it afterwards |
@@ -19,18 +18,16 @@ The [README](../README.md#known-issues) lists the open bugs with their tests. Th
 | A restricted mount loses an open file that it replaces, if that has an outer link | The shard cannot tell that from a move out of the subtree without a record of who removed the name |
 | A crash of the new binary during `restart-mount` ends the mount | A standby process was built, and the connection was aborted under it |
 | [`repair` waits on full metadata disks](bugs/repair-waits-on-full-metadata-disks.md) | Bound level 0 by the free space while a drain is stalled. Smaller writes of received snapshots made the trigger rare |
-| [Changes in clones](bugs/changes-in-clones-exhaust-the-reserve.md) exhaust the metadata reserve | Apply the admission check to each stored inode that is no pin |
+| [Writable opens, truncations and locks in clones](bugs/changes-in-clones-exhaust-the-reserve.md) exhaust the metadata reserve | Give a writable `open` a request of its own, with admission |
+| [Lookups of hard links in clones](bugs/lookup-in-clone-failed-on-full-disks.md) get `ENOSPC` on full metadata disks | Derive a link's inode id from the image |
+| A leader acts on a [lost record](bugs/leader-replicated-damaged-record.md) | Link each record to its successor, in a new format. Counting a directory's entries protected only names |
 | [Listing a large, changed clone on full metadata disks](bugs/clones-on-full-metadata-disks.md) | Merge the image with the stored entries in a listing |
 | A [receiver without links](bugs/receiver-without-links-keeps-slots.md) keeps its slots | Report the sources that are up and silent, and then move the slot |
 | A [late `ENOSPC`](bugs/unreachable-node-delayed-enospc.md) with an unreachable storage node | Wait for that node in `wait_for_space`, and not in the placement |
 | A [rename into a former child](bugs/rename-into-a-former-child.md) | Let a helper walk the child's new path, and repeat the call |
-| Lookups in changed clones get `ENOSPC` on full metadata disks | Answer them without storing the name |
-| User 0 without capabilities [keeps an owner's rights](bugs/former-owner-kept-its-rights.md); `touch` ignores `CAP_DAC_OVERRIDE` in a user namespace | Tell that caller from overlayfs in `lacks_capability`, and check the second capability there |
-| An open file escapes its quota if two mounts each remove one of its names | Keep the ancestors of the first name until the last one is known |
-| `--publish` resolves `..` through a replaced directory if the working directory has no path | Resolve it before the first publication |
-| `exit_process` drops its reason if the log pipe is full | Wait for the reader as at a failed start |
-| A [moved directory](bugs/moved-directory-appeared-empty.md) appears empty after a removal that a lookup overtook | Also mark the dentries that were unhashed at that name during the call |
-| A [sticky removal](bugs/sticky-removal-in-a-user-namespace.md) in a user namespace gets `ESTALE` | Decide it from the id maps |
+| A [moved directory](bugs/moved-directory-appeared-empty.md) appears empty after a removal that a hidden caller's lookup overtook | Record a displacement for the aliases of `check_sources`. Without thread ids, mark each dentry that was unhashed at that name |
+| A [sticky removal](bugs/sticky-removal-in-a-user-namespace.md) by root in another PID namespace gets `ESTALE` | Assume its capabilities as `find_credentials` does, which would skip the repeated check for user 0 without them |
+| `status` says [`unavailable`](bugs/status-unavailable-during-a-leadership-transfer.md) during transfers | Count a group as leaderless only after 1 s without a report |
 | The rebuild's rate on 400 nodes | The [unlanded](unlanded-work.md) rate control reached 7.8 of 8.4 MB/s |
 
 ## Tests that have failed without a known cause
@@ -77,3 +74,6 @@ history without those commits.
 | `lstat` gets `ESTALE` beside two remote exchanges | Seen once, and not in 5,986 further tries |
 | A [false `ENOSPC`](bugs/broken-link-kept-deleted-space.md) for one library call that rewrites half of the capacity | None on a mount, in 20 rewrites of 50% and 80% |
 | `snapshot delete` gets `ENOSPC` on full metadata disks; a paused mount does not reconnect after all metadata addresses have changed | Each seen once, and not traced |
+| A restricted mount [loses a store](bugs/restricted-mount-lost-a-store.md) to a file that has just entered its subtree, or has no name | Known only by reading |
+| The founders of a [new shard](bugs/shards-were-added-on-dead-nodes.md) are lost before its first election; `detect_rollback` counts empty replicas; a repeated `accept-rollback` reuses a timeline that no witness has seen | Known only by reading |
+| A slot that returns to its previous holder keeps deleted fragments until the scrub; each failover restarts `garbage_retention` | Known only by reading |

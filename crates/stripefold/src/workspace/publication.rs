@@ -329,9 +329,45 @@ fn copy_sparse_file(source: &File, target: &File, size: u64) -> Result<()> {
 fn copy_directory(source: File, target: &Path, is_squashed: bool) -> Result<()> {
     let mut command = std::process::Command::new("cp");
     command.arg("-aT").args(is_squashed.then_some("--no-preserve=ownership"));
-    let status = command.arg("/proc/self/fd/0/.").arg(target).stdin(source).status()?;
+    let status =
+        command.arg("/proc/self/fd/0/.").arg(target).stdin(source.try_clone()?).status()?;
     ensure!(status.success(), "{command:?} ended with {status}");
+    if is_squashed {
+        copy_read_only_xattrs(&get_descriptor_path(&source), target)?;
+    }
     Ok(File::open(target)?.sync_all()?)
+}
+
+/// As user 0, `cp -a` does not make a copy writable for `setxattr`, and ignores the `EACCES`.
+fn copy_read_only_xattrs(source_directory: &Path, target_directory: &Path) -> Result<()> {
+    for entry in source_directory.read_dir()? {
+        let entry = entry?;
+        let (metadata, target) = (entry.metadata()?, target_directory.join(entry.file_name()));
+        if metadata.is_dir() {
+            copy_read_only_xattrs(&entry.path(), &target)?;
+        } else if metadata.is_file() && !Mode::from(metadata.mode()).contains(Mode::WUSR) {
+            copy_user_xattrs(&entry.path(), &target)
+                .with_context(|| format!("cannot copy the extended attributes to {target:?}"))?;
+        }
+    }
+    Ok(())
+}
+
+/// Makes the regular file `target` writable during each `setxattr`.
+fn copy_user_xattrs(source: &Path, target: &Path) -> Result<()> {
+    let [mut names, mut value] = [(); 2].map(|()| vec![0; XATTR_BUFFER_LENGTH]);
+    let length = match rustix::fs::listxattr(source, &mut names[..]) {
+        Err(Errno::NOTSUP) => 0,
+        length => length?,
+    };
+    for name in names[..length].split(|byte| *byte == 0).filter(|name| name.starts_with(b"user.")) {
+        let length = rustix::fs::getxattr(source, name, &mut value[..])?;
+        let mode = Mode::from(target.metadata()?.mode());
+        rustix::fs::chmod(target, mode | Mode::WUSR)?;
+        rustix::fs::setxattr(target, name, &value[..length], XattrFlags::empty())?;
+        rustix::fs::chmod(target, mode)?;
+    }
+    Ok(())
 }
 
 /// Keeps what `cp -a` keeps: all that this user is permitted to set.

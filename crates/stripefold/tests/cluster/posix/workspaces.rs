@@ -238,6 +238,12 @@ fn squashing_root_refuses_no_call_that_needs_no_read_permission_needs_root() {
 }
 
 #[test]
+fn squashed_root_publishes_the_xattrs_of_read_only_files_needs_root() {
+    require_root();
+    run_fixture(&TestCluster::start(), "read_only_xattrs", "");
+}
+
+#[test]
 fn commands_permit_no_more_than_system_calls_needs_root() {
     require_root();
     run_fixture(&TestCluster::start(), "permissions", "");

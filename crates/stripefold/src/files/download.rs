@@ -13,7 +13,7 @@ use anyhow::{Context, Result, ensure};
 use bytes::Bytes;
 use futures::{StreamExt, stream};
 use stripefold_client::{FileHandle, OpenOptions};
-use stripefold_protocol::{FileKind, Inode, InodeId, PERMISSION_BITS, READ_ACCESS};
+use stripefold_protocol::{FileKind, Inode, InodeId, Name, PERMISSION_BITS, READ_ACCESS};
 use tar_core::builder::EntryBuilder;
 use tar_core::{EntryType, HEADER_SIZE};
 
@@ -67,6 +67,18 @@ struct Member {
 }
 
 impl Member {
+    /// `location` is the directory and the name under which `inode` was listed.
+    async fn open_entry(
+        files: RemoteFiles,
+        location: Option<(InodeId, Name)>,
+        mut inode: Arc<Inode>,
+    ) -> Result<Self> {
+        if let Some((directory, name)) = location {
+            inode = files.refresh_entry(directory, &name, inode).await?;
+        }
+        Self::open_inode(files, inode).await
+    }
+
     async fn open_inode(files: RemoteFiles, mut inode: Arc<Inode>) -> Result<Self> {
         let (client, mut xattrs, mut content) = (&files.client, Vec::new(), None);
         if inode.kind == FileKind::Regular {
@@ -139,21 +151,27 @@ impl Archive<'_> {
     }
 
     async fn write_directories(&mut self, root: Arc<Inode>) -> Result<()> {
-        let (files, mut stack) = (self.files, vec![(b".".to_vec(), root)]);
-        while let Some((path, directory)) = stack.pop() {
+        let (files, mut stack) = (self.files, vec![(b".".to_vec(), None, root)]);
+        while let Some((path, location, mut directory)) = stack.pop() {
             let describe_failure = |path: &[u8]| format!("cannot add \"{}\"", path.escape_ascii());
+            if let Some((parent, name)) = location {
+                directory = (files.refresh_entry(parent, &name, directory).await)
+                    .with_context(|| describe_failure(&path))?;
+            }
             let entries =
                 files.list_entries(&directory).await.with_context(|| describe_failure(&path))?;
             let (subdirectories, others): (Vec<_>, Vec<_>) = (entries.into_iter())
-                .map(|(name, inode)| ([&path[..], b"/", name.as_bytes()].concat(), inode))
-                .partition(|(_, inode)| inode.kind == FileKind::Directory);
+                .map(|(name, inode)| {
+                    ([&path[..], b"/", name.as_bytes()].concat(), Some((directory.id, name)), inode)
+                })
+                .partition(|(_, _, inode)| inode.kind == FileKind::Directory);
             stack.extend(subdirectories.into_iter().rev());
             // Tasks, because nothing polls the stream while `output` blocks.
-            let open_member = |(path, inode)| {
-                let open = Member::open_inode(files.clone(), inode);
+            let open_member = |(path, location, inode)| {
+                let open = Member::open_entry(files.clone(), location, inode);
                 files.client.get_runtime().spawn_scoped(async { (path, open.await) })
             };
-            let members = stream::iter([(path, directory)].into_iter().chain(others));
+            let members = stream::iter([(path, None, directory)].into_iter().chain(others));
             let mut members = members.map(open_member).buffered(MAX_PREFETCHED_FILE_COUNT);
             while let Some((path, member)) = members.next().await {
                 let result = async { self.write_member(&path, member?).await }.await;

@@ -9,7 +9,7 @@ use anyhow::{Context, Result, ensure};
 use rustix::process::{getegid, geteuid, getgroups};
 use stripefold_client::{Client, LookupReply};
 use stripefold_protocol::{
-    EXECUTE_ACCESS, FileKind, Inode, InodeId, Name, READ_ACCESS, UserCredentials,
+    EXECUTE_ACCESS, Error, FileKind, Inode, InodeId, Name, READ_ACCESS, UserCredentials,
 };
 
 /// Linux's limit.
@@ -49,6 +49,26 @@ impl RemoteFiles {
             LookupReply::Found(entry) => Some(entry.attributes.inode),
             LookupReply::Absent(_) => None,
         })
+    }
+
+    /// The inode that has replaced `listed` under `name`, if both or neither are directories.
+    /// Otherwise `listed`, so that the removal of `directory` cannot silently shorten an archive.
+    pub async fn refresh_entry(
+        &self,
+        directory: InodeId,
+        name: &Name,
+        listed: Arc<Inode>,
+    ) -> Result<Arc<Inode>> {
+        let is_directory = |inode: &Inode| inode.kind == FileKind::Directory;
+        match self.look_up_name(directory, name).await {
+            Ok(Some(inode)) if is_directory(&inode) == is_directory(&listed) => Ok(inode),
+            Ok(_) => Ok(listed),
+            Err(error) => match error.downcast_ref() {
+                // A removed `directory` is stale, or outside the certificate's subtree.
+                Some(Error::Posix(_) | Error::Unauthorized { .. }) => Ok(listed),
+                _ => Err(error),
+            },
+        }
     }
 
     /// Follows relative symlinks. The target of an absolute one is a path of some other machine.

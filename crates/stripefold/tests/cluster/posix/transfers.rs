@@ -1,6 +1,6 @@
 //! `stripefold files`.
 
-use std::io::Write;
+use std::io::{Read, Write};
 use std::process::Stdio;
 
 use super::support::*;
@@ -61,4 +61,29 @@ fn transfers_without_a_mount_are_exact_and_whole_or_absent() {
     let [row]: [serde_json::Value; 1] = serde_json::from_str(&listing).unwrap();
     assert_eq!((row["name"].as_str(), row["bytes"].as_u64()), (Some("file"), Some(9_000_000)));
     run_command(&mut cluster.create_command(&["admin", "fsck"]));
+}
+
+#[test]
+fn download_reads_the_entries_that_replace_listed_ones() {
+    let (cluster, local) = (TestCluster::start(), create_directory());
+    let [a, _] = cluster.get_mounts();
+    // The pipe blocks in the first file, and the last one is beyond the prefetched files.
+    run_script(
+        &a,
+        "mkdir -p tree/directory; cd tree; truncate -s 8M a; touch $(seq -f f%g 80)
+         echo old >z; echo old >directory/file",
+    );
+    let mut command = cluster.create_command(&["files", "get", "/tree", "-"]);
+    let mut child = command.stdout(Stdio::piped()).spawn().unwrap();
+    let (mut output, mut archive) = (child.stdout.take().unwrap(), vec![0; 512]);
+    output.read_exact(&mut archive).unwrap();
+    run_script(
+        &a,
+        "echo new >new; mv new tree/z
+         mv tree/directory old; mkdir tree/directory; echo new >tree/directory/file",
+    );
+    output.read_to_end(&mut archive).unwrap();
+    assert!(child.wait().unwrap().success());
+    std::fs::write(local.path().join("archive"), archive).unwrap();
+    assert_eq!(run_script(local.path(), "tar xOf archive ./z ./directory/file"), "new\nnew");
 }

@@ -8,7 +8,7 @@ use stripefold_protocol::{
 };
 
 use crate::context::concatenate_parts;
-use crate::rounds::read_tree;
+use crate::rounds::{read_tree, retry_stale_capture};
 use crate::tree::CapturedTree;
 use crate::{CaptureContext, OpenImage};
 
@@ -21,9 +21,12 @@ pub async fn capture_tree<C: CaptureContext>(
     image: &C::Image,
     report_progress: &(dyn Fn(u64) + Sync),
 ) -> Result<ImageTree> {
-    let mut tree = read_tree(context, image, root, report_progress).await?;
-    let names = tree.take_names().await?;
-    tree.seal_image(names, &[root.0], user).await
+    retry_stale_capture(|| async move {
+        let mut tree = read_tree(context, image, root, report_progress).await?;
+        let names = tree.take_names().await?;
+        tree.seal_image(names, &[root.0], user).await
+    })
+    .await
 }
 
 impl<C: CaptureContext> CapturedTree<'_, C> {

@@ -79,6 +79,20 @@ pub(crate) async fn read_tree<'a, C: CaptureContext>(
     )))
 }
 
+/// Lazy directories are read after the last round. `capture` fails with `Stale` if one has been
+/// removed and collected before its stripes are held.
+pub(crate) async fn retry_stale_capture<T, F: Future<Output = Result<T>>>(
+    capture: impl Fn() -> F,
+) -> Result<T> {
+    for attempt in 1..MAX_ATTEMPT_COUNT {
+        match capture().await {
+            Err(Error::Posix(Errno::Stale)) => tracing::debug!(attempt, "a capture is stale"),
+            result => return result,
+        }
+    }
+    capture().await
+}
+
 impl<C: CaptureContext> Capture<'_, '_, C> {
     /// The tree had the resulting state at the start of the last round.
     async fn read_until_unchanged(&self) -> Result<()> {

@@ -12,7 +12,7 @@ use stripefold_protocol::{
 };
 
 use crate::CaptureContext;
-use crate::rounds::read_tree;
+use crate::rounds::{read_tree, retry_stale_capture};
 
 /// Another client can create the snapshot directory meanwhile, or remove it while it is empty.
 const MAX_PUBLISH_ATTEMPT_COUNT: usize = 8;
@@ -107,6 +107,21 @@ pub async fn prepare_snapshot<C: CaptureContext>(
     key.validate()?;
     let directories = resolve_directory_path(context, &key.source, user).await?;
     check_quotas(context, &directories).await?;
+    retry_stale_capture(|| {
+        capture_snapshot(context, key.clone(), &directories, content, user, report_progress)
+    })
+    .await
+}
+
+/// One attempt, with its own image. `directories` lead from the root to the source.
+async fn capture_snapshot<C: CaptureContext>(
+    context: &C,
+    key: SnapshotKey,
+    directories: &[Inode],
+    content: Option<InodeId>,
+    user: &UserCredentials,
+    report_progress: &(dyn Fn(u64) + Sync),
+) -> Result<PreparedSnapshot<C::Image>> {
     let (depth, image) = (key.source.len(), context.open_image(InodeId::ROOT.get_shard()).await?);
     let source = directories[depth].id;
     let content = content.unwrap_or(source);

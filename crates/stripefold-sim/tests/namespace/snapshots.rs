@@ -1,17 +1,24 @@
 //! Captures against writers that never pause, write leases, and schedules.
 
 use std::cell::Cell;
+use std::ops::Range;
 
 use anyhow::Context;
+use futures::StreamExt;
+use futures::channel::{mpsc, oneshot};
 use futures::future::join;
-use stripefold_capture::CaptureContext;
-use stripefold_protocol::image::{ImageBuilder, ImageInode, decode_image_entries};
-use stripefold_protocol::metadata::{
-    NewInode, SchedulePolicy, Snapshot, SnapshotKey, SnapshotQuery,
+use stripefold_capture::{CaptureContext, capture_tree, prepare_snapshot};
+use stripefold_client::{Client, ImageWriter};
+use stripefold_protocol::image::{
+    AttachOptions, ImageBuilder, ImageId, ImageInode, decode_image_entries,
 };
-use stripefold_protocol::{NodeKind, Scope, UserCredentials};
+use stripefold_protocol::metadata::{
+    Effects, NewInode, Operation, SchedulePolicy, Snapshot, SnapshotKey, SnapshotQuery, Versioned,
+};
+use stripefold_protocol::{NodeKind, Request, Scope, Timestamp, UserCredentials};
 use stripefold_sim::{describe_new_inode, generate_content, read_snapshot, resolve_path};
 
+use super::images::{RETENTION, create_model, run_image_scenario};
 use super::*;
 
 const USER: &UserCredentials = &UserCredentials::ROOT;
@@ -320,4 +327,104 @@ fn snapshot_with_many_access_rules_is_found_only_for_those_who_can_read_all_of_i
             }
         }
     });
+}
+
+/// Before each read of an image, sends a sender to `reads` and waits for its message.
+struct PausingContext {
+    client: Client,
+    reads: mpsc::UnboundedSender<oneshot::Sender<()>>,
+}
+
+impl CaptureContext for PausingContext {
+    type Image = ImageWriter;
+    const BUFFER_LENGTH: usize = Client::BUFFER_LENGTH;
+
+    fn get_cluster(&self) -> &stripefold_rpc::ClusterClient {
+        CaptureContext::get_cluster(&self.client)
+    }
+
+    fn choose_time(&self) -> Timestamp {
+        CaptureContext::choose_time(&self.client)
+    }
+
+    async fn query_shard<T: Send, R: Request<Response = Versioned<T>>>(
+        &self,
+        shard: ShardId,
+        request: R,
+    ) -> stripefold_protocol::Result<T> {
+        CaptureContext::query_shard(&self.client, shard, request).await
+    }
+
+    async fn mutate_shard(
+        &self,
+        shard: ShardId,
+        operation: Operation,
+    ) -> stripefold_protocol::Result<Effects> {
+        CaptureContext::mutate_shard(&self.client, shard, operation).await
+    }
+
+    async fn open_image(&self, shard: ShardId) -> stripefold_protocol::Result<ImageWriter> {
+        CaptureContext::open_image(&self.client, shard).await
+    }
+
+    async fn read_image(
+        &self,
+        image: ImageId,
+        range: Range<u64>,
+    ) -> stripefold_protocol::Result<bytes::Bytes> {
+        let (sender, receiver) = oneshot::channel();
+        self.reads.unbounded_send(sender).unwrap();
+        receiver.await.unwrap();
+        CaptureContext::read_image(&self.client, image, range).await
+    }
+}
+
+/// Before each of the first `replacement_count` reads of an image, its import is replaced and collected.
+fn check_capture_of_replaced_import(is_snapshot: bool, replacement_count: usize) {
+    run_image_scenario(async |scenario @ Scenario { a, b, .. }| {
+        let source = a.make_directory(ROOT, "source").await.unwrap();
+        let location = create_location(source, "import");
+        let import_tree = async |paths: &[(&str, u64)]| {
+            let writer = a.client.begin_image(ShardId(0)).await.unwrap();
+            let tree = create_model(paths, 9000).write_image(&writer, 1 << 20).await.unwrap();
+            a.attach_image(&location, tree, AttachOptions::default()).await.unwrap();
+        };
+        import_tree(&[("/old", 1)]).await;
+        let (reads, receiver) = mpsc::unbounded();
+        let count_inodes = async {
+            let context = PausingContext { client: b.client.clone(), reads };
+            if is_snapshot {
+                let result = prepare_snapshot(&context, build_key("x"), None, USER, &drop).await;
+                return result.map(|prepared| prepared.snapshot.inode_count - 1);
+            }
+            let writer = b.client.begin_image(source.get_shard()).await?;
+            Ok(capture_tree(&context, source, USER, &writer, &drop).await?.directory.inode_count)
+        };
+        let replace_imports = async {
+            let mut reads = receiver.enumerate();
+            while let Some((index, sender)) = reads.next().await {
+                if index < replacement_count {
+                    a.remove_tree(&location, USER).await.unwrap();
+                    import_tree(&[("/first", 2), ("/second", 3)]).await;
+                    scenario.sleep(30 * RETENTION).await;
+                }
+                sender.send(()).unwrap();
+            }
+        };
+        let result = join(count_inodes, replace_imports).await.0;
+        assert_eq!(result.expect("the capture failed"), 3);
+    });
+}
+
+#[test]
+fn capture_restarts_after_the_collection_of_a_removed_import() {
+    for is_snapshot in [false, true] {
+        check_capture_of_replaced_import(is_snapshot, 2);
+    }
+}
+
+#[test]
+#[should_panic(expected = "the capture failed: Posix(Stale)")]
+fn known_issue_capture_fails_if_each_attempt_loses_a_removed_import() {
+    check_capture_of_replaced_import(true, 16);
 }

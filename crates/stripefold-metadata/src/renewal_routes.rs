@@ -115,10 +115,11 @@ async fn poll_revocations(
     let runtime = shards.member.get_cluster().get_runtime();
     let deadline = runtime.now() + LONG_POLL_DURATION;
     let mut leaders = Vec::new();
-    for (session, _) in &request.cursors {
+    for (session, cursor) in &request.cursors {
         let authorize = async {
             let leader = shards.wait_for_election(session.shard).await?;
-            leader.authorize(session.id, peer.certificate_id).await.map(|()| leader)
+            leader.authorize(session.id, peer.certificate_id).await?;
+            leader.record_poll_cursor(session.id, *cursor).map(|()| leader)
         };
         leaders.push(authorize.await);
     }

@@ -509,7 +509,9 @@ fn add_mutation_routes(routes: &mut Routes<'_>) {
         |leader, _, request| async move {
             let list_items = || Prefetch::list_for_step(&request.step);
             prepare_change(&leader, None, list_items).await?;
-            leader.execute_step(request).await
+            let cache = request.cache;
+            let result = leader.execute_step(request).await?;
+            leader.wait_for_cache_revocations(cache).await.map(|()| result)
         },
     );
     routes.add(

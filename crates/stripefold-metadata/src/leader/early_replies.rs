@@ -9,7 +9,7 @@ use parking_lot::Mutex;
 use stripefold_platform::Instant;
 use stripefold_protocol::acknowledgement::Ticket;
 use stripefold_protocol::metadata::{Effects, LogReply};
-use stripefold_protocol::{CacheId, Result, Timestamp, encode};
+use stripefold_protocol::{CacheId, Result, SessionId, Timestamp, encode};
 use stripefold_raft::{Preview, TicketRequest};
 
 use super::Leader;
@@ -67,14 +67,14 @@ impl Leader {
         observed_time: Timestamp,
         command: Command,
         ticket: Option<Ticket>,
-        cache: CacheId,
+        (session, cache): (SessionId, CacheId),
     ) -> Result<Output> {
         let Some(ticket) = ticket else { return self.propose_after(observed_time, command).await };
         let start = self.runtime.now();
         let is_admitted = self.early_replies.admit_entry(start);
         let leader = self.clone();
         let preview: Preview<ShardState> =
-            Box::new(move |state, output| leader.preview_reply(state, output, cache));
+            Box::new(move |state, output| leader.preview_reply(state, output, session, cache));
         let request = TicketRequest { ticket, preview: is_admitted.then_some(preview) };
         let result = self.propose_command(observed_time, command, Some(request)).await;
         if is_admitted {
@@ -84,9 +84,15 @@ impl Leader {
     }
 
     /// The encoded reply, unless its mutation waits for another shard or for a lease.
-    fn preview_reply(&self, state: &ShardState, output: &Output, cache: CacheId) -> Option<Bytes> {
+    fn preview_reply(
+        &self,
+        state: &ShardState,
+        output: &Output,
+        session: SessionId,
+        cache: CacheId,
+    ) -> Option<Bytes> {
         let find_effects = |progress| {
-            find_final_effects(state, progress).filter(|effects| {
+            find_final_effects(state, session, progress).filter(|effects| {
                 self.file_leases.admit_early_reply(
                     output.index,
                     &effects.inodes,
@@ -111,10 +117,15 @@ impl Leader {
 }
 
 /// The effects of a mutation that waits for no other shard and no revocation.
-fn find_final_effects<'a>(state: &ShardState, progress: &'a Progress) -> Option<&'a Effects> {
+fn find_final_effects<'a>(
+    state: &ShardState,
+    session: SessionId,
+    progress: &'a Progress,
+) -> Option<&'a Effects> {
     let Progress::Finished(Outcome { result: Ok(step), lease_keys }) = progress else {
         return None;
     };
-    let has_revocations = lease_keys.iter().any(|key| state.leases.has_revocations(*key));
+    let has_revocations = lease_keys.iter().any(|key| state.leases.has_revocations(*key))
+        || state.leases.list_session_revocations(session).next().is_some();
     (!has_revocations).then_some(&step.effects)
 }

@@ -39,10 +39,10 @@ impl Leader {
         if origin.is_some() {
             self.check_transaction_count()?;
         }
-        let (time, ticket) = (request.observed_time, request.ticket);
+        let (time, ticket, session) = (request.observed_time, request.ticket, request.session.id);
         let command = Command::ApplyLog { owner, is_disk_full, request };
         let cache = origin.map(|(_, _, cache)| cache).unwrap_or_default();
-        let output = self.propose_with_ticket(time, command, ticket, cache);
+        let output = self.propose_with_ticket(time, command, ticket, (session, cache));
         let Reply::Log(report, progress) = output.await?.reply else { return Err(Error::Busy) };
         let mutation_result = match progress.zip(origin) {
             Some((Ok(progress), origin)) => {

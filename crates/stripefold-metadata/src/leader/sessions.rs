@@ -58,7 +58,9 @@ struct SessionTimer {
     traffic: Traffic,
     /// When each revocation stops delaying mutations. `None` once it is acknowledged.
     deadlines: BTreeMap<Revocation, Option<Instant>>,
-    /// Signals a new revocation, an acknowledgement or the end of the session.
+    /// The client no longer uses a read lease that was revoked up to this log index.
+    revoked_index: u64,
+    /// Signals a new revocation, an acknowledgement, a new poll cursor or the end of the session.
     changed: Arc<Notify>,
 }
 
@@ -131,6 +133,7 @@ impl SessionTimers {
             access_index: state.get_access_index(),
             traffic: Traffic::default(),
             deadlines: BTreeMap::new(),
+            revoked_index: 0,
             changed: Arc::default(),
         }))
     }
@@ -321,6 +324,18 @@ impl Leader {
         })
     }
 
+    /// A client advances `cursor` once its caches have dropped the leases. Its acknowledgement can
+    /// also wait for the kernel's pages, and so for a reply.
+    pub fn record_poll_cursor(&self, id: SessionId, cursor: u64) -> Result<()> {
+        self.update_timer(id, |timer, _| {
+            if cursor > timer.revoked_index {
+                timer.revoked_index = cursor;
+                timer.changed.notify_waiters();
+            }
+            Ok(())
+        })
+    }
+
     /// Takes effect at once. The next maintenance round logs it.
     pub fn acknowledge_revocations(&self, id: SessionId, revocations: &[Revocation]) -> Result<()> {
         self.update_timer(id, |timer, state| {
@@ -398,6 +413,51 @@ impl Leader {
             self.wait_for_key(*key, *last_index, Some(cache)).await?;
         }
         Ok(())
+    }
+
+    /// Returns once session `id` cannot answer from a read lease that has been revoked so far. Otherwise
+    /// its client could combine a reply with older cached names, and see half of a rename.
+    pub(super) async fn wait_for_session_revocations(&self, id: SessionId) -> Result<()> {
+        let last_index = self.read(|reader| {
+            reader.state.leases.list_session_revocations(id).next().map(|_| reader.index)
+        });
+        let Some(last_index) = last_index.map(Arc::new) else { return Ok(()) };
+        while let Some((deadline, changed)) = self.find_unapplied_revocation(id, *last_index) {
+            self.delayed_replies.lock().push(Arc::downgrade(&last_index));
+            let wait = self.run_while_leading(self.runtime.run_until(deadline, changed));
+            drop(Box::pin(wait).await?);
+        }
+        Ok(())
+    }
+
+    fn find_unapplied_revocation(
+        &self,
+        id: SessionId,
+        last_index: u64,
+    ) -> Option<(Instant, OwnedNotified)> {
+        let result = self.update_timer(id, |timer, state| {
+            let now = self.runtime.now();
+            // A write lease stays in force until its acknowledgement, so nothing has outdated it.
+            let deadline = (state
+                .leases
+                .list_revocations_from(id, timer.revoked_index.saturating_add(1)))
+            .take_while(|revocation| revocation.index <= last_index)
+            .filter(|revocation| !revocation.key.is_write_lease())
+            .find_map(|revocation| timer.get_deadline(revocation).filter(|time| *time > now));
+            if deadline.is_none() {
+                timer.revoked_index = timer.revoked_index.max(last_index);
+            }
+            Ok(deadline.map(|deadline| (deadline, timer.changed.clone().notified_owned())))
+        });
+        result.ok().flatten()
+    }
+
+    /// Like [`Self::wait_for_session_revocations`], for a step, which names no session of this shard.
+    pub async fn wait_for_cache_revocations(&self, cache: CacheId) -> Result<()> {
+        match self.read(|reader| reader.state.leases.find_revoked_session(cache)) {
+            Some(id) => self.wait_for_session_revocations(id).await,
+            None => Ok(()),
+        }
     }
 
     /// The lowest log index at which a reply has started to wait for revocations, and still waits.

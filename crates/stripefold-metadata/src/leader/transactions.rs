@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use futures::FutureExt;
 use futures::channel::oneshot;
-use futures::future::{OptionFuture, Shared, join, join_all};
+use futures::future::{OptionFuture, Shared, join, join_all, try_join};
 use stripefold_platform::{Instant, Worker};
 use stripefold_protocol::metadata::{Effects, Mutate};
 use stripefold_protocol::{CacheId, Error, InodeId, Result, SessionId, ShardId};
@@ -45,7 +45,7 @@ impl Leader {
         let (observed_time, ticket) = (request.observed_time, request.ticket);
         let routing_name = find_routing_name(&request.operation);
         let command = Command::Mutate { owner, is_disk_full, request };
-        let output = self.propose_with_ticket(observed_time, command, ticket, origin.2);
+        let output = self.propose_with_ticket(observed_time, command, ticket, (origin.0, origin.2));
         match (self.finish_mutation(output.await?.reply, origin).await?, routing_name) {
             (Err(Error::Conflict), Some((directory, name))) => {
                 Err(Box::pin(self.wait_for_split(directory, name)).await)
@@ -74,7 +74,7 @@ impl Leader {
     ) -> Result<Result<Effects>> {
         if let Reply::Progress(Progress::Running(number)) = reply {
             if let Ok(effects) = self.drive_transaction(number).await {
-                return Ok(Ok(effects));
+                return self.wait_for_session_revocations(session).await.map(|()| Ok(effects));
             }
             if !self.is_current() {
                 return Err(self.create_not_leader_error());
@@ -83,7 +83,8 @@ impl Leader {
                 .stop_on_disk_error(self.read(|reader| reader.get_progress(session, sequence)))?;
             reply = progress.map_or(Reply::Done, Reply::Progress);
         }
-        let result = self.finish_reply(reply, cache).await?;
+        let own_revocations = self.wait_for_session_revocations(session);
+        let (result, ()) = try_join(self.finish_reply(reply, cache), own_revocations).await?;
         if let Ok(output) = &result {
             for directory in list_moved_directories(&output.effects) {
                 Box::pin(self.invalidate_scopes(directory)).await;

@@ -8,7 +8,7 @@ use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 use stripefold_protocol::image::is_image_id;
 use stripefold_protocol::metadata::{Grant, LeaseKey, MAX_LEASES_PER_SESSION, Revocation};
-use stripefold_protocol::{CacheId, InodeId, Result, SessionId, Timestamp};
+use stripefold_protocol::{CacheId, InodeId, Result, SessionId, Timestamp, decode};
 use stripefold_raft::GroupStore;
 
 use super::keys::Prefix;
@@ -49,6 +49,7 @@ pub struct Leases {
     /// A revocation stays until it is acknowledged or its session ends, even after it timed out.
     revocations: Table<(SessionId, Revocation), CacheId>,
     revocations_by_key: BTreeSet<RevocationRow>,
+    revocations_by_cache: BTreeSet<(CacheId, (SessionId, Revocation))>,
     /// The index of each key's last change. Not replicated: it only shapes replies, and any larger
     /// value is correct too.
     recent_changes: FxHashMap<LeaseKey, u64>,
@@ -69,11 +70,13 @@ impl Leases {
             .keys()
             .map(|(session, revocation)| build_revocation_row(*session, *revocation))
             .collect();
+        let revocations_by_cache = revocations.iter().map(|(row, cache)| (*cache, *row)).collect();
         Ok(Self {
             holders,
             keys_by_session,
             revocations,
             revocations_by_key,
+            revocations_by_cache,
             recent_changes: FxHashMap::default(),
             oldest_known_index: applied_index,
         })
@@ -87,11 +90,22 @@ impl Leases {
                 self.keys_by_session.remove(&session);
             }
         }
+        if let Some(row) = key.strip_prefix(&[Prefix::Revocations as u8]) {
+            self.update_cache_row(decode(row)?, false);
+        }
         if let Some((session, revocation)) = self.revocations.observe_change(key, value)? {
+            self.update_cache_row((session, revocation), true);
             let row = build_revocation_row(session, revocation);
             update_set(&mut self.revocations_by_key, row, value.is_some());
         }
         Ok(())
+    }
+
+    /// Has no effect unless `revocations` contains `row`.
+    fn update_cache_row(&mut self, row: (SessionId, Revocation), is_present: bool) {
+        if let Some(&cache) = self.revocations.get(&row) {
+            update_set(&mut self.revocations_by_cache, (cache, row), is_present);
+        }
     }
 
     /// Treats every key as changed at `index`.
@@ -141,8 +155,24 @@ impl Leases {
     }
 
     pub fn list_session_revocations(&self, session: SessionId) -> impl Iterator<Item = Revocation> {
-        let rows = self.revocations.range((session, FIRST_REVOCATION)..);
+        self.list_revocations_from(session, 0)
+    }
+
+    /// The revocations of `session` in log order, from `index` on.
+    pub fn list_revocations_from(
+        &self,
+        session: SessionId,
+        index: u64,
+    ) -> impl Iterator<Item = Revocation> {
+        let rows = self.revocations.range((session, Revocation { index, ..FIRST_REVOCATION })..);
         rows.map_while(move |((holder, revocation), _)| (*holder == session).then_some(*revocation))
+    }
+
+    /// The newest session in which `cache` has a pending revocation.
+    pub fn find_revoked_session(&self, cache: CacheId) -> Option<SessionId> {
+        let build_row = |id| (cache, (SessionId(id), FIRST_REVOCATION));
+        let mut rows = self.revocations_by_cache.range(build_row(0)..build_row(u64::MAX));
+        rows.next_back().map(|(_, (session, _))| *session)
     }
 
     /// The revocations of `key` in the order of index and session, from `start` on.
@@ -245,6 +275,7 @@ impl Leases {
         session: SessionId,
         revocation: Revocation,
     ) {
+        self.update_cache_row((session, revocation), false);
         self.revocations.remove(store, (session, revocation));
         self.revocations_by_key.remove(&build_revocation_row(session, revocation));
     }
@@ -394,6 +425,7 @@ impl Applier<'_> {
             leases.remove_holder(self.store, key, session);
             let revocation = Revocation { index: self.index, key };
             leases.revocations.insert(self.store, (session, revocation), cache);
+            leases.update_cache_row((session, revocation), true);
             leases.revocations_by_key.insert(build_revocation_row(session, revocation));
             self.events.notified_sessions.push(session);
         }

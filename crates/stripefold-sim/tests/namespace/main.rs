@@ -13,6 +13,7 @@ mod idle_mounts;
 mod images;
 mod kernel;
 mod lapsed_terms;
+mod late_revocations;
 mod leases;
 mod lock_grants;
 mod locks;

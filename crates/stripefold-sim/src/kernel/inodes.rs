@@ -222,8 +222,10 @@ impl Thread {
         }
         let message = Message::new(Opcode::Setattr, inode.id, &words);
         let reply = match (mode, truncation) {
-            // Only a helper sends this. The mount refuses it if the kernel must not apply the size.
-            (None, None) => self.send_optional_request(message).await,
+            // The mount refuses this if the kernel must not apply the size.
+            (None, None) if self.access_state(|state| state.is_helper) => {
+                self.send_optional_request(message).await
+            }
             _ => self.send_request(message).await,
         };
         let reply = reply.map(Attributes::decode_reply);

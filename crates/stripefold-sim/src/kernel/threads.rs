@@ -45,7 +45,7 @@ pub struct ThreadState {
     request_count: u64,
     next_delay: Duration,
     is_preempted: bool,
-    is_helper: bool,
+    pub is_helper: bool,
     /// The kernel function in which it waits for a lock.
     wait_channel: &'static str,
 }
@@ -84,7 +84,7 @@ impl Thread {
         Self { kernel: kernel.clone(), id }
     }
 
-    fn access_state<T>(&self, access: impl FnOnce(&mut ThreadState) -> T) -> T {
+    pub(super) fn access_state<T>(&self, access: impl FnOnce(&mut ThreadState) -> T) -> T {
         access(self.kernel.threads.lock().get_mut(&self.id).expect("the thread has not exited"))
     }
 

@@ -19,7 +19,7 @@ reply is sent under the lease of the file's data, whose revocation waits for tha
 | Take the lease just before the reply | The helper had already recorded the smaller size, and the model lost a store through an `O_APPEND` descriptor |
 
 **What remains, by reading.** The READ still leaves the size alone if it overlaps a local call whose reply has a smaller one: `truncate`,
-`chmod`, `touch` or `link`, and a `stat` if the file has only direct descriptors. The lease needs protocol version 4, and its revocation
+`chmod`, `touch` or `link`, and [rarely](store-through-append-descriptor-was-lost.md) a `stat`. The lease needs protocol version 4, and its revocation
 waits for at most half of `lease_term`.
 
 **Cost.** Lowering the size of a mappable file without that lease takes a log entry and a query, under the inode lock. The next commit of

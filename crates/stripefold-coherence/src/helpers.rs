@@ -147,6 +147,18 @@ impl Coherence {
         Box::pin(async { receiver.await.map_err(io::Error::other)? })
     }
 
+    /// Takes and releases the lock of the regular file `id`. Returns the rest of that call if it is blocked.
+    pub async fn try_lock_inode(&self, id: KernelId) -> Option<BoxFuture<'static, ()>> {
+        let mut call = self.start_helper((id, FileKind::Regular), HelperAction::LockInode, None);
+        match call.wait_for_outcome().await {
+            Outcome::Succeeded | Outcome::Failed => None,
+            Outcome::Blocked | Outcome::TimedOut => Some(Box::pin(async move {
+                drop(call.result.as_mut().await);
+                drop(call);
+            })),
+        }
+    }
+
     fn generate_unused_name(&self) -> Name {
         let name =
             format!("{TEMPORARY_NAME_PREFIX}{:x}", self.0.client.get_runtime().generate_u64());

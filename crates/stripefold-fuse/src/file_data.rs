@@ -6,7 +6,7 @@ use std::sync::atomic::Ordering::Relaxed;
 
 use bytes::Bytes;
 use fuser::{FopenFlags, OpenAccMode, OpenFlags, WriteFlags};
-use futures::{FutureExt, TryFutureExt};
+use futures::FutureExt;
 use stripefold_client::{
     AllocateMode, AttributeReply, DirectChange, FileHandle, OpenOptions, OpenReply, SeekTarget,
 };
@@ -76,6 +76,7 @@ impl Adapter {
     ) -> Result<OpenedFile> {
         let should_truncate = flags.0 & libc::O_TRUNC != 0;
         let is_writable = flags.acc_mode() != OpenAccMode::O_RDONLY || should_truncate;
+        let is_first_writer = is_writable && !self.client.is_open_for_writing(inode);
         let reply = self.client.open(inode, OpenOptions { is_writable, should_truncate }).await?;
         let mut file = self.describe_open_file(caller, reply, flags)?;
         if flags.acc_mode() != OpenAccMode::O_WRONLY {
@@ -89,6 +90,9 @@ impl Adapter {
                 Box::pin(self.client.keep_current_version(inode)).await;
             }
             drop(self.raise_size(inode).await);
+            if is_first_writer {
+                self.client.record_gap_end(inode, 0..0);
+            }
         }
         // The reply to a CREATE sets the size itself.
         if flags.0 & libc::O_CREAT == 0 {
@@ -189,6 +193,13 @@ impl Adapter {
         if request.is_write_back() {
             return self.client.write_back_pages(handle, offset, data).await.map(|()| None);
         }
+        let range = request.get_range(data.len());
+        if request.is_direct() || request.is_append() {
+            self.client.record_gap_end(inode, 0..range.end);
+        } else {
+            self.client.record_gap_end(inode, range.clone());
+            self.access_size(inode, |kernel| kernel.cached_write = Some(range.clone()));
+        }
         if !request.is_direct() {
             self.check_cached_write(inode, offset, data).await?;
         }
@@ -202,7 +213,6 @@ impl Adapter {
         };
         let write =
             self.change_data_as(request.caller, request.is_privileged(), (inode, handle), write);
-        let range = request.get_range(data.len());
         // An append can be at the wrong offset even in a page that its own thread has loaded.
         let thread_id = if request.is_append() { 0 } else { request.caller.0 };
         match request.is_direct() {
@@ -254,8 +264,12 @@ impl Adapter {
         drop(direct_change);
         // Not earlier: a concurrent GETATTR would raise the size over the padding.
         self.client.confirm_growth(inode, range.end);
+        if !request.is_write_back() {
+            self.client.record_gap_end(inode, 0..0);
+        }
         if !request.is_direct() && !request.is_write_back() {
             self.client.confirm_cached_write(inode, &range);
+            self.access_size(inode, |kernel| kernel.cached_write = None);
         }
         // The kernel sends no FSYNC after a direct write.
         if request.is_synchronous() {
@@ -269,7 +283,12 @@ impl Adapter {
         if self.client.has_grown(inode) {
             let (adapter, runtime) = (self.clone(), self.client.get_runtime());
             let (sender, receiver) = futures::channel::oneshot::channel();
-            runtime.spawn(async move { drop(sender.send(adapter.raise_size(inode).await)) });
+            runtime.spawn(async move {
+                // A zeroed gap precedes the page for which the notification of the size can wait.
+                let invalidate = |range| adapter.invalidator.drop_page_range(inode, range);
+                drop(adapter.client.drop_exposed_ranges(inode, invalidate).await);
+                drop(sender.send(adapter.raise_size(inode).await))
+            });
             drop(runtime.run_with_timeout(MAX_NOTIFICATION_DELAY, receiver).await);
         }
     }
@@ -365,6 +384,7 @@ impl Adapter {
         range: Range<u64>,
         mode: AllocateMode,
     ) -> Result<()> {
+        self.confirm_size_reply(inode);
         // The kernel zeroes its cached bytes between its old size and the new one.
         self.announce_growth(inode).await;
         let allocation = self.client.allocate(handle, range.start, range.end - range.start, mode);
@@ -374,16 +394,20 @@ impl Adapter {
             (inode, handle),
             allocation,
         );
-        let allocation = allocation.inspect_ok(|()| {
-            if matches!(mode, AllocateMode::Extend | AllocateMode::ZeroRange) {
-                self.record_size(inode, range.end);
-            }
-        });
         if matches!(mode, AllocateMode::Extend | AllocateMode::KeepSize) {
-            return allocation.await;
+            allocation.await?;
+        } else {
+            let _change = self.client.change_directly(handle, range.clone(), allocation).await?;
+            self.invalidator.drop_page_range(inode, range.clone()).await?;
         }
-        let _change = self.client.change_directly(handle, range.clone(), allocation).await?;
-        Ok(self.invalidator.drop_page_range(inode, range).await?)
+        if matches!(mode, AllocateMode::Extend | AllocateMode::ZeroRange) {
+            self.record_size(inode, range.end);
+            // The range can include an append that the client did not know of.
+            self.announce_growth(inode).await;
+            self.client.confirm_growth(inode, range.end);
+            self.client.record_gap_end(inode, 0..0);
+        }
+        Ok(())
     }
 
     /// Writes the pages back if the result depends on a hole, since a store can have filled it.

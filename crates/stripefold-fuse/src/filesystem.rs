@@ -498,7 +498,11 @@ impl Filesystem for RequestHandler {
             // Only a direct read has an owner.
             match owner {
                 Some(_) => adapter.read_directly(file, offset, length).await,
-                None => adapter.load_pages(thread_id, file, offset, length).await,
+                None => {
+                    let data = adapter.load_pages(thread_id, file, offset, length).await?;
+                    adapter.confirm_loaded_pages(file.0, offset + length as u64).await;
+                    Ok(data)
+                }
             }
         });
     }

@@ -33,6 +33,7 @@ use crate::size_replies::SizeReply;
 
 /// A helper can wait for an inode or page lock that the waiting request holds.
 const REFRESH_TIMEOUT: Tunable = Tunable::from_millis(10);
+const MAX_GETATTR_TIMEOUT: Duration = Duration::from_secs(1);
 const MIN_RETRY_DELAY: Tunable = Tunable::from_millis(1);
 /// Each further attempt needs another change of the size.
 pub const MAX_LOAD_ATTEMPTS: usize = 100;
@@ -71,10 +72,16 @@ pub struct KernelSize {
     /// The helper whose SETATTR was answered last.
     #[serde(skip)]
     setattr_thread: Option<u32>,
+    /// The range of the unanswered WRITE through the page cache, unless it is an append.
+    #[serde(skip)]
+    pub cached_write: Option<Range<u64>>,
     #[serde(skip)]
     pub size_reply: Option<Arc<SizeReply>>,
     #[serde(skip)]
     pub lowering_replies: Vec<LoweringReply>,
+    /// Locked while a READ waits for the helper of [`Adapter::confirm_loaded_pages`].
+    #[serde(skip)]
+    pub is_gap_helper_blocked: Weak<tokio::sync::Mutex<bool>>,
     #[serde(skip)]
     lowering: Lowering,
     /// Exists while the size is being lowered.
@@ -101,12 +108,14 @@ struct Lowering {
     /// Exists during a SETATTR with a size.
     truncation: Weak<()>,
     can_use_getattr: bool,
+    /// Only the reply to a helper is sent under the lease of the file's data.
+    requires_helper: bool,
     /// The helpers whose GETATTR can still be lowering the size.
     getattr_threads: Vec<u32>,
 }
 
 /// Returns the value of `weak`, after creating it if it has none.
-fn upgrade_or_create<T: Default>(weak: &mut Weak<T>) -> Arc<T> {
+pub fn upgrade_or_create<T: Default>(weak: &mut Weak<T>) -> Arc<T> {
     let value = weak.upgrade().unwrap_or_default();
     *weak = Arc::downgrade(&value);
     value
@@ -123,8 +132,10 @@ impl KernelSize {
             pending_reply,
             pending_notification,
             setattr_thread,
+            cached_write: None,
             size_reply: None,
             lowering_replies: Vec::new(),
+            is_gap_helper_blocked: Weak::new(),
             lowering,
             lock,
         }
@@ -339,7 +350,7 @@ impl Adapter {
         let is_helper = self.coherence.is_refreshing_helper(caller.thread_id);
         let is_allowed = self.access_size(id, |kernel| {
             // At a page boundary the kernel only removes pages, which leaves a WRITE intact.
-            kernel.lowering.can_use_getattr
+            kernel.lowering.can_use_getattr && (is_helper || !kernel.lowering.requires_helper)
                 || is_helper
                     && kernel.lowering.blocked_loads.strong_count() > 0
                     && inode.size.is_multiple_of(rustix::param::page_size() as u64)
@@ -568,7 +579,7 @@ impl Adapter {
         let start_action =
             |action| self.coherence.start_file_action(inode.into(), action).map(can_repeat);
         let mut setattr_call = None::<Shared<BoxFuture<'static, bool>>>;
-        let start = runtime.now();
+        let (start, mut getattr_timeout) = (runtime.now(), REFRESH_TIMEOUT.get_value());
         scopeguard::defer!(self.access_size(inode, |kernel| {
             kernel.lowering.can_use_getattr = false;
             kernel.lowering_replies.retain(|reply| reply.is_helper);
@@ -583,6 +594,9 @@ impl Adapter {
                 !self.client.can_have_cached_writes(inode) || previous_result == Some(Some(false));
             let should_send_getattr = self.access_size(inode, |kernel| {
                 let lowering = &mut kernel.lowering;
+                lowering.requires_helper = is_required
+                    && lowering.lock_holder.strong_count() == 0
+                    && runtime.now() - start < INODE_LOCK_TIMEOUT;
                 lowering.can_use_getattr = is_required
                     || lowering.lock_holder.strong_count() > 0
                     || !should_set_times
@@ -598,7 +612,15 @@ impl Adapter {
                 Some(call) if !should_send_getattr => call.boxed(),
                 _ => start_action(HelperAction::RefreshPermissions).boxed(),
             };
-            drop(runtime.run_with_timeout(REFRESH_TIMEOUT.get_value(), call).await);
+            // The next check makes the kernel ignore a pending GETATTR, which can take several round trips.
+            let can_use_getattr = self.access_size(inode, |kernel| kernel.lowering.can_use_getattr);
+            let timeout = match can_use_getattr && !should_set_times {
+                true => getattr_timeout,
+                false => REFRESH_TIMEOUT.get_value(),
+            };
+            if runtime.run_with_timeout(timeout, call).await.is_err() {
+                getattr_timeout = getattr_timeout.max((timeout * 2).min(MAX_GETATTR_TIMEOUT));
+            }
             if !self.is_kernel_size_larger(inode).await {
                 return;
             }

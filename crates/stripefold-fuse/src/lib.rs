@@ -49,6 +49,7 @@ mod split_appends;
 mod suspend;
 mod syncfs;
 mod watchdog;
+mod zeroed_gaps;
 
 pub use filesystem::RequestHandler;
 pub use handover::{Handover, Resumption, SavedMount};

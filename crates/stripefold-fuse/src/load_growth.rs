@@ -22,6 +22,8 @@ const MIN_POLL_INTERVAL: Tunable = Tunable::from_millis(1);
 const SIZE_REPLY_TIMEOUT: Duration = Duration::from_millis(250);
 /// A cached write can keep a later page locked while its WRITE waits for the READ's page.
 const INVALIDATION_TIMEOUT: Duration = Duration::from_secs(1);
+/// If that write is the only growth, a smaller size splits no append of another mount.
+const OWN_WRITE_TIMEOUT: Duration = Duration::from_millis(10);
 
 impl Adapter {
     /// Call during a READ of `pages` that ends beyond the start of `growth`. Load its bytes afterwards.
@@ -53,7 +55,10 @@ impl Adapter {
         if size <= growth.start.max(pages.start) {
             return Ok(false);
         }
-        let (max_size, load_count) = self.drop_later_pages(inode, pages.end).await?;
+        let is_own_write = (self.access_size(inode, |kernel| kernel.cached_write.clone()))
+            .is_some_and(|write| write.start <= growth.start && write.end == growth.end);
+        let timeout = if is_own_write { OWN_WRITE_TIMEOUT } else { INVALIDATION_TIMEOUT };
+        let (max_size, load_count) = self.drop_later_pages(inode, pages.end, timeout).await?;
         let size = size.min(max_size);
         // A helper zeroes no byte below the size in its reply, and can be waiting for the READ's page.
         if self
@@ -110,17 +115,20 @@ impl Adapter {
     }
 
     /// Like [`Self::drop_padding`] from `offset` on. Also returns the largest size that exposes no padding.
-    async fn drop_later_pages(&self, inode: InodeId, offset: u64) -> Result<(u64, u64)> {
+    async fn drop_later_pages(
+        &self,
+        inode: InodeId,
+        offset: u64,
+        timeout: Duration,
+    ) -> Result<(u64, u64)> {
         let (runtime, mut max_size) = (self.client.get_runtime(), u64::MAX);
         let invalidation = async {
             let invalidation = self.invalidator.drop_page_range(inode, offset..u64::MAX);
-            runtime.run_with_timeout(INVALIDATION_TIMEOUT, invalidation).await.unwrap_or_else(
-                |_| {
-                    self.client.record_kept_padding(inode);
-                    max_size = offset;
-                    Ok(())
-                },
-            )
+            runtime.run_with_timeout(timeout, invalidation).await.unwrap_or_else(|_| {
+                self.client.record_kept_padding(inode);
+                max_size = offset;
+                Ok(())
+            })
         };
         let wait_for_threads = |ids| self.processes.wait_for_progress(runtime, ids);
         let load_count = self.client.drop_padding(inode, invalidation, wait_for_threads).await?;

@@ -72,6 +72,8 @@ const WALKING_CALLS: &[c_long] = &[
 /// Inlining decides which of them `wchan` shows.
 const LOOKUP_WAIT_FUNCTIONS: [&str; 5] =
     ["lookup_slow", "walk_component", "path_lookupat", "d_alloc_parallel", "d_wait_lookup"];
+/// Where the helper for `LockInode` sleeps for the inode lock.
+const INODE_LOCK_WAIT_FUNCTION: &str = "vfs_removexattr";
 
 /// Answers from `/proc`, unless that belongs to another PID namespace than the ids in requests.
 pub struct ProcessTable {
@@ -356,7 +358,9 @@ impl Threads for ProcessTable {
         let symbol =
             self.host.read_proc_file(&format!("{}/wchan", thread.proc_path)).unwrap_or_default();
         // A compiler can add a suffix such as `.isra.0`.
-        symbol.split('.').next().is_some_and(|function| LOOKUP_WAIT_FUNCTIONS.contains(&function))
+        symbol.split('.').next().is_some_and(|function| {
+            LOOKUP_WAIT_FUNCTIONS.contains(&function) || function == INODE_LOCK_WAIT_FUNCTION
+        })
     }
 
     fn is_call_hidden(&self, thread_id: ThreadId) -> Option<bool> {

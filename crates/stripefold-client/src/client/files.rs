@@ -302,11 +302,7 @@ impl Client {
             }
             handle.file.allocate(offset, length, mode).await
         };
-        self.0.metadata.wait_for_silent_owner(allocate).await?;
-        if matches!(mode, AllocateMode::Extend | AllocateMode::ZeroRange) {
-            handle.inode.padding.record_min_size(offset + length);
-        }
-        Ok(())
+        self.0.metadata.wait_for_silent_owner(allocate).await
     }
 
     pub async fn seek(&self, handle: FileHandle, offset: u64, target: SeekTarget) -> Result<u64> {

@@ -14,6 +14,7 @@ use stripefold_protocol::{InodeId, Result};
 
 use super::Client;
 use super::overtaken_appends::RecentWriteBacks;
+use super::zeroed_gaps::{GapCheckpoint, ZeroedGaps};
 
 /// A notification that has raised the size can wait for a page whose write-back the truncation suspends.
 const SIZE_LOCK_TIMEOUT: Tunable = Tunable::from_secs(1);
@@ -42,11 +43,13 @@ pub(super) struct Padding {
     /// No reader holds one of this many pages any more.
     released_page_count: AtomicU64,
     pub recent_write_backs: Mutex<RecentWriteBacks>,
+    pub gaps: Mutex<ZeroedGaps>,
 }
 
 impl Padding {
     pub fn new(size: u64) -> Self {
-        Self { start: size.into(), page_count: 1.into(), ..Self::default() }
+        let gaps = ZeroedGaps::new(size).into();
+        Self { start: size.into(), page_count: 1.into(), gaps, ..Self::default() }
     }
 
     /// A write through the page cache keeps the last page padded.
@@ -77,6 +80,7 @@ impl Padding {
     /// A reply tells the kernel that the file ends at `size`.
     pub fn record_max_size(&self, size: u64) {
         self.start.fetch_min(size, SeqCst);
+        self.gaps.lock().record_max_size(size);
         self.recent_write_backs.lock().record_max_size(size);
     }
 
@@ -87,6 +91,7 @@ impl Padding {
 
     pub fn record_truncation(&self, size: u64) {
         self.start.store(size, SeqCst);
+        self.gaps.lock().record_max_size(size);
         self.recent_write_backs.lock().record_max_size(size);
     }
 
@@ -227,6 +232,30 @@ impl Client {
             self.confirm_growth(inode, size.min(min_size));
         }
         Ok(true)
+    }
+
+    /// `None` unless a holder of the lock of `inode` can zero loaded bytes, or those of a load below `end`.
+    pub fn find_gap_checkpoint(&self, inode: InodeId, end: u64) -> Option<GapCheckpoint> {
+        let open = self.0.open_inodes.find(inode)?;
+        let (gaps, size) = (open.padding.gaps.lock(), open.padding.get_start());
+        gaps.needs_confirmation(end.min(size)).then(|| gaps.create_checkpoint(size))
+    }
+
+    /// The lock of `inode` has been free since `checkpoint`.
+    pub fn confirm_gap_checkpoint(&self, inode: InodeId, checkpoint: GapCheckpoint) {
+        if let Some(open) = self.0.open_inodes.find(inode) {
+            open.padding.gaps.lock().confirm_checkpoint(checkpoint, open.padding.get_start());
+        }
+    }
+
+    /// Call during a request that holds the lock of `inode`. Its caller zeroes no page from `range.start`
+    /// on, and leaves a size of at least `range.end`.
+    pub fn record_gap_end(&self, inode: InodeId, range: Range<u64>) {
+        let Some(open) = self.0.open_inodes.find(inode) else { return };
+        let (mut gaps, size) = (open.padding.gaps.lock(), open.padding.get_start().max(range.end));
+        open.mappings.add_excess_ranges(gaps.list_ranges_below(range.start));
+        let checkpoint = gaps.create_checkpoint(size);
+        gaps.confirm_checkpoint(checkpoint, size);
     }
 
     /// The kernel no longer has a page whose padding starts below `new_size`.

@@ -6,6 +6,7 @@
 use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering::SeqCst};
+use std::time::Duration;
 
 use bytes::Bytes;
 use futures::FutureExt;
@@ -28,6 +29,9 @@ pub fn get_permissions(inode: &Inode) -> Permissions {
 }
 
 const MAX_RECENT_LOADS: usize = 16;
+/// The holder of the inode lock can be waiting for the write-back of a gap that it has zeroed.
+const GAP_CONFIRMATION_TIMEOUT: Duration = Duration::from_secs(1);
+const GAP_POLL_INTERVAL: Duration = Duration::from_millis(1);
 
 /// A READ of pages. `thread_id` is 0 if it is unknown.
 struct PageLoad {
@@ -164,6 +168,13 @@ impl Mappings {
         let start = padding.get_start().max(pages.start);
         if start < end {
             ranges.push((self.next_id.fetch_add(1, SeqCst), start..end));
+        }
+    }
+
+    /// The kernel can have zeroed `ranges`, because they were beyond an earlier size.
+    pub fn add_excess_ranges(&self, ranges: Vec<Range<u64>>) {
+        for range in ranges {
+            self.excess_ranges.lock().push((self.next_id.fetch_add(1, SeqCst), range));
         }
     }
 
@@ -391,6 +402,7 @@ impl Client {
             // Without a kernel, nothing confirms a size.
             if self.0.metadata.page_cache.invalidation.get().is_some() {
                 inode.mappings.record_excess(&inode.padding, range, end);
+                inode.padding.gaps.lock().record_load(range, data, inode.padding.get_start());
             }
         }
     }
@@ -452,10 +464,24 @@ impl Client {
         data: &[u8],
     ) -> Result<()> {
         let handle = self.get_writable_handle(handle)?;
+        self.wait_for_gap_confirmation(&handle.inode, offset, data).await;
         if let Err(error) = self.buffer_pages(&handle, offset, data).await {
             handle.file.record_lost_stores(&error);
         }
         Ok(())
+    }
+
+    /// Waits until it is known whether the zeros in `data`, a write-back at `offset`, are stores.
+    async fn wait_for_gap_confirmation(&self, inode: &OpenInode, offset: u64, data: &[u8]) {
+        let (runtime, gaps) = (self.get_runtime(), &inode.padding.gaps);
+        let deadline = runtime.now() + GAP_CONFIRMATION_TIMEOUT;
+        while !gaps.lock().list_matching_ranges(offset, data).is_empty() {
+            if runtime.now() >= deadline {
+                let gaps = gaps.lock();
+                return inode.mappings.add_excess_ranges(gaps.list_matching_ranges(offset, data));
+            }
+            runtime.sleep(GAP_POLL_INTERVAL).await;
+        }
     }
 
     /// Fails each open descriptor as after a failed commit, for bytes that a call has acknowledged.

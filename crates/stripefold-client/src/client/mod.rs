@@ -28,6 +28,7 @@ mod temporary_trees;
 mod tree_writes;
 mod usage;
 mod xattrs;
+mod zeroed_gaps;
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};

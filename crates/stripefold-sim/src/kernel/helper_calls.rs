@@ -67,7 +67,9 @@ impl Thread {
                 let _ = call.is_open.set(());
                 self.kernel.write_back_pages(&inode, ALL_BYTES).await?;
             }
-            HelperAction::LockInode => drop(inode.lock.write().await),
+            HelperAction::LockInode => {
+                drop(self.wait_in_function("vfs_removexattr", inode.lock.write()).await)
+            }
             HelperAction::SetTimes => {
                 let setattr = self.set_attributes(&inode, None, None);
                 self.run_system_call((libc::SYS_utimensat, 0), setattr).await?;

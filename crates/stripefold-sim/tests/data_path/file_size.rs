@@ -400,3 +400,34 @@ fn store_to_a_later_page_is_saved_after_a_remote_truncation() {
     check_store_after_a_remote_truncation(PAGE_SIZE + 80, PAGE_SIZE + 200);
     check_store_after_a_remote_truncation(LONG_SIZE, PAGE_SIZE + 200);
 }
+
+#[test]
+fn seek_after_a_remote_truncation_succeeds_on_a_slow_network() {
+    for seed in 0..4 {
+        Simulation::new(seed).run(|world| async move {
+            let cluster = SimulatedCluster::start(&world, ClusterOptions::default()).await;
+            let other = cluster.add_mount("other").await;
+            let mount = cluster.with_kernel(Some(KernelOptions::HEALTHY)).add_mount("mount").await;
+            let location = create_location(InodeId::ROOT, "log");
+            let inode = other.write_file(&location, &[1; LONG_SIZE]).await.unwrap();
+            let remote_file = other.open_for_writing(inode).await.unwrap();
+            let (thread, is_done) = (Thread::new(mount.get_kernel()), Cell::new(false));
+            let path = Path::new(&mount.get_kernel().root, "log");
+            let file = thread.open_file(&path, libc::O_RDWR).await.unwrap();
+            let latency = Duration::from_millis(4 << seed);
+            world.get_network().set_latency(latency..=latency);
+            other.client.set_attributes(inode, Some(0), Default::default()).await.unwrap();
+            let append_bytes = async {
+                while !is_done.get() {
+                    other.client.append(remote_file.handle, &[2]).await.unwrap();
+                    other.client.fsync(remote_file.handle).await.unwrap();
+                }
+            };
+            let check_size = async {
+                assert!(thread.seek_to_end(&file).await.unwrap() < LONG_SIZE);
+                is_done.set(true);
+            };
+            futures::join!(append_bytes, check_size);
+        });
+    }
+}

@@ -590,3 +590,118 @@ fn extending_write_does_not_wait_for_a_read_that_raises_the_size() {
     });
     assert_eq!(fs::read(&path).unwrap(), [1; 10 * 4096 + 100]);
 }
+
+/// Another mount appends 6,000 bytes. `extend_file` then grows the file from there by one zero, while a
+/// store to the first page waits for its READ.
+fn check_extension_beside_a_page_fault(extend_file: impl Fn(&File, u64) + Sync) {
+    let cluster = TestCluster::start();
+    let is_content_wrong = |index: &u64| {
+        let [a, b] = cluster.get_mounts().map(|mount| mount.join(index.to_string()));
+        save_file(&a, [1; 100]).unwrap();
+        let file = open_read_write(&a);
+        let mapping = SharedMapping::new(&file, 100, true).unwrap();
+        append_and_close(&b, &[2; 6000]);
+        let extend_after_delay = || {
+            sleep(Duration::from_micros(index * 50));
+            extend_file(&file, 6100);
+        };
+        run_concurrently(|| mapping.store_bytes(0, &[3]), extend_after_delay);
+        mapping.store_bytes(1, &[3]);
+        mapping.sync_pages().unwrap();
+        fs::read(&b).unwrap() != [&[3; 2][..], &[1; 98], &[2; 6000], &[0]].concat()
+    };
+    assert_eq!((0..40).filter(is_content_wrong).count(), 0, "zeroed appends");
+}
+
+#[test]
+fn extending_write_beside_a_page_fault_keeps_a_remote_append() {
+    check_extension_beside_a_page_fault(|file, size| file.write_all_at(&[0], size).unwrap());
+}
+
+#[test]
+fn fallocate_beside_a_page_fault_keeps_a_remote_append() {
+    check_extension_beside_a_page_fault(|file, size| {
+        rustix::fs::fallocate(file, rustix::fs::FallocateFlags::empty(), size, 1).unwrap()
+    });
+}
+
+#[test]
+fn extending_truncation_beside_a_page_fault_keeps_a_remote_append() {
+    check_extension_beside_a_page_fault(|file, size| file.set_len(size + 1).unwrap());
+}
+
+#[test]
+fn known_issue_sometimes_store_to_a_remote_append_beside_an_extending_write_is_saved() {
+    const SYMPTOM: &str = "lost stores";
+    let cluster = TestCluster::start();
+    let is_store_lost = |index: &u64| {
+        let [a, b] = cluster.get_mounts().map(|mount| mount.join(index.to_string()));
+        save_file(&a, [1; 100]).unwrap();
+        let file = open_read_write(&a);
+        let mapping = SharedMapping::new(&file, 4096, true).unwrap();
+        append_and_close(&b, &[2; 6000]);
+        let write_after_delay = || {
+            sleep(Duration::from_micros(index * 50));
+            file.write_all_at(&[4], 6100).unwrap();
+        };
+        run_concurrently(|| mapping.store_bytes(200, &[3]), write_after_delay);
+        mapping.sync_pages().unwrap();
+        fs::read(&b).unwrap()[200] != 3
+    };
+    let loss_count = (0..40).filter(is_store_lost).count();
+    run_known_issue(SYMPTOM, || assert_eq!(loss_count, 0, "{SYMPTOM}"));
+}
+
+#[test]
+fn extending_writes_do_not_wait_for_faults_of_the_last_page() {
+    let cluster = TestCluster::start();
+    let path = cluster.get_mounts()[0].join("log");
+    save_file(&path, [1; 100]).unwrap();
+    let file = open_read_write(&path);
+    let mapping = SharedMapping::new(&file, 1 << 20, true).unwrap();
+    let size = AtomicUsize::new(100);
+    let load_last_byte = |_, _| {
+        assert_eq!(mapping.load_bytes(size.load(Ordering::SeqCst) - 1, 1), [1]);
+        sleep(Duration::from_micros(50));
+    };
+    let waits_for_timeout = |_: &usize| {
+        sleep(Duration::from_millis(5));
+        let start = std::time::Instant::now();
+        file.write_all_at(&[1; 4096], size.load(Ordering::SeqCst) as u64).unwrap();
+        size.fetch_add(4096, Ordering::SeqCst);
+        start.elapsed().as_secs() >= 1
+    };
+    repeat_during(1, load_last_byte, || {
+        let timeout_count = (0..20).filter(waits_for_timeout).count();
+        assert!(timeout_count < 10, "{timeout_count} writes have waited for INVALIDATION_TIMEOUT");
+    });
+    assert_eq!(fs::read(&path).unwrap(), [1; 20 * 4096 + 100]);
+}
+
+#[test]
+fn store_through_an_append_descriptor_is_saved_after_a_remote_truncation_needs_linux_6_6() {
+    let cluster = TestCluster::start();
+    let is_store_lost = |index: &usize| {
+        let [a, b] = cluster.get_mounts().map(|mount| mount.join(index.to_string()));
+        save_file(&a, [1; 80]).unwrap();
+        let file = File::options().read(true).append(true).open(&a).unwrap();
+        let mapping = SharedMapping::new(&file, 4096, true).unwrap();
+        let access_file = |thread_index: usize, iteration: usize| {
+            match (thread_index + iteration) % 2 {
+                0 => _ = std::hint::black_box(mapping.load_bytes(0, 1)),
+                _ => _ = fs::metadata(&a).unwrap(),
+            }
+            sleep(Duration::from_micros((index + iteration) as u64 * 137 % 500));
+        };
+        repeat_during(2, access_file, || {
+            let mut appender = File::options().append(true).open(&b).unwrap();
+            appender.set_len(4).and_then(|()| appender.sync_all()).unwrap();
+            rustix::fs::fsetxattr(&file, "user.a", b"1", rustix::fs::XattrFlags::empty()).unwrap();
+            appender.write_all(&[2; 196]).and_then(|()| appender.sync_all()).unwrap();
+            mapping.store_bytes(150, &[3]);
+            mapping.sync_pages().unwrap();
+        });
+        fs::read(&b).unwrap()[150] != 3
+    };
+    assert_eq!((0..100).filter(is_store_lost).count(), 0, "lost stores");
+}

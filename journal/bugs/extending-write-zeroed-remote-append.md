@@ -1,0 +1,28 @@
+# An extending write replaced another mount's append with zeros
+
+Found by an independent test of the mount, run by a model. Another mount appended 6,000 bytes and closed. A fault of the former last page
+then overlapped a `pwrite` beyond that record, and a later store to the page saved 3,996 zeros, in 87 of 100 rounds. `fallocate` and
+`ftruncate` did the same. Release 0.3.0 did not.
+
+**Cause (inferred from the zeroed ranges).** Linux 7.3 zeroes the cached gap between its size and the offset of such a call. It reads the size
+and then waits for the READ's page. That READ had [raised the size](store-to-remote-append-was-lost.md), so its bytes did not count as
+[loaded beyond it](write-back-zeroed-appended-bytes.md), and the zeros looked like stores.
+
+**Fix.** Bytes above the size of the last known holder of the inode lock are unconfirmed until a helper has taken that lock. If a cached
+WRITE comes first, write-backs omit the zeros below its offset, and those pages are dropped. A write-back whose zeros look like such a gap
+waits up to 1 s for either event, and then omits them. `fallocate` raises the size before its reply. The script then saved no zeros in 299 rounds.
+
+| Option | Result |
+|---|---|
+| Omit zeros in all bytes that a notification has exposed | Not built. It would lose a stored zero in a sequential program |
+| Let the READ wait for the lock | Not built. Its holder waits for the READ's page |
+
+**What remains.** The kernel still zeroes the page, and sends no request before that. So during such a call, a mapping can show zeros for the
+other mount's append, and a store to it can be lost. A load of concurrent stores lost some in 1 of 40 rounds. By reading, the zeros can still be
+saved if the call fails before its WRITE, or if a write-back overtakes the WRITE and the gap has at most 8 bytes or touches neither end of the new bytes.
+
+**Cost.** The first READ of a mappable file after its size has risen other than by a local write starts a helper, and waits 10 ms if the lock is busy.
+A truncation in this race takes about 1 s. An extending `fallocate` of a file that is open for reading sends two notifications, and drops the last page.
+
+**Tests.** The three `*_beside_a_page_fault_keeps_a_remote_append`, and
+`known_issue_sometimes_store_to_a_remote_append_beside_an_extending_write_is_saved`.

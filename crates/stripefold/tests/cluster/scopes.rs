@@ -630,6 +630,18 @@ fn file_in_the_subtree_is_permitted_without_a_lookup() {
 
 #[test]
 fn store_is_saved_in_a_file_that_was_created_outside_the_subtree() {
+    check_stores_to_moved_file("");
+}
+
+#[test]
+fn known_issue_sometimes_store_is_saved_in_an_unlinked_file_from_outside_the_subtree() {
+    run_known_issue("AssertionError: the store is lost", || {
+        check_stores_to_moved_file(r#"os.unlink("packed"); time.sleep(4)"#)
+    });
+}
+
+/// Runs the Python statement `setup` once both mounts have opened the file.
+fn check_stores_to_moved_file(setup: &str) {
     let cluster = start_cluster();
     let remote = cluster.get_mountpoint(0).join("tenant/packed");
     let caller = Caller::connect(&cluster, "tenant", &["--subtree", "/tenant"]);
@@ -637,16 +649,18 @@ fn store_is_saved_in_a_file_that_was_created_outside_the_subtree() {
     wait_until("the file's shard knows its new name", has_name);
     let script = format!(
         r#"python3 -c '
-import mmap
+import mmap, os, time
 file = open("packed", "r+b")
+remote = "/proc/self/fd/%d" % os.open({remote:?}, os.O_RDONLY)
+{setup}
 mapping = mmap.mmap(file.fileno(), 0)
 for _ in range(10):
     value = mapping[0]
-    with open({remote:?}, "r+b") as writer:
+    with open(remote, "r+b") as writer:
         writer.write(bytes([value ^ 1]))
     mapping[0] = value
     mapping.flush()
-    assert open({remote:?}, "rb").read()[0] == value, "the store is lost"
+    assert open(remote, "rb").read()[0] == value, "the store is lost"
 '"#
     );
     run_cli_script(&caller.start_mount(&cluster).mountpoint, &script);

@@ -10,6 +10,9 @@ The [README](../README.md#known-issues) lists the open bugs with their tests. Th
 | Two mounts mix the bytes of one mapped page | Let the other mount win the bytes that its extents show. Analysed, not built |
 | A [blocked READ](bugs/blocked-read-mixed-two-versions.md) mixes two versions | Return the whole earlier page if the mount has no own changes, and drop it afterwards |
 | A [cached read returns zeros](bugs/read-during-remote-truncation-returns-zeros.md) while another mount truncates and appends | Let the kernel model preempt a thread before it zeroes the page, and repeat the second attempt there |
+| A mount that only reads can see [half of a rename](bugs/reply-overtook-revocation.md) until it returns | Neither name in 1 of 600 rounds; two fixes stalled calls. Both names between shards: only in the simulator, no fix tried |
+| A restricted mount [loses a store](bugs/restricted-mount-lost-a-store.md) to an unlinked file | Send the file's capability with the request for its lease |
+| A [capture](bugs/capture-of-a-collected-import.md) loses a removed import in each attempt | Hold a lazy directory's image when its record arrives |
 | A restore lists a released backup again | It needs a record of the release outside the metadata disks. Inferring it from missing fragments deleted retained backups twice |
 | A [needless fence](bugs/needless-lock-fences.md) for an unused range of a widened grant | Split expired grants, under a new protocol version |
 | The health after an [accepted loss](bugs/accepted-loss-never-ended.md) with a bad sector | `AbandonNode` could mark the node's slots as the record of the acceptance. Abandon only on a checksum mismatch, never on a read error. A move must first copy corrupt fragments, or it deletes their intact blocks |
@@ -49,7 +52,7 @@ The [README](../README.md#known-issues) lists the open bugs with their tests. Th
 
 Locks on directories, flags of hidden callers, `syncfs` on ordinary FUSE mounts, errors of stores after the last `close`, and replies
 that a starved thread applies late are [limits of FUSE](fuse-limits.md). A rollback that no reachable process has witnessed equals a
-history without those commits.
+history without those commits. The kernel sends no request before it zeroes a page for an [extending write](bugs/extending-write-zeroed-remote-append.md).
 
 ## Suspected, and not reproduced
 
@@ -74,6 +77,8 @@ history without those commits.
 | `lstat` gets `ESTALE` beside two remote exchanges | Seen once, and not in 5,986 further tries |
 | A [false `ENOSPC`](bugs/broken-link-kept-deleted-space.md) for one library call that rewrites half of the capacity | None on a mount, in 20 rewrites of 50% and 80% |
 | `snapshot delete` gets `ENOSPC` on full metadata disks; a paused mount does not reconnect after all metadata addresses have changed | Each seen once, and not traced |
-| A restricted mount [loses a store](bugs/restricted-mount-lost-a-store.md) to a file that has just entered its subtree, or has no name | Known only by reading |
+| A restricted mount [loses a store](bugs/restricted-mount-lost-a-store.md) to a file that has just entered its subtree | Known only by reading |
 | The founders of a [new shard](bugs/shards-were-added-on-dead-nodes.md) are lost before its first election; `detect_rollback` counts empty replicas; a repeated `accept-rollback` reuses a timeline that no witness has seen | Known only by reading |
 | A slot that returns to its previous holder keeps deleted fragments until the scrub; each failover restarts `garbage_retention` | Known only by reading |
+| The zeros of an [extending write](bugs/extending-write-zeroed-remote-append.md) are saved if it fails before its WRITE, or if a write-back overtakes it and the gap is short | Known only by reading |
+| A `stat` [lowers the size without the lease](bugs/store-through-append-descriptor-was-lost.md) after 250 ms, or during `SEEK_END` or a direct write | Known only by reading |

@@ -12,6 +12,8 @@ subtree, the mount got no lease, and so kept the outdated page.
 
 **Cost.** For such files, each lease reads the ancestors of that name.
 
-**What remains** (by reading). Such a file gets no lease until a new name in another shard has reached its own, within 3 s, or once it has no name.
+**What remains.** Such a file gets no lease once it has no name; a test of the fix lost 26 of 31 stores that way
+(`known_issue_sometimes_store_is_saved_in_an_unlinked_file_…`). Granting the lease of every unlinked file was rejected, because one tenant could
+then watch and delay another's commits. By reading, it also gets none until a new name in another shard has reached its own, within 3 s.
 
 **Test.** `store_is_saved_in_a_file_that_was_created_outside_the_subtree`.

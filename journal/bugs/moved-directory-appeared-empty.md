@@ -43,3 +43,6 @@ mount's thread records per `rmdir` and rename; not measured.
 **What remains.** With hidden callers it still fails: in 3 of 7 runs from another PID namespace, whose requests have no thread id, and in 1 of 10 without
 `CAP_SYS_PTRACE` (`known_issue_sometimes_moved_directory_outlasts_a_removal_by_a_hidden_caller_needs_root`). By reading, the
 second is due to the aliases of `check_sources`, which record no displacement. That was not tried.
+
+A test of the fix exchanged directories between two parents. One then stayed empty by path for visible callers too, in 2 of 983 rounds (before: 1 of 579).
+That is not traced, and has no test of its own.

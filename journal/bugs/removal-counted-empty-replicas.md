@@ -7,8 +7,9 @@ stopped nodes, which was then refused with its intact disk. The rollback that re
 
 **Cause.** The check counted the replicas in the map. These include the planned replacements, which have no data until a leader adds them.
 
-**Fix.** The failed nodes must be a minority of the group's target size, or its leader must report a live majority of voters.
+**Fix.** If two nodes of a group or half of its target size have failed, its leader must report a live majority of voters. A first fix had only
+the second condition. A test of it removed one of four voters from a group that was growing to five.
 
-**Cost.** A removal can be refused during an election in a group whose replicas are moving.
+**Cost.** A removal can be refused during an election in a group with two failed nodes.
 
-**Test.** `removal_of_a_voter_is_refused_while_its_replacement_has_no_data`.
+**Test.** `removal_of_a_voter_is_refused_while_its_replacement_has_no_data` and `removal_needs_a_leader_report_if_two_of_five_replicas_have_failed`.

@@ -195,7 +195,9 @@ pub fn check_voter_quorum(
             let voters = &report.members.voters;
             2 * voters.iter().filter(|voter| is_live(**voter)).count() > voters.len()
         });
-        if replicas.contains(&id) && 2 * failed_count >= target_count && !has_reported_quorum {
+        // A growing group has fewer voters than target replicas.
+        let can_lack_quorum = failed_count >= 2 || 2 * failed_count >= target_count;
+        if replicas.contains(&id) && can_lack_quorum && !has_reported_quorum {
             return Err(describe_needed_node(node));
         }
     }

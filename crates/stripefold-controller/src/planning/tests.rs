@@ -371,6 +371,20 @@ fn replicas_and_leaders_spread_over_a_growing_metadata_tier() {
     assert!(leader_counts.values().all(|count| *count == 4), "{leader_counts:?}");
 }
 
+/// The fifth replica can be a learner, so that two failed nodes are half of the voters.
+#[test]
+fn removal_needs_a_leader_report_if_two_of_five_replicas_have_failed() {
+    let nodes = (0..5).map(|number| describe_node(NodeKind::Metadata, number, 5));
+    let map = create_map(nodes.collect(), &Settings::default(), 1).unwrap();
+    let state = ClusterState { map, ..ClusterState::default() };
+    let ids = &state.map.raft_groups[1];
+    for failed_count in [1, 2] {
+        let is_live = |id| ids[failed_count..].contains(&id);
+        let result = administration::check_voter_quorum(&state, ids[0], &BTreeMap::new(), is_live);
+        assert_eq!(result.is_ok(), failed_count == 1, "{result:?}");
+    }
+}
+
 #[test]
 fn the_shards_of_one_founding_leader_have_the_same_followers() {
     for node_count in [6, 10, 20, 24, 64] {

@@ -237,6 +237,22 @@ fn chmod_in_clones_leaves_the_metadata_reserve_needs_root() {
 }
 
 #[test]
+fn known_issue_sometimes_open_files_of_clones_leave_the_metadata_reserve_needs_root() {
+    run_known_issue("the reserve is exhausted", || {
+        change_clones_on_full_disks(|path| {
+            if path.ends_with("0") {
+                let entries = fs::read_dir(path.parent().unwrap())?;
+                let files = entries.map(|entry| File::open(entry?.path()));
+                let _files = files.collect::<io::Result<Vec<_>>>()?;
+                // A mount pins only the files that stay open.
+                std::thread::sleep(Duration::from_secs(50));
+            }
+            Ok(())
+        });
+    });
+}
+
+#[test]
 fn known_issue_sometimes_truncations_in_clones_leave_the_metadata_reserve_needs_root() {
     run_known_issue("the reserve is exhausted", || {
         change_clones_on_full_disks(|path| File::options().write(true).open(path)?.set_len(0));

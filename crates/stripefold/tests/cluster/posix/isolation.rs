@@ -42,7 +42,8 @@ fn build_isolated_command(isolation: &str, setup: &str, tests: &[&str]) -> Comma
 fn run_isolated_tests(isolation: &str, setup: &str) {
     let mut command = build_isolated_command(isolation, setup, &TESTS);
     if std::env::var_os("STRIPEFOLD_FULL_SIZE").is_some() {
-        command.args(MODULES);
+        // That test has its own expected failure below.
+        command.args(MODULES).args(["--skip", "entries_beside_lookups"]);
     }
     let output = run_command(&mut command);
     eprintln!("{output}");
@@ -203,6 +204,8 @@ fn known_issue_sometimes_hidden_root_removes_a_changing_sticky_entry_needs_root(
 
 #[test]
 fn known_issue_sometimes_moved_directory_outlasts_a_removal_by_a_hidden_caller_needs_root() {
-    let mut command = build_isolated_command("pid-namespace", ":", &["entries_beside_lookups"]);
-    run_known_issue("wrong listing", || drop(run_command(&mut command)));
+    for isolation in ["pid-namespace", "no-ptrace"] {
+        let mut command = build_isolated_command(isolation, ":", &["entries_beside_lookups"]);
+        run_known_issue("wrong listing", || drop(run_command(&mut command)));
+    }
 }

@@ -6,7 +6,7 @@ use std::sync::atomic::Ordering::Relaxed;
 
 use bytes::Bytes;
 use fuser::{FopenFlags, OpenAccMode, OpenFlags, WriteFlags};
-use futures::FutureExt;
+use futures::{FutureExt, TryFutureExt};
 use stripefold_client::{
     AllocateMode, AttributeReply, DirectChange, FileHandle, OpenOptions, OpenReply, SeekTarget,
 };
@@ -394,14 +394,19 @@ impl Adapter {
             (inode, handle),
             allocation,
         );
+        let allocation = allocation.inspect_ok(|()| {
+            if matches!(mode, AllocateMode::Extend | AllocateMode::ZeroRange) {
+                self.record_size(inode, range.end);
+            }
+        });
         if matches!(mode, AllocateMode::Extend | AllocateMode::KeepSize) {
             allocation.await?;
         } else {
             let _change = self.client.change_directly(handle, range.clone(), allocation).await?;
             self.invalidator.drop_page_range(inode, range.clone()).await?;
         }
-        if matches!(mode, AllocateMode::Extend | AllocateMode::ZeroRange) {
-            self.record_size(inode, range.end);
+        // The kernel clears a zeroed range after the reply, so that range must not accept stores yet.
+        if matches!(mode, AllocateMode::Extend) {
             // The range can include an append that the client did not know of.
             self.announce_growth(inode).await;
             self.client.confirm_growth(inode, range.end);

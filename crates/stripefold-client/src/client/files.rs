@@ -302,7 +302,11 @@ impl Client {
             }
             handle.file.allocate(offset, length, mode).await
         };
-        self.0.metadata.wait_for_silent_owner(allocate).await
+        self.0.metadata.wait_for_silent_owner(allocate).await?;
+        if matches!(mode, AllocateMode::ZeroRange) {
+            handle.inode.padding.record_min_size(offset + length);
+        }
+        Ok(())
     }
 
     pub async fn seek(&self, handle: FileHandle, offset: u64, target: SeekTarget) -> Result<u64> {

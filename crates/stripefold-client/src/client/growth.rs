@@ -253,7 +253,10 @@ impl Client {
     pub fn record_gap_end(&self, inode: InodeId, range: Range<u64>) {
         let Some(open) = self.0.open_inodes.find(inode) else { return };
         let (mut gaps, size) = (open.padding.gaps.lock(), open.padding.get_start().max(range.end));
-        open.mappings.add_excess_ranges(gaps.list_ranges_below(range.start));
+        // Zeros below a write within the kernel's size are more likely stores than a gap.
+        if range.end > open.padding.get_start() {
+            open.mappings.add_excess_ranges(gaps.list_ranges_below(range.start));
+        }
         let checkpoint = gaps.create_checkpoint(size);
         gaps.confirm_checkpoint(checkpoint, size);
     }

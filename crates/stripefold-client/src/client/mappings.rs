@@ -6,7 +6,6 @@
 use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering::SeqCst};
-use std::time::Duration;
 
 use bytes::Bytes;
 use futures::FutureExt;
@@ -29,9 +28,6 @@ pub fn get_permissions(inode: &Inode) -> Permissions {
 }
 
 const MAX_RECENT_LOADS: usize = 16;
-/// The holder of the inode lock can be waiting for the write-back of a gap that it has zeroed.
-const GAP_CONFIRMATION_TIMEOUT: Duration = Duration::from_secs(1);
-const GAP_POLL_INTERVAL: Duration = Duration::from_millis(1);
 
 /// A READ of pages. `thread_id` is 0 if it is unknown.
 struct PageLoad {
@@ -464,24 +460,10 @@ impl Client {
         data: &[u8],
     ) -> Result<()> {
         let handle = self.get_writable_handle(handle)?;
-        self.wait_for_gap_confirmation(&handle.inode, offset, data).await;
         if let Err(error) = self.buffer_pages(&handle, offset, data).await {
             handle.file.record_lost_stores(&error);
         }
         Ok(())
-    }
-
-    /// Waits until it is known whether the zeros in `data`, a write-back at `offset`, are stores.
-    async fn wait_for_gap_confirmation(&self, inode: &OpenInode, offset: u64, data: &[u8]) {
-        let (runtime, gaps) = (self.get_runtime(), &inode.padding.gaps);
-        let deadline = runtime.now() + GAP_CONFIRMATION_TIMEOUT;
-        while !gaps.lock().list_matching_ranges(offset, data).is_empty() {
-            if runtime.now() >= deadline {
-                let gaps = gaps.lock();
-                return inode.mappings.add_excess_ranges(gaps.list_matching_ranges(offset, data));
-            }
-            runtime.sleep(GAP_POLL_INTERVAL).await;
-        }
     }
 
     /// Fails each open descriptor as after a failed commit, for bytes that a call has acknowledged.

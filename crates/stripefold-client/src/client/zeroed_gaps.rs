@@ -8,29 +8,10 @@ use std::ops::Range;
 
 use crate::data::PAGE_LENGTH;
 
-/// One store instruction can zero this many bytes.
-const MAX_STORE_LENGTH: usize = 8;
-
 /// Unconfirmed bytes of one page. The first and the last were loaded as nonzero.
 struct UnconfirmedLoad {
     id: u64,
     range: Range<u64>,
-    nonzero_count: usize,
-}
-
-fn count_nonzero_bytes(data: &[u8]) -> usize {
-    data.iter().filter(|byte| **byte != 0).count()
-}
-
-impl UnconfirmedLoad {
-    /// True if `data`, a write-back at `offset`, has the zeros that a gap would leave in `range`.
-    fn matches_gap(&self, offset: u64, data: &[u8]) -> bool {
-        let get_index = |position: u64| position.saturating_sub(offset).min(data.len() as u64);
-        let bytes = &data[get_index(self.range.start) as usize..get_index(self.range.end) as usize];
-        let nonzero_count = count_nonzero_bytes(bytes);
-        [bytes.first(), bytes.last()].contains(&Some(&0))
-            && (nonzero_count == 0 || nonzero_count + MAX_STORE_LENGTH < self.nonzero_count)
-    }
 }
 
 /// What a later holder of the inode lock confirms.
@@ -71,7 +52,6 @@ impl ZeroedGaps {
                 self.loads.push(UnconfirmedLoad {
                     id: self.next_load_id,
                     range: start + first as u64..start + last as u64 + 1,
-                    nonzero_count: count_nonzero_bytes(bytes),
                 });
             }
             start = page_end;
@@ -97,12 +77,6 @@ impl ZeroedGaps {
         let ranges = self.loads.iter().map(|load| load.range.start..load.range.end.min(end));
         ranges.filter(|range| !range.is_empty()).collect()
     }
-
-    /// The unconfirmed ranges that look like a gap in `data`, a write-back at `offset`.
-    pub fn list_matching_ranges(&self, offset: u64, data: &[u8]) -> Vec<Range<u64>> {
-        let loads = self.loads.iter().filter(|load| load.matches_gap(offset, data));
-        loads.map(|load| load.range.clone()).collect()
-    }
 }
 
 #[cfg(test)]
@@ -119,16 +93,5 @@ mod tests {
         gaps.confirm_checkpoint(gaps.create_checkpoint(5000), 5000);
         gaps.record_load(&(0..8192), &[1; 6000], 5000);
         assert!(!gaps.needs_confirmation(5000));
-    }
-
-    #[test]
-    fn short_and_inner_stores_do_not_match_a_gap() {
-        let mut gaps = ZeroedGaps::new(100);
-        gaps.record_load(&(0..4096), &[1; 200], 200);
-        for (zeros, expected_count) in [(100..200, 1), (150..200, 1), (0..108, 0), (110..190, 0)] {
-            let mut data = [1; 200];
-            data[zeros].fill(0);
-            assert_eq!(gaps.list_matching_ranges(0, &data).len(), expected_count);
-        }
     }
 }

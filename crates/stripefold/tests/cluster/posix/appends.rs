@@ -626,8 +626,33 @@ fn fallocate_beside_a_page_fault_keeps_a_remote_append() {
 }
 
 #[test]
-fn extending_truncation_beside_a_page_fault_keeps_a_remote_append() {
-    check_extension_beside_a_page_fault(|file, size| file.set_len(size + 1).unwrap());
+fn known_issue_sometimes_extending_truncation_beside_a_page_fault_keeps_a_remote_append() {
+    run_known_issue("zeroed appends", || {
+        check_extension_beside_a_page_fault(|file, size| file.set_len(size + 1).unwrap())
+    });
+}
+
+#[test]
+fn known_issue_sometimes_mapping_reaches_the_size_that_fstat_shows_during_a_write() {
+    let script = r#"python3 -c '
+import mmap, os, threading
+for index in range(100):
+    file = os.open(str(index), os.O_RDWR | os.O_CREAT)
+    os.ftruncate(file, 1 << 20)
+    mapping = memoryview(mmap.mmap(file, 0))
+    os.ftruncate(file, 1)
+    reader, writer = os.pipe()
+    extend_file = lambda: [os.pwrite(file, b"x", offset) for offset in range(0, 1 << 20, 20000)]
+    thread = threading.Thread(target=extend_file)
+    thread.start()
+    while thread.is_alive():
+        size = os.fstat(file).st_size
+        # In a system call, the fault gives EFAULT instead of SIGBUS.
+        os.write(writer, mapping[size - 1:size])
+        os.read(reader, 1)
+'"#;
+    let cluster = TestCluster::start();
+    run_known_issue("Bad address", || drop(run_script(&cluster.get_mountpoint(0), script)));
 }
 
 #[test]

@@ -26,7 +26,11 @@ impl Leader {
             let LeaseKey::Exclusive(directory) = *key else { continue };
             self.wait_for_directory_files(directory, cache).await;
             let read_keys = [LeaseKey::Contents(directory), LeaseKey::Attributes(directory)];
-            let revocations = self.wait_for_revocations(&read_keys, cache);
+            let revocations = async {
+                self.wait_for_revocations(&read_keys, cache).await?;
+                // A logged change has no reply that could wait for the holder's own revocations.
+                self.wait_for_cache_revocations(cache).await
+            };
             match self.runtime.run_until(deadline, revocations).await {
                 Ok(result) => result?,
                 Err(_) => {

@@ -8,6 +8,7 @@ The [README](../README.md#known-issues) lists the open bugs with their tests. Th
 |---|---|
 | An [extending `ftruncate`](bugs/extending-write-zeroed-remote-append.md) saves zeros over another mount's append | Keep the loaded bytes, and restore them if a SETATTR precedes the helper |
 | [`fstat` shows the size of a running write](bugs/fstat-shows-the-size-of-a-running-write.md) | Report the previous size until that call's reply is applied |
+| [Two seeds](bugs/untraced-seeds.md) with wrong reads | Trace them |
 | A [cached write](bugs/page-fault-fails-beside-extending-write.md) at the end stalls beside a first read and a remote truncation; a read shows a cached append at a wrong offset | Fetch the extents after each extending commit, at one query per commit. Direct I/O for `O_RDWR` loses data |
 | Two mounts mix the bytes of one mapped page | Let the other mount win the bytes that its extents show. Analysed, not built |
 | A [blocked READ](bugs/blocked-read-mixed-two-versions.md) mixes two versions | Return the whole earlier page if the mount has no own changes, and drop it afterwards |

@@ -12,6 +12,9 @@ could overtake the revocation of an earlier commit, and the mount combined it wi
 revoked so far. The cursor of its next `PollRevocations` proves that, as do an acknowledgement and the end of its term. An
 acknowledgement alone can wait for the kernel's pages, and so for such a reply. No message has changed.
 
+A test of that fix still lost 4 of 144 updates in an owned tree, whose create was logged and so had no reply. The grant of a write lease now waits
+too, and is taken back after 250 ms.
+
 **Failed attempts.** Both let lookups, listings and reads of inodes wait too, which made the first two known-issue tests below pass.
 
 1. A mount delays a revocation by up to 100 ms to get the directory lock, which a waiting lookup holds. A call in

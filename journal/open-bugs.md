@@ -6,9 +6,10 @@ The [README](../README.md#known-issues) lists the open bugs with their tests. Th
 
 | Bug | Next attempt |
 |---|---|
-| An [extending `ftruncate`](bugs/extending-write-zeroed-remote-append.md) saves zeros over another mount's append | Keep the loaded bytes, and restore them if a SETATTR precedes the helper |
+| An [extending `ftruncate`](bugs/extending-write-zeroed-remote-append.md), a `ZERO_RANGE` or an overwrite saves zeros over another mount's append | Keep the loaded bytes, and restore them if a SETATTR precedes the helper |
 | [`fstat` shows the size of a running write](bugs/fstat-shows-the-size-of-a-running-write.md) | Report the previous size until that call's reply is applied |
 | [Two seeds](bugs/untraced-seeds.md) with wrong reads | Trace them |
+| A [lock wait](bugs/lock-wait-fails-during-repeated-failovers.md) fails during repeated failovers | Restart its deadline whenever the shard has answered |
 | A [cached write](bugs/page-fault-fails-beside-extending-write.md) at the end stalls beside a first read and a remote truncation; a read shows a cached append at a wrong offset | Fetch the extents after each extending commit, at one query per commit. Direct I/O for `O_RDWR` loses data |
 | Two mounts mix the bytes of one mapped page | Let the other mount win the bytes that its extents show. Analysed, not built |
 | A [blocked READ](bugs/blocked-read-mixed-two-versions.md) mixes two versions | Return the whole earlier page if the mount has no own changes, and drop it afterwards |
@@ -83,5 +84,5 @@ history without those commits. The kernel sends no request before it zeroes a pa
 | A restricted mount [loses a store](bugs/restricted-mount-lost-a-store.md) to a file that has just entered its subtree | Known only by reading |
 | The founders of a [new shard](bugs/shards-were-added-on-dead-nodes.md) are lost before its first election; `detect_rollback` counts empty replicas; a repeated `accept-rollback` reuses a timeline that no witness has seen | Known only by reading |
 | A slot that returns to its previous holder keeps deleted fragments until the scrub; each failover restarts `garbage_retention` | Known only by reading |
-| The zeros of an [extending write](bugs/extending-write-zeroed-remote-append.md) are saved if it fails before its WRITE or ends within the append, or if a write-back overtakes it | Known only by reading |
+| The zeros of an [extending write](bugs/extending-write-zeroed-remote-append.md) are saved if it fails before its WRITE, or if a write-back overtakes it | Known only by reading |
 | A `stat` [lowers the size without the lease](bugs/store-through-append-descriptor-was-lost.md) after 250 ms, or during `SEEK_END` or a direct write | Known only by reading |

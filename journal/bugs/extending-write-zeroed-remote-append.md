@@ -23,7 +23,10 @@ The script then saved no zeros in 44 rounds.
 **What remains.** An extending `ftruncate` still saves the zeros (`known_issue_sometimes_extending_truncation_…`). The fix that caused this stays,
 because its bug lost stores without any race. For a write, the kernel still zeroes the page, and sends no request before that. So during such a call, a mapping can show zeros for the
 other mount's append, and a store to it can be lost. A load of concurrent stores lost some in 1 of 40 rounds. By reading, the zeros can still be
-saved if the call fails before its WRITE, ends within the append or is a `ZERO_RANGE`, or if a write-back overtakes the WRITE.
+saved if the call fails before its WRITE, or if a write-back overtakes the WRITE.
+
+A test of the final fix saved the zeros with a `pwrite` inside the append in 129 of 130 rounds, and with an extending `ZERO_RANGE` in 52 of 67.
+The undone options had prevented both. Neither case has a test.
 
 **Cost.** The first READ of a mappable file after its size has risen other than by a local write starts a helper, and waits 10 ms if the lock is busy.
 An extending `fallocate` of a file that is open for reading sends two notifications, and drops the last page.

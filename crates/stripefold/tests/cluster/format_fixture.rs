@@ -318,7 +318,16 @@ fn format_version_2_is_readable_after_a_crash() {
 
 #[test]
 fn format_version_3_is_readable_after_a_crash_and_from_its_backup() {
-    let restored = RestoredCluster::extract_archive("format-v3-crashed");
+    check_archive_and_its_backup("format-v3-crashed");
+}
+
+#[test]
+fn format_version_4_is_readable_after_a_crash_and_from_its_backup() {
+    check_archive_and_its_backup("format-v4-crashed");
+}
+
+fn check_archive_and_its_backup(name: &str) {
+    let restored = RestoredCluster::extract_archive(name);
     restored.start_and_check();
     let cluster = &restored.cluster;
     check_workspaces(cluster);

@@ -139,6 +139,11 @@ impl ClusterMap {
         self.policy.active_version >= Some(version)
     }
 
+    /// Whether every node understands `_feature`. Mounts of the previous release may still connect.
+    pub fn supports(&self, _feature: crate::Feature) -> bool {
+        self.policy.active_version >= Some(crate::Feature::VERSION)
+    }
+
     pub fn get_placement_group(&self, id: PlacementGroupId) -> Option<&Arc<PlacementGroup>> {
         self.placement_groups.get(id.0 as usize)
     }

@@ -4,6 +4,19 @@ use std::fmt;
 
 use serde::{Deserialize, Serialize};
 
+/// Requests or records that the previous release lacks. A program uses one only once
+/// [`crate::ClusterMap::supports`] it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Feature {
+    /// The markers that make the previous release refuse data directories and backups.
+    FormatMarkers,
+}
+
+impl Feature {
+    /// The protocol version that has added every feature.
+    pub const VERSION: u16 = 5;
+}
+
 /// An inclusive range. The default is this program's.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ProtocolVersions {
@@ -13,7 +26,7 @@ pub struct ProtocolVersions {
 
 impl Default for ProtocolVersions {
     fn default() -> Self {
-        Self { oldest: 2, newest: 4 }
+        Self { oldest: 2, newest: Feature::VERSION }
     }
 }
 

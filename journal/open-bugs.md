@@ -1,6 +1,6 @@
 # Open bugs, and what is left to try
 
-The [README](../README.md#known-issues) lists the open bugs with their tests. This page has the state of the attempts.
+The [manual](../docs/known-issues.md) lists the open bugs with their tests. This page has the state of the attempts.
 
 ## With a fix left to try
 

@@ -19,7 +19,7 @@ use stripefold_rpc::{ClusterClient, NamespaceGuard};
 use crate::node::Shards;
 use crate::requests::{NamedInode, ReadCommittedInode};
 use crate::scope_routes::read_named_inode;
-use crate::state::MAX_DIRECTORY_DEPTH;
+use stripefold_shard::MAX_DIRECTORY_DEPTH;
 
 const MAX_DIRECTORY_COUNT: usize = 65_536;
 const SHARD_TIMEOUT: Tunable = Tunable::from_secs(2);

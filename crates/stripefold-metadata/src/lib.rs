@@ -1,6 +1,6 @@
 //! Metadata node: namespace, extent maps, sessions, leases and locks.
 //!
-//! `state` is the deterministic state machine that every replica of a shard runs. `leader` is the
+//! `stripefold-shard` is the deterministic state machine that every replica of a shard runs. `leader` is the
 //! part that needs clocks and the network, and runs only on the shard's leader.
 
 mod client_routes;
@@ -16,9 +16,8 @@ mod routes;
 mod scope_routes;
 mod shard_metrics;
 mod space;
-mod state;
 mod stripe_states;
 
 pub use node::{MetadataNode, start_metadata_node};
 pub use requests::PushUsage;
-pub use state::UsageBatch;
+pub use stripefold_shard::UsageBatch;

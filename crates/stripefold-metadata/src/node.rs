@@ -22,7 +22,7 @@ use crate::routes::add_routes;
 use crate::scope_routes::add_scope_routes;
 use crate::shard_metrics::{ShardMetrics, ShardSample};
 use crate::space::DiskSpaces;
-use crate::state::ShardState;
+use stripefold_shard::ShardState;
 
 const MONITOR_INTERVAL: Tunable = Tunable::from_secs(1);
 const CLOCK_RETRY_DELAY: Duration = Duration::from_millis(50);

@@ -3,26 +3,10 @@
 use serde::{Deserialize, Serialize};
 use stripefold_protocol::metadata::{Renewal, SessionHandle};
 use stripefold_protocol::storage::DeleteStripes;
-use stripefold_protocol::{
-    CacheId, InodeId, NodeId, Result, Role, ShardId, Timestamp, define_request,
-};
+use stripefold_protocol::{InodeId, NodeId, Role, ShardId, Timestamp, define_request};
 use stripefold_raft::HostSpace;
 
-use crate::state::{PartitionSummary, Step, StepId, StepOutput};
-
-/// Executes one step of another shard's transaction, exactly once. The inner result is the step's
-/// recorded outcome. After an outer error the coordinator sends the request again.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct ExecuteStep {
-    pub shard: ShardId,
-    pub id: StepId,
-    /// The coordinator has finished every transaction with a smaller number.
-    pub finished_below: u64,
-    pub cache: CacheId,
-    pub observed_time: Timestamp,
-    pub step: Step,
-}
-define_request!(150, ExecuteStep => Result<StepOutput>, Role::NODE);
+use stripefold_shard::PartitionSummary;
 
 /// Reports partitions of split directories to their home shard. Idempotent.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -52,7 +36,7 @@ pub type NamedInode = (stripefold_protocol::Inode, Vec<(InodeId, i64)>);
 pub struct PushUsage {
     pub shard: ShardId,
     pub sender: ShardId,
-    pub batch: crate::state::UsageBatch,
+    pub batch: stripefold_shard::UsageBatch,
 }
 define_request!(564, PushUsage => (), Role::NODE);
 
@@ -67,7 +51,7 @@ define_request!(1043, GetUsageIdleTime => std::time::Duration, Role::NODE);
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct ChargeHolds {
     pub shard: ShardId,
-    pub charge: crate::state::ImageCharge,
+    pub charge: stripefold_shard::ImageCharge,
 }
 define_request!(1044, ChargeHolds => bool, Role::NODE);
 

@@ -22,14 +22,14 @@ use crate::leader::unstored_entries::fall_back_to_image;
 use crate::leader::{Leader, send_deletion};
 use crate::node::Shards;
 use crate::requests::{
-    ChargeHolds, CountSnapshotExtents, ExecuteStep, GetMetadataSpace, GetUsageIdleTime,
-    PushSummaries, PushUsage, RelayDeletion, RenewNodeSession,
+    ChargeHolds, CountSnapshotExtents, GetMetadataSpace, GetUsageIdleTime, PushSummaries,
+    PushUsage, RelayDeletion, RenewNodeSession,
 };
 use crate::scope_routes::grant_permitted_leases;
-use crate::state::{
-    Command, Exposure, LockChange, Prefetch, Reader, Reply, collect_reads, list_page,
-};
 use crate::stripe_states::{read_image_states, read_stripe_states};
+use stripefold_shard::{
+    Command, ExecuteStep, Exposure, LockChange, Prefetch, Reader, Reply, collect_reads, list_page,
+};
 
 /// The methods for clients that reveal no name, and that a repair or its operator needs.
 const METHODS_BEFORE_REPAIR: [u16; 3] =

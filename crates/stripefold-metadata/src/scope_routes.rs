@@ -12,7 +12,7 @@ use stripefold_rpc::{Authorizer, Router};
 use crate::leader::Leader;
 use crate::node::Shards;
 use crate::requests::{InvalidateScopes, NamedInode, ReadCommittedInode};
-use crate::state::Command;
+use stripefold_shard::Command;
 
 const MAX_CONCURRENT_CHECK_COUNT: usize = 16;
 /// Bounds the memory of the ranges that are being decoded.

@@ -25,7 +25,7 @@ use tokio::sync::Notify;
 
 use crate::node::Shards;
 use crate::requests::{GetMetadataSpace, MetadataSpace};
-use crate::state::needs_space;
+use stripefold_shard::needs_space;
 
 const ROUND_INTERVAL: Tunable = Tunable::from_secs(1);
 /// The pause before a round that a waiting change has requested, per metadata node.

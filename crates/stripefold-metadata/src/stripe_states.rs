@@ -14,7 +14,7 @@ use stripefold_raft::Group;
 use stripefold_rpc::ClusterClient;
 
 use crate::node::Shards;
-use crate::state::{ImageResource, Reader, RecordStore, ShardState};
+use stripefold_shard::{ImageResource, Reader, RecordStore, ShardState};
 
 const FOLLOWER_TIMEOUT: Tunable = Tunable::from_secs(4);
 

@@ -12,7 +12,7 @@ use stripefold_protocol::{Error, InodeId, Result, Timestamp};
 use tokio::sync::OnceCell;
 
 use super::Leader;
-use crate::state::{Command, Prefetch, Reader, collect_reads};
+use stripefold_shard::{Command, Prefetch, Reader, collect_reads};
 
 const GROUP_DELAY: Tunable = Tunable::from_millis(500);
 const MAX_GROUP_LENGTH: usize = 65_536;

@@ -11,7 +11,7 @@ use stripefold_protocol::timing::Tunable;
 use stripefold_protocol::{CacheId, Result};
 
 use super::Leader;
-use crate::state::{Capture, Captures, Reader};
+use stripefold_shard::{Capture, Captures, Reader};
 
 const IDLE_DELAY: Tunable = Tunable::from_secs(5);
 /// A client sends no request to this shard while it reads a round from the others.

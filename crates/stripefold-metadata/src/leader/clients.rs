@@ -15,7 +15,7 @@ use stripefold_protocol::timing::Tunable;
 use stripefold_protocol::{ClientId, Error, InodeId, Name, Result, SessionId};
 
 use super::Leader;
-use crate::state::{Command, find_covering_directory};
+use stripefold_shard::{Command, find_covering_directory};
 
 const MAX_CONCURRENT_SAMPLE_COUNT: usize = 8;
 const MAX_SAMPLED_DIRECTORY_COUNT: usize = 65_536;

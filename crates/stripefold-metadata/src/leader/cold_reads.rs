@@ -9,7 +9,7 @@ use stripefold_raft::CacheMisses;
 use tokio::sync::Semaphore;
 
 use super::Leader;
-use crate::state::{Prefetch, Reader, RecordStore};
+use stripefold_shard::{Prefetch, Reader, RecordStore};
 
 /// Per node. More would only lengthen the disk's queue, in which applied entries wait too.
 pub const MAX_COLD_READ_COUNT: usize = 32;

@@ -9,7 +9,7 @@ use stripefold_protocol::metadata::LeaseKey;
 use stripefold_protocol::timing::Tunable;
 use stripefold_protocol::{CacheId, InodeId};
 
-use crate::state::Contention;
+use stripefold_shard::Contention;
 
 /// After a change, other caches get no lease for this long. The period doubles with each revocation
 /// of the key, up to `MAX_DOUBLING_COUNT` times, until the key has been idle for `RETENTION`.

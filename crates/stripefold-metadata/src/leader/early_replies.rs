@@ -13,7 +13,7 @@ use stripefold_protocol::{CacheId, Result, SessionId, Timestamp, encode};
 use stripefold_raft::{Preview, TicketRequest};
 
 use super::Leader;
-use crate::state::{Command, Outcome, Output, Progress, Reply, ShardState};
+use stripefold_shard::{Command, Outcome, Output, Progress, Reply, ShardState};
 
 /// A shard with more is limited by throughput, so its clients should stop asking.
 const MAX_PENDING_COUNT: usize = 16;

@@ -7,7 +7,7 @@ use stripefold_protocol::timing::Tunable;
 use stripefold_protocol::{CacheId, Errno, Error, Inode, InodeId, Result};
 
 use super::{Leader, RETRY_DELAY};
-use crate::state::{Command, Contention, Reader, find_covering_directory};
+use stripefold_shard::{Command, Contention, Reader, find_covering_directory};
 
 /// How long the grant of a write lease waits for the readers that it has revoked.
 const READER_TIMEOUT: Tunable = Tunable::from_millis(250);

@@ -11,7 +11,7 @@ use stripefold_protocol::timing::{FILE_LEASE_TERM, Tunable, add_drift_margin};
 use stripefold_protocol::{CacheId, FileKind, Inode, InodeId, Result};
 
 use super::Leader;
-use crate::state::Reader;
+use stripefold_shard::Reader;
 
 /// After a lease has delayed a reply, the files of its directory get none for this long.
 const REFUSAL_PERIOD: Tunable = Tunable::from_secs(5);

@@ -19,8 +19,8 @@ use stripefold_rpc::ClusterClient;
 use super::Leader;
 use super::index_clock::IndexClock;
 use crate::requests::RelayDeletion;
-use crate::state::{Command, GarbageItem, GarbageQueue, Prefetch};
 use crate::stripe_states::{ReadImageStates, confirm_unused};
+use stripefold_shard::{Command, GarbageItem, GarbageQueue, Prefetch};
 
 const IDLE_INTERVAL: Tunable = Tunable::from_millis(250);
 /// Each request makes a mount of release 0.2.0 pin all its open files.

@@ -17,7 +17,7 @@ use tokio::sync::Notify;
 
 use super::Leader;
 use super::lock_recalls::LockRecalls;
-use crate::state::{Command, LockChange, LockConflict, Reply, ShardState};
+use stripefold_shard::{Command, LockChange, LockConflict, Reply, ShardState};
 
 /// How soon a queue notices timeouts, and sessions that have lapsed or ended.
 const CHECK_INTERVAL: Tunable = Tunable::from_millis(100);

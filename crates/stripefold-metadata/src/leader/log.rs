@@ -6,7 +6,7 @@ use stripefold_protocol::metadata::{ApplyLog, Effects, LeaseKey, LogReply, Repla
 use stripefold_protocol::{Error, Result};
 
 use super::Leader;
-use crate::state::{Command, Reply};
+use stripefold_shard::{Command, Reply};
 
 impl Leader {
     pub async fn replay_log(self: &Arc<Self>, owner: u64, request: ReplayLog) -> Result<Effects> {

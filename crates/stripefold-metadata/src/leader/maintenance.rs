@@ -14,7 +14,7 @@ use stripefold_protocol::{Result, ShardId};
 use super::Leader;
 use super::index_clock::IndexClock;
 use crate::requests::PushSummaries;
-use crate::state::{Command, Configuration};
+use stripefold_shard::{Command, Configuration};
 
 const MAINTENANCE_INTERVAL: Tunable = Tunable::from_millis(200);
 /// A tick that is this late means that the process was paused.

@@ -13,7 +13,7 @@ use stripefold_protocol::{Errno, Error, InodeId, Result};
 use stripefold_stripes::ImageLocation;
 
 use super::Leader;
-use crate::state::{Command, DirectoryRecords, LazyItem, LazyRun, Prefetch, Reader};
+use stripefold_shard::{Command, DirectoryRecords, LazyItem, LazyRun, Prefetch, Reader};
 
 /// The records and extents of one entry. Limits the time for which it occupies the state machine.
 const MAX_BATCH_WEIGHT: usize = 2048;

@@ -74,10 +74,10 @@ use self::transactions::Drivers;
 use crate::clock::NodeClock;
 use crate::node::Shards;
 use crate::space::DiskSpaces;
-use crate::state::{
+use crate::stripe_states::confirm_stripe_states;
+use stripefold_shard::{
     Command, LazyItem, Output, Reader, RecordStore, Reply, ShardState, TimedCommand,
 };
-use crate::stripe_states::confirm_stripe_states;
 
 /// How long a read waits for a locked entry before the client has to ask again.
 const LOCKED_ENTRY_TIMEOUT: Tunable = Tunable::from_secs(1);

@@ -10,7 +10,7 @@ use super::Leader;
 use super::garbage::Cursor;
 use super::index_clock::IndexClock;
 use super::packing::{MAX_PACK_EXTENT_COUNT, PACKING_INTERVAL, PackContent, Packer};
-use crate::state::{FileRanges, GarbageItem, GarbageQueue, Reader};
+use stripefold_shard::{FileRanges, GarbageItem, GarbageQueue, Reader};
 
 /// Lets the deletion of a tree reach the other files of a pack first.
 const MIN_SPARSE_AGE: Tunable = Tunable::from_secs(2);

@@ -12,7 +12,9 @@ use stripefold_protocol::{Extent, ExtentData, Result, SessionId, StripeId};
 use stripefold_stripes::PackStore;
 
 use super::Leader;
-use crate::state::{Command, FileRanges, Output, PackCommit, PackSource, Reader, collect_reads};
+use stripefold_shard::{
+    Command, FileRanges, Output, PackCommit, PackSource, Reader, collect_reads,
+};
 
 /// Half the interval of checkpoints, so that most staged bytes never reach the store.
 pub(super) const PACKING_INTERVAL: Tunable = Tunable::from_millis(500);

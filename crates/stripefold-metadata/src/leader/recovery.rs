@@ -12,8 +12,8 @@ use tokio::sync::OwnedMutexGuard;
 use super::Leader;
 use crate::recovery::requests::{HashKeys, RecoveryDetails};
 use crate::recovery::routes::{hash_page, read_page};
-use crate::state::{BackupStatus, Command, KEY_RANGE, KeyPage};
 use crate::stripe_states::count_votes;
+use stripefold_shard::{BackupStatus, Command, KEY_RANGE, KeyPage};
 
 impl Leader {
     /// Fails between a rollback or restore and the repair. A file can then have more names than

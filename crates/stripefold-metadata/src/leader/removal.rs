@@ -9,7 +9,7 @@ use stripefold_protocol::timing::Tunable;
 use stripefold_protocol::{CacheId, Errno, Error, InodeId, Result, ShardId, UserCredentials};
 
 use super::Leader;
-use crate::state::{
+use stripefold_shard::{
     Command, MAX_FENCE_COUNT, Reader, RemovalCheck, WalkItem, WalkPage, collect_reads,
 };
 

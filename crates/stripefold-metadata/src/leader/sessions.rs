@@ -22,7 +22,7 @@ use tokio::sync::futures::OwnedNotified;
 
 use super::Leader;
 use super::maintenance::StallDetector;
-use crate::state::{Command, Exposure, Reply, ShardState};
+use stripefold_shard::{Command, Exposure, Reply, ShardState};
 
 /// How long a read waits for revocations. The wait for a dead holder can exceed its deadline, so that
 /// is a request of its own.

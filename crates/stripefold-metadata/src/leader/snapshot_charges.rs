@@ -13,7 +13,7 @@ use stripefold_protocol::{Errno, Error, InodeId, Name, Result, ShardId, UserCred
 use super::Leader;
 use super::capture_context::NodeContext;
 use crate::requests::{ChargeHolds, CountSnapshotExtents};
-use crate::state::{Command, ImageCharge};
+use stripefold_shard::{Command, ImageCharge};
 
 const CHECK_INTERVAL: Tunable = Tunable::from_millis(250);
 /// An unavailable shard delays the next snapshot's charge by this time.

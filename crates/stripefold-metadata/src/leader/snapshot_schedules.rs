@@ -11,7 +11,7 @@ use stripefold_protocol::timing::Tunable;
 
 use super::Leader;
 use super::capture_context::NodeContext;
-use crate::state::list_page;
+use stripefold_shard::list_page;
 
 const CHECK_INTERVAL: Tunable = Tunable::from_millis(500);
 const MAX_RETRY_DELAY: Tunable = Tunable::from_secs(60);

@@ -11,7 +11,7 @@ use stripefold_protocol::{Errno, Error, InodeId, Result, get_entry_shard};
 
 use super::Leader;
 use super::capture_context::NodeContext;
-use crate::state::Command;
+use stripefold_shard::Command;
 
 const CHECKS_PER_TIMEOUT: u32 = 20;
 const CONCURRENT_REMOVAL_COUNT: usize = 8;

@@ -14,8 +14,8 @@ use stripefold_protocol::{CacheId, Error, InodeId, Result, SessionId, ShardId};
 use super::scope_reads::list_moved_directories;
 use super::split_conflicts::find_routing_name;
 use super::{Leader, SHARD_CALL_TIMEOUT};
-use crate::requests::ExecuteStep;
-use crate::state::{
+use stripefold_shard::ExecuteStep;
+use stripefold_shard::{
     Command, Outcome, Progress, Reply, Step, StepId, StepOutput, StepValue, Transaction,
     is_outcome_decided, merge_effects,
 };

@@ -11,7 +11,7 @@ use stripefold_protocol::{Error, Inode, InodeId, Peer, Result};
 
 use super::Leader;
 use super::materialization::count_bytes;
-use crate::state::{DirectoryRecords, LazyItem, Prefetch, Reader};
+use stripefold_shard::{DirectoryRecords, LazyItem, Prefetch, Reader};
 
 /// What the materialization of an entry would store.
 pub struct UnstoredEntry {

@@ -14,7 +14,7 @@ use stripefold_protocol::{Error, Result, ShardId};
 
 use super::{Leader, SHARD_CALL_TIMEOUT};
 use crate::requests::{GetUsageIdleTime, PushUsage};
-use crate::state::{Command, Prefetch, Reader};
+use stripefold_shard::{Command, Prefetch, Reader};
 
 /// Received changes are forwarded sooner: after this time per log entry of the previous round.
 const DELAY_PER_ENTRY: Tunable = Tunable::from_millis(20);

@@ -11,7 +11,7 @@ use stripefold_rpc::ClusterClient;
 use super::backup_file::{BackupFile, Manifest};
 use super::requests::{CaptureShard, ReadCapturedKeys, RecoveryChange, RecoveryState, ResumeShard};
 use super::{fetch_details, list_shards, update_shards};
-use crate::state::{BackupChange, BackupStatus, BackupSummary, KEY_RANGE};
+use stripefold_shard::{BackupChange, BackupStatus, BackupSummary, KEY_RANGE};
 
 const MAX_CAPTURE_COUNT: usize = 10;
 const CAPTURE_TIMEOUT: Duration = Duration::from_secs(1);

@@ -12,7 +12,7 @@ use stripefold_protocol::{
 };
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
-use crate::state::KeyPage;
+use stripefold_shard::KeyPage;
 
 const MAGIC_2: &[u8; 20] = b"stripefold-backup-2\n";
 /// By the active protocol version, whose records an older program would ignore.

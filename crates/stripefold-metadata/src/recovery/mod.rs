@@ -29,7 +29,7 @@ use self::requests::{
 };
 pub use self::restore::{RestoreResult, restore_backup};
 pub use self::rollback::accept_rollback;
-pub use crate::state::{BackupStatus, BackupSummary};
+pub use stripefold_shard::{BackupStatus, BackupSummary};
 
 /// A shard that does not answer within this time counts as leaderless.
 const LEADER_TIMEOUT: Duration = Duration::from_secs(3);

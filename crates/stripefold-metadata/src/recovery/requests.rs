@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 use stripefold_protocol::metadata::Versioned;
 use stripefold_protocol::{NodeId, Role, ShardId, Timestamp, define_request};
 
-use crate::state::{BackupChange, BackupSummary, KeyPage, Rewrite, RewriteChange};
+use stripefold_shard::{BackupChange, BackupSummary, KeyPage, Rewrite, RewriteChange};
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum RecoveryChange {

@@ -19,7 +19,7 @@ use super::rewriter::Rewriter;
 use super::{
     LEADER_TIMEOUT, call_leader, list_shards, release_backup, run_for_shards, update_shards,
 };
-use crate::state::{
+use stripefold_shard::{
     BackupRecords, BackupStatus, RewriteChange, is_replaced_by_restore, list_referenced_stripes,
 };
 

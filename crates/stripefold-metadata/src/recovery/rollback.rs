@@ -6,7 +6,7 @@ use stripefold_rpc::ClusterClient;
 
 use super::requests::RecoveryChange;
 use super::{list_shards, update_shards};
-use crate::state::RewriteChange;
+use stripefold_shard::RewriteChange;
 
 /// Gives every group a leader, and describes each change. It can be repeated after a failure.
 pub async fn accept_rollback(

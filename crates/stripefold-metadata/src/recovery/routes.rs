@@ -19,8 +19,8 @@ use super::requests::*;
 use crate::leader::Leader;
 use crate::node::Shards;
 use crate::routes::{Routes, check_length};
-use crate::state::{BackupChange, Command, KEY_RANGE, KeyPage, Reader, collect_reads};
 use crate::stripe_states::read_states;
+use stripefold_shard::{BackupChange, Command, KEY_RANGE, KeyPage, Reader, collect_reads};
 
 const MAX_PAUSE: Duration = Duration::from_secs(1);
 /// A capture keeps the store from deleting files, so one that is not read for this long is dropped.

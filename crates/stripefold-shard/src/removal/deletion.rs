@@ -6,9 +6,9 @@ use std::ops::Bound;
 use stripefold_protocol::{FileKind, InodeId, Result};
 
 use super::Fence;
-use crate::state::keys::{Prefix, build_key};
-use crate::state::workflows::Workflow;
-use crate::state::{Applier, ShardState, separate_fatal_error};
+use crate::keys::{Prefix, build_key};
+use crate::workflows::Workflow;
+use crate::{Applier, ShardState, separate_fatal_error};
 
 /// Small, because client requests wait while one log entry is executed.
 const ENTRY_NAME_COUNT: usize = 128;
@@ -54,7 +54,7 @@ impl ShardState {
 
 impl Applier<'_> {
     /// Keeps its progress when it fails with `LazyDirectory`: hard links have to be counted first.
-    pub(in crate::state) fn delete_detached_names(&mut self, end: Bound<InodeId>) -> Result<()> {
+    pub(crate) fn delete_detached_names(&mut self, end: Bound<InodeId>) -> Result<()> {
         let (mut remaining_count, mut linked_files) = (ENTRY_NAME_COUNT, Vec::new());
         let mut result = Ok(());
         while remaining_count > 0 && result.is_ok() {
@@ -78,7 +78,7 @@ impl Applier<'_> {
     }
 
     /// Call it when `directory` gets entries, which can precede those that are deleted already.
-    pub(in crate::state) fn restart_deletion(&mut self, directory: InodeId) {
+    pub(crate) fn restart_deletion(&mut self, directory: InodeId) {
         if let Some(
             fence @ (Fence::Detached { next_hash: 1.. }
             | Fence::DetachedInTree { next_hash: 1.., .. }),

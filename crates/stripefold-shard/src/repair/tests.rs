@@ -4,9 +4,9 @@ use stripefold_protocol::{
 };
 
 use super::*;
-use crate::state::Header;
-use crate::state::directories::EntryRecord;
-use crate::state::keys::{build_entry_key, build_inode_key};
+use crate::Header;
+use crate::directories::EntryRecord;
+use crate::keys::{build_entry_key, build_inode_key};
 
 /// Two shards with inodes and entries, but without partitions and stripe counts.
 struct Fixture {

@@ -12,7 +12,7 @@ use stripefold_protocol::metadata::{
 use stripefold_protocol::{CacheId, Error, InodeId, Result, SessionId, SessionTimeouts, Timestamp};
 
 use super::{ExtentRange, GarbageItem, LockChange, PartitionSummary, StepOutput, StepValue};
-use crate::requests::ExecuteStep;
+use crate::ExecuteStep;
 
 /// A command with the leader's time. The shard's clock follows these times but never goes back.
 #[derive(Debug, Deserialize)]

@@ -8,11 +8,9 @@ use stripefold_scratch::ScratchMap;
 
 use super::Repair;
 use super::names::{Location, NameRow, Names, is_removed};
-use crate::state::directories::{EntryRecord, Partition};
-use crate::state::inodes::InodeRecord;
-use crate::state::keys::{
-    Prefix, build_entry_key, build_inode_key, build_partition_key, parse_key,
-};
+use crate::directories::{EntryRecord, Partition};
+use crate::inodes::InodeRecord;
+use crate::keys::{Prefix, build_entry_key, build_inode_key, build_partition_key, parse_key};
 
 /// The records of one name, in ascending order of their shards.
 type EntryRecords = [(ShardId, EntryRecord)];

@@ -23,11 +23,11 @@ pub use self::copies::ShardCopy;
 use self::copies::{KeyVersions, ShardCopies};
 use self::findings::Subject;
 use self::names::Location;
-use crate::state::KEY_RANGE;
-use crate::state::images::build_encoded_key;
-use crate::state::inodes::InodeRecord;
-use crate::state::keys::Prefix;
-use crate::state::usage::Account;
+use crate::KEY_RANGE;
+use crate::images::build_encoded_key;
+use crate::inodes::InodeRecord;
+use crate::keys::Prefix;
+use crate::usage::Account;
 
 /// What belongs to sessions, to unfinished operations and to usage totals, which are counted again.
 const DISCARDED_PREFIXES: &[Prefix] = &[

@@ -11,14 +11,14 @@ use stripefold_protocol::{
 use stripefold_scratch::ScratchMap;
 
 use super::Repair;
-use crate::state::attachments::Attachment;
-use crate::state::extents::VersionedExtent;
-use crate::state::images::{ImageState, build_encoded_key};
-use crate::state::inodes::InodeRecord;
-use crate::state::keys::{Prefix, build_stripe_key, parse_key};
-use crate::state::shared_extents::parse_copy_key;
-use crate::state::stripes::{decode_stripe_count, encode_count};
-use crate::state::{GarbageQueue, ImageResource};
+use crate::attachments::Attachment;
+use crate::extents::VersionedExtent;
+use crate::images::{ImageState, build_encoded_key};
+use crate::inodes::InodeRecord;
+use crate::keys::{Prefix, build_stripe_key, parse_key};
+use crate::shared_extents::parse_copy_key;
+use crate::stripes::{decode_stripe_count, encode_count};
+use crate::{GarbageQueue, ImageResource};
 
 /// A record that names a stripe. Holds are collected first, and garbage last.
 #[derive(Serialize, Deserialize)]

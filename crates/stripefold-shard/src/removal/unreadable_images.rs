@@ -4,10 +4,10 @@
 use stripefold_protocol::image::PinId;
 use stripefold_protocol::{InodeId, Result, encode};
 
-use crate::state::images::build_encoded_key;
-use crate::state::keys::{Prefix, build_key, build_prefix_end, parse_key};
-use crate::state::materialization::{ImageSource, PendingLinks};
-use crate::state::{Applier, Reader};
+use crate::images::build_encoded_key;
+use crate::keys::{Prefix, build_key, build_prefix_end, parse_key};
+use crate::materialization::{ImageSource, PendingLinks};
+use crate::{Applier, Reader};
 
 const ENTRY_LINK_COUNT: u32 = 1024;
 
@@ -40,7 +40,7 @@ impl Reader<'_> {
 
 impl Applier<'_> {
     /// Repeat it until [`Reader::has_dropped_lazy_links`].
-    pub(in crate::state) fn drop_lazy_links(&mut self, attachment: PinId) -> Result<()> {
+    pub(crate) fn drop_lazy_links(&mut self, attachment: PinId) -> Result<()> {
         let (prefix, mut rows) = (build_encoded_key(Prefix::PendingLinks, attachment), Vec::new());
         let (end, mut link_count) = (build_prefix_end(Prefix::PendingLinks), 0);
         self.get_reader().store.scan_records(&prefix, &end, |key, links: PendingLinks| {
@@ -63,7 +63,7 @@ impl Applier<'_> {
         Ok(())
     }
 
-    pub(in crate::state) fn unmark_attachment(&mut self, attachment: PinId) -> Result<()> {
+    pub(crate) fn unmark_attachment(&mut self, attachment: PinId) -> Result<()> {
         if self.get_reader().has_dropped_lazy_links(attachment)? {
             self.store.delete(build_mark_key(attachment));
         }

@@ -4,8 +4,8 @@
 use stripefold_protocol::image::IMAGE_ID_FLAG;
 use stripefold_protocol::{InodeId, Result, encode};
 
-use crate::state::keys::{Prefix, build_key};
-use crate::state::{Applier, Reader};
+use crate::keys::{Prefix, build_key};
+use crate::{Applier, Reader};
 
 fn build_mark_key(directory: InodeId) -> Vec<u8> {
     build_key(Prefix::LinkedDirectories, &[directory.0], &[])
@@ -24,14 +24,14 @@ impl Reader<'_> {
             && self.store.get_record::<u64>(&build_start_key())?.is_none_or(|last| number <= last))
     }
 
-    pub(in crate::state) fn can_have_hard_links(&self, directory: InodeId) -> Result<bool> {
+    pub(crate) fn can_have_hard_links(&self, directory: InodeId) -> Result<bool> {
         Ok(self.store.get_record::<()>(&build_mark_key(directory))?.is_some())
     }
 }
 
 impl Applier<'_> {
     /// Only the first call with version 3 has an effect.
-    pub(in crate::state) fn record_mark_start(&mut self) -> Result<()> {
+    pub(crate) fn record_mark_start(&mut self) -> Result<()> {
         if self.is_version_3_active && self.store.get(&build_start_key())?.is_none() {
             self.store.put_new(build_start_key(), encode(&self.state.header.last_inode_number));
         }
@@ -39,7 +39,7 @@ impl Applier<'_> {
     }
 
     /// Ignores a directory without a partition in this shard.
-    pub(in crate::state) fn mark_hard_links(&mut self, directory: InodeId) -> Result<()> {
+    pub(crate) fn mark_hard_links(&mut self, directory: InodeId) -> Result<()> {
         let reader = self.get_reader();
         if self.is_version_3_active
             && !reader.can_have_hard_links(directory)?
@@ -50,7 +50,7 @@ impl Applier<'_> {
         Ok(())
     }
 
-    pub(in crate::state) fn unmark_hard_links(&mut self, directory: InodeId) -> Result<()> {
+    pub(crate) fn unmark_hard_links(&mut self, directory: InodeId) -> Result<()> {
         if self.get_reader().can_have_hard_links(directory)? {
             self.store.delete(build_mark_key(directory));
         }

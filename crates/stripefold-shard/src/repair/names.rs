@@ -9,7 +9,7 @@ use xxhash_rust::xxh3::xxh3_64;
 
 use super::Repair;
 use super::findings::Subject;
-use crate::state::inodes::InodeRecord;
+use crate::inodes::InodeRecord;
 
 pub type Location = (InodeId, Name);
 /// By inode and by the directory's id before its recreation. It includes the removed entries.

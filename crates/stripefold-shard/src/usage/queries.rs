@@ -8,10 +8,10 @@ use stripefold_protocol::usage::{
 use stripefold_protocol::{FileKind, InodeId, Name, Result};
 
 use super::ChangeKind;
-use crate::state::directories::EntryRecord;
-use crate::state::inodes::InodeRecord;
-use crate::state::keys::{Prefix, build_entry_key, build_key};
-use crate::state::{Reader, collect_reads};
+use crate::directories::EntryRecord;
+use crate::inodes::InodeRecord;
+use crate::keys::{Prefix, build_entry_key, build_key};
+use crate::{Reader, collect_reads};
 
 /// Bounds the time for which a page holds the shard's lock.
 const PAGE_LENGTH: usize = 2048;
@@ -77,7 +77,7 @@ impl Reader<'_> {
     }
 
     /// The directories to which the inode adds its usage, and how many times it does.
-    pub(in crate::state) fn list_name_counts(
+    pub(crate) fn list_name_counts(
         &self,
         record: &InodeRecord,
         max_count: usize,

@@ -4,9 +4,9 @@
 use stripefold_protocol::{Entry, InodeId, Name, Result};
 
 use super::UsageTables;
-use crate::state::Applier;
-use crate::state::directories::EntryRecord;
-use crate::state::keys::{Prefix, build_key, build_prefix_end, parse_key};
+use crate::Applier;
+use crate::directories::EntryRecord;
+use crate::keys::{Prefix, build_key, build_prefix_end, parse_key};
 
 const END_POSITION: [u64; 2] = [u64::MAX; 2];
 const PAGE_LENGTH: usize = 1024;
@@ -33,7 +33,7 @@ impl UsageTables {
 }
 
 impl Applier<'_> {
-    pub(in crate::state) fn advance_backfill(&mut self) -> Result<()> {
+    pub(crate) fn advance_backfill(&mut self) -> Result<()> {
         // Replicas replay different parts of a log of format 1, and have to reach the same state.
         if self.is_format_1 || !self.state.usage.can_advance_backfill() {
             return Ok(());
@@ -60,7 +60,7 @@ impl Applier<'_> {
 
     /// Call it when a split adds `entries` to this shard (`sign` 1) or takes them away (-1). They
     /// travel as counted if `is_counted`, so nothing changes unless a backfill is running.
-    pub(in crate::state) fn count_moved_entries(
+    pub(crate) fn count_moved_entries(
         &mut self,
         directory: InodeId,
         entries: &[(Name, Entry)],

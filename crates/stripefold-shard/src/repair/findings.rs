@@ -5,7 +5,7 @@ use stripefold_protocol::{InodeId, Result};
 
 use super::Repair;
 use super::names::Location;
-use crate::state::MAX_DIRECTORY_DEPTH;
+use crate::MAX_DIRECTORY_DEPTH;
 
 /// Findings are reported in the order of their subjects, and then of their locations.
 #[derive(Serialize, Deserialize)]

@@ -7,9 +7,9 @@ use stripefold_protocol::{InodeId, Result, decode};
 
 use super::UsageTables;
 use super::retention::{HoldCharge, ImageCharge};
-use crate::state::images::{build_encoded_end, build_encoded_key};
-use crate::state::keys::Prefix;
-use crate::state::{Applier, ShardState};
+use crate::images::{build_encoded_end, build_encoded_key};
+use crate::keys::Prefix;
+use crate::{Applier, ShardState};
 
 #[derive(Clone, Serialize, Deserialize)]
 pub struct SnapshotCharge {
@@ -31,7 +31,7 @@ impl UsageTables {
 }
 
 impl Applier<'_> {
-    pub(in crate::state) fn begin_snapshot_charge(
+    pub(crate) fn begin_snapshot_charge(
         &mut self,
         number: u64,
         image: ImageId,
@@ -44,7 +44,7 @@ impl Applier<'_> {
     }
 
     /// Call it after the deletion of a snapshot, or a change of its image's pins.
-    pub(in crate::state) fn update_snapshot_charge(
+    pub(crate) fn update_snapshot_charge(
         &mut self,
         is_affected: impl Fn(u64, ImageId) -> bool,
     ) -> Result<()> {
@@ -85,11 +85,7 @@ impl Applier<'_> {
         self.remove_finished_charge(number)
     }
 
-    pub(in crate::state) fn confirm_snapshot_charge(
-        &mut self,
-        number: u64,
-        index: u64,
-    ) -> Result<()> {
+    pub(crate) fn confirm_snapshot_charge(&mut self, number: u64, index: u64) -> Result<()> {
         let charges = &mut self.state.usage.snapshot_charges;
         if let Some(row) = charges.get(&number).filter(|row| row.charge.index == index).cloned() {
             charges.insert(self.store, number, SnapshotCharge { is_confirmed: true, ..row });

@@ -1,4 +1,6 @@
 //! The state machine of a shard. Its leader executes commands, and all replicas apply their changes.
+//!
+//! It is deterministic, and uses neither a clock nor the network. `stripefold-metadata` drives it.
 
 mod access_times;
 mod attached_trees;
@@ -108,7 +110,7 @@ pub use self::rewrite::{KEY_RANGE, KeyPage, Rewrite, RewriteChange, is_replaced_
 use self::sessions::Session;
 pub use self::snapshots::list_page;
 pub use self::splits::PartitionSummary;
-pub use self::steps::{Step, StepId, StepOutput, StepValue};
+pub use self::steps::{ExecuteStep, Step, StepId, StepOutput, StepValue};
 use self::store::Table;
 pub use self::store::{RecordStore, collect_reads};
 pub use self::transactions::{Transaction, merge_effects};

@@ -8,10 +8,10 @@ use stripefold_protocol::metadata::{AttributeChanges, FileChange, Mutate, Operat
 use stripefold_protocol::{Entry, ExtentData, Name};
 
 use super::*;
-use crate::state::Command;
-use crate::state::keys::{build_inode_key, build_prefix_end};
-use crate::state::namespace_tests::generate_request;
-use crate::state::test_cluster::TestCluster;
+use crate::Command;
+use crate::keys::{build_inode_key, build_prefix_end};
+use crate::namespace_tests::generate_request;
+use crate::test_cluster::TestCluster;
 
 fn generate_commit(cluster: &mut TestCluster, random: &mut ChaCha8Rng, entry: Entry) -> Mutate {
     let data = ExtentData::Inline(Bytes::from(vec![0; random.random_range(1..50)]));

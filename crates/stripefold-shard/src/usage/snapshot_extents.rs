@@ -5,10 +5,10 @@
 
 use stripefold_protocol::{Extent, ExtentData, InodeId, Result, ShardId, StripeId, encode};
 
-use crate::state::images::{build_encoded_end, build_encoded_key};
-use crate::state::inodes::InodeRecord;
-use crate::state::keys::{Prefix, build_inode_key};
-use crate::state::{Applier, Reader};
+use crate::images::{build_encoded_end, build_encoded_key};
+use crate::inodes::InodeRecord;
+use crate::keys::{Prefix, build_inode_key};
+use crate::{Applier, Reader};
 
 /// The inodes and extents that one page reads.
 const PAGE_LENGTH: usize = 1024;
@@ -58,10 +58,7 @@ impl Reader<'_> {
 
 impl Applier<'_> {
     /// Skips the `extents` that are counted already, or whose file is purged.
-    pub(in crate::state) fn count_snapshot_extents(
-        &mut self,
-        extents: Vec<(InodeId, Extent)>,
-    ) -> Result<()> {
+    pub(crate) fn count_snapshot_extents(&mut self, extents: Vec<(InodeId, Extent)>) -> Result<()> {
         for (inode, extent) in extents {
             let (reader, key) = (
                 self.get_reader(),
@@ -77,11 +74,7 @@ impl Applier<'_> {
     }
 
     /// Call it for a file of a snapshot, before the reference count rises.
-    pub(in crate::state) fn add_snapshot_extent(
-        &mut self,
-        inode: InodeId,
-        extent: &Extent,
-    ) -> Result<()> {
+    pub(crate) fn add_snapshot_extent(&mut self, inode: InodeId, extent: &Extent) -> Result<()> {
         match extent.data {
             ExtentData::Stripe { stripe, length, .. }
                 if stripe.id.shard == self.state.id && self.is_version_3_active =>
@@ -95,7 +88,7 @@ impl Applier<'_> {
     }
 
     /// Call it for a file that can be from an image, before the reference counts fall.
-    pub(in crate::state) fn remove_snapshot_extents<'a>(
+    pub(crate) fn remove_snapshot_extents<'a>(
         &mut self,
         inode: InodeId,
         extents: impl IntoIterator<Item = &'a Extent>,

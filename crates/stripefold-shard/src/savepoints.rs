@@ -41,7 +41,7 @@ mod tests {
     use stripefold_raft::{GroupStore, StateMachine};
 
     use super::*;
-    use crate::state::{Configuration, ShardState};
+    use crate::{Configuration, ShardState};
 
     #[test]
     fn failure_after_changes_leaves_the_store_the_tables_and_the_write_set_unchanged() {

@@ -139,7 +139,7 @@ impl Reader<'_> {
 }
 
 impl Applier<'_> {
-    /// The leader runs the checks after this entry, in [`crate::leader::Leader::execute_step`].
+    /// The leader runs the checks after this entry, in `Leader::execute_step`.
     pub(super) fn freeze_trees(&mut self, checks: &[RemovalCheck]) -> Result<()> {
         for directory in checks.iter().filter_map(RemovalCheck::get_directory) {
             self.state.fences.insert(self.store, directory, Fence::Frozen);

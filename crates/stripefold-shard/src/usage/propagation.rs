@@ -8,7 +8,7 @@ use stripefold_protocol::usage::TreeUsage;
 use stripefold_protocol::{InodeId, Result, ShardId};
 
 use super::{ChangeKind, UsageTables};
-use crate::state::Applier;
+use crate::Applier;
 
 /// One log entry applies changes until it has written about this much.
 const MAX_ENTRY_BYTES: usize = 128 << 10;
@@ -98,10 +98,7 @@ impl UsageTables {
 
 impl Applier<'_> {
     /// `confirmed_batches` are the receivers and indexes of batches that have arrived.
-    pub(in crate::state) fn propagate_usage(
-        &mut self,
-        confirmed_batches: Vec<(ShardId, u64)>,
-    ) -> Result<()> {
+    pub(crate) fn propagate_usage(&mut self, confirmed_batches: Vec<(ShardId, u64)>) -> Result<()> {
         for (shard, index) in confirmed_batches {
             if self.state.usage.outbox.get(&shard).is_some_and(|batch| batch.index == index) {
                 self.state.usage.outbox.remove(self.store, shard);
@@ -124,11 +121,7 @@ impl Applier<'_> {
         Ok(())
     }
 
-    pub(in crate::state) fn receive_usage(
-        &mut self,
-        sender: ShardId,
-        batch: UsageBatch,
-    ) -> Result<()> {
+    pub(crate) fn receive_usage(&mut self, sender: ShardId, batch: UsageBatch) -> Result<()> {
         let received_indexes = &mut self.state.usage.received_indexes;
         if received_indexes.get(&sender).is_some_and(|index| *index >= batch.index) {
             return Ok(());
@@ -141,7 +134,7 @@ impl Applier<'_> {
     }
 
     /// Applies the changes of this shard's inodes, and those that follow for their ancestors.
-    pub(in crate::state) fn apply_usage_changes(&mut self) -> Result<()> {
+    pub(crate) fn apply_usage_changes(&mut self) -> Result<()> {
         let (range, mut written_bytes) = (get_key_range(self.state.id), 0);
         while written_bytes < MAX_ENTRY_BYTES
             && let Some((&key, &change)) = self.state.usage.changes.range(range.clone()).next_back()

@@ -9,9 +9,9 @@ use serde::de::DeserializeOwned;
 use stripefold_protocol::{Error, InodeId, Result, ShardId, decode, encode};
 use stripefold_scratch::{Scratch, ScratchMap};
 
-use crate::state::inodes::InodeRecord;
-use crate::state::keys::{Prefix, build_inode_key, build_prefix_end};
-use crate::state::{GarbageQueue, Header};
+use crate::inodes::InodeRecord;
+use crate::keys::{Prefix, build_inode_key, build_prefix_end};
+use crate::{GarbageQueue, Header};
 
 const QUEUE_PREFIXES: &[Prefix] = &[
     Prefix::UnlinkedInodes,

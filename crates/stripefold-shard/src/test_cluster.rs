@@ -5,7 +5,6 @@ use stripefold_protocol::*;
 use stripefold_raft::{GroupStore, MAX_COMMAND_LENGTH, StateMachine};
 
 use super::*;
-use crate::requests::ExecuteStep;
 
 pub const OWNER: u64 = 7;
 /// Each shard's first entry configures it, and its next two open these sessions.

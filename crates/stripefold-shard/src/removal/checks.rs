@@ -8,9 +8,9 @@ use stripefold_protocol::{
 };
 
 use super::MAX_FENCE_DEPTH;
-use crate::state::Reader;
-use crate::state::directories::PartitionStatus;
-use crate::state::keys::{Prefix, build_key};
+use crate::Reader;
+use crate::directories::PartitionStatus;
+use crate::keys::{Prefix, build_key};
 
 const PAGE_LENGTH: usize = 1024;
 

@@ -11,9 +11,9 @@ use stripefold_protocol::usage::TreeUsage;
 use stripefold_protocol::{InodeId, Result, Stripe, encode};
 
 use super::ChangeKind;
-use crate::state::images::{build_encoded_end, build_encoded_key};
-use crate::state::keys::Prefix;
-use crate::state::{Applier, Reader};
+use crate::images::{build_encoded_end, build_encoded_key};
+use crate::keys::Prefix;
+use crate::{Applier, Reader};
 
 /// Limits the time for which one entry occupies the state machine.
 const MAX_CHARGED_HOLD_COUNT: usize = 256;
@@ -116,7 +116,7 @@ impl Applier<'_> {
     }
 
     /// Continues an unfinished charge of the image, or else starts `charge`.
-    pub(in crate::state) fn charge_holds(&mut self, charge: ImageCharge) -> Result<()> {
+    pub(crate) fn charge_holds(&mut self, charge: ImageCharge) -> Result<()> {
         if self.get_reader().is_charge_applied(&charge)? {
             return Ok(());
         }
@@ -148,7 +148,7 @@ impl Applier<'_> {
     }
 
     /// Call it with the keys and stripes of `holds` that are being purged, before their references fall.
-    pub(in crate::state) fn remove_hold_charges(
+    pub(crate) fn remove_hold_charges(
         &mut self,
         image: ImageId,
         holds: &[(Vec<u8>, Stripe)],
@@ -170,7 +170,7 @@ impl Applier<'_> {
     }
 
     /// Call it when the reference count of `stripe` changes.
-    pub(in crate::state) fn observe_reference_count(
+    pub(crate) fn observe_reference_count(
         &mut self,
         stripe: Stripe,
         previous_count: u64,

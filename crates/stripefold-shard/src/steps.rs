@@ -4,12 +4,28 @@ use std::mem::take;
 
 use serde::{Deserialize, Serialize};
 use stripefold_protocol::metadata::{AttributeChanges, Effects, NewInode};
-use stripefold_protocol::{Entry, Errno, Error, InodeId, Name, Result, ShardId, UserCredentials};
+use stripefold_protocol::{
+    CacheId, Entry, Errno, Error, InodeId, Name, Result, Role, ShardId, Timestamp, UserCredentials,
+    define_request,
+};
 
 use super::directories::is_directory;
 use super::images::ImageStep;
 use super::{Applier, Outcome, PartitionSummary, RemovalCheck, separate_fatal_error};
-use crate::requests::ExecuteStep;
+
+/// Executes one step of another shard's transaction, exactly once. The inner result is the step's
+/// recorded outcome. After an outer error the coordinator sends the request again.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ExecuteStep {
+    pub shard: ShardId,
+    pub id: StepId,
+    /// The coordinator has finished every transaction with a smaller number.
+    pub finished_below: u64,
+    pub cache: CacheId,
+    pub observed_time: Timestamp,
+    pub step: Step,
+}
+define_request!(150, ExecuteStep => Result<StepOutput>, Role::NODE);
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct StepId {

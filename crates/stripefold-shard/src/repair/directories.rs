@@ -9,14 +9,14 @@ use stripefold_scratch::ScratchMap;
 use super::Repair;
 use super::findings::Subject;
 use super::names::{Names, is_removed};
-use crate::state::attached_trees::build_change_key;
-use crate::state::attachments::Attachment;
-use crate::state::directories::{EntryRecord, Partition, PartitionStatus, is_directory};
-use crate::state::inodes::InodeRecord;
-use crate::state::keys::{Prefix, build_inode_key, build_key, build_partition_key, parse_key};
-use crate::state::materialization::{PendingLinks, build_source_key};
-use crate::state::usage::Account;
-use crate::state::{GarbageQueue, ImageSource, PartitionSummary};
+use crate::attached_trees::build_change_key;
+use crate::attachments::Attachment;
+use crate::directories::{EntryRecord, Partition, PartitionStatus, is_directory};
+use crate::inodes::InodeRecord;
+use crate::keys::{Prefix, build_inode_key, build_key, build_partition_key, parse_key};
+use crate::materialization::{PendingLinks, build_source_key};
+use crate::usage::Account;
+use crate::{GarbageQueue, ImageSource, PartitionSummary};
 
 impl Repair {
     pub(super) fn repair_namespace(&mut self) -> Result<()> {

@@ -5,10 +5,20 @@ mount set mode 600 and saved a secret. When the first returned, the mode became 
 
 **Cause.** Permissions that had joined the data of a failed commit were sent again alone, without a condition or a time limit.
 
-**Fix.** Each such attempt first reads the inode. If its ctime is after the `chmod` and the permissions would change, the mount is
-fenced, as after a conflict in a replay. The check and the commit are two requests, so a `chmod` between them is still replaced, as
-by any `chmod` that joins uncommitted data.
+**First fix.** Each such attempt read the inode, and fenced the mount if its ctime was after the `chmod`. But a rename, an append or the
+mount's own unlink of another link also raises the ctime. A storage outage then left the whole mount failing until a restart.
 
-**Cost.** Any change of that file by another mount during the outage fences the mount.
+**Fix.** The doubt concerns one file, so only that file fails. After a later ctime, the attempt saves the mode bits that the `chmod` removes,
+which can disclose nothing. If that is not the whole change, the rest fails like a background write, together with the data behind it.
 
-**Test.** `chmod_of_a_failed_commit_replaces_no_later_one`.
+| Rejected | Reason |
+|---|---|
+| Compare the mode instead of the ctime | The later `chmod` can set the mode that the file already has, as in the first report |
+| Commit each `chmod` at once | A further commit for each file of `tar`, `cp -p` and `install`, and a setuid bit on incomplete contents |
+| Store the time of the last change of permissions | A new field in each inode, and a conflict of `chmod` with `chown` still needs this rule |
+
+**Cost.** A `chmod +x` or `chown` is lost with its data if the file changes during the outage. The check and the commit are two requests,
+so a `chmod` between them is still replaced, as by any `chmod` that joins uncommitted data.
+
+**Tests.** `chmod_of_a_failed_commit_replaces_no_later_one`, `permissions_of_a_failed_commit_only_restrict_a_file_that_has_changed`,
+`chmod_of_unsaved_data_fences_no_mount_in_a_storage_outage`.

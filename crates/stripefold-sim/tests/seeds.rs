@@ -92,11 +92,3 @@ fn every_mutant_applies_to_the_sources() {
     });
     assert!(stale_paths.is_empty(), "these patches no longer apply: {stale_paths:#?}");
 }
-
-/// Any change of the timing can hide the issue, so the seed may also pass.
-#[test]
-fn known_issue_sometimes_locked_read_after_an_expired_session_has_whole_records() {
-    let result = run_seed(2636, &Overrides::default()).map(drop).map_err(|error| error.to_string());
-    println!("result of the known issue: {result:?}");
-    result.unwrap_or_else(|failure| assert!(failure.contains("has no whole record"), "{failure}"));
-}

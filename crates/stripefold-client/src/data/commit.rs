@@ -6,15 +6,14 @@ use std::task::Poll;
 use bytes::Bytes;
 use futures::future::{join_all, try_join_all};
 use stripefold_platform::Instant;
-use stripefold_protocol::clients::FenceReason;
 use stripefold_protocol::metadata::{
     AttributeChanges, Effects, MAX_COMMIT_INLINE_BYTES, Operation,
 };
 use stripefold_protocol::timing::{MAX_BATCH_AGE, Tunable};
-use stripefold_protocol::{Errno, Error, Result, SETGID_BIT, SETUID_BIT, Timestamp};
+use stripefold_protocol::{Errno, Error, Result, Timestamp};
 use stripefold_stripes::RewriteDeadline;
 
-use super::batch::{Batch, Change, convert_changes};
+use super::batch::{Change, convert_changes};
 use super::file::{File, FileState};
 use super::stored_data::{StoredData, is_committable};
 use crate::metadata::Session;
@@ -293,53 +292,9 @@ impl File {
             }
             state.adopt_inode(&inode);
         }
+        self.record_verified_version(state);
         let changes = commit.parts.iter().flat_map(|part| &part.changes);
         self.context.record_commit(&state.inode, previous_extent_count, changes);
-    }
-
-    /// Like a replay, fences the client if `attributes` would replace a change after `max_ctime`.
-    async fn check_no_later_change(
-        &self,
-        attributes: AttributeChanges,
-        max_ctime: Timestamp,
-    ) -> Result<()> {
-        let metadata = &self.context.metadata;
-        let mut inode = Arc::unwrap_or_clone(metadata.fetch_inode(self.id).await?);
-        // The failed commit can have been applied, with these bits.
-        inode.mode &= !(SETUID_BIT | SETGID_BIT);
-        let mut changed = inode.clone();
-        attributes.apply_to(&mut changed);
-        if inode.ctime > max_ctime && inode.link_count > 0 && changed != inode {
-            tracing::error!(inode = %self.id, "cannot save a change of permissions that has returned");
-            metadata.fence_client(FenceReason::LostChanges);
-        }
-        metadata.check_not_fenced()
-    }
-
-    /// A `chmod` or `chown` that has returned outlasts the data that it had joined. Otherwise later
-    /// data would be saved with the previous permissions.
-    fn requeue_permissions(&self, state: &mut FileState, failed_batches: &[Batch], error: &Error) {
-        let mut changes = AttributeChanges::default();
-        let acknowledged = failed_batches.iter().filter(|batch| batch.is_acknowledged);
-        acknowledged.for_each(|batch| changes.merge_later(batch.attributes));
-        let AttributeChanges { mode, uid, gid, minimal_acl, .. } = changes;
-        // The contents that were to be privileged are incomplete.
-        let mode = mode.map(|mode| mode & !(SETUID_BIT | SETGID_BIT));
-        let attributes = AttributeChanges { mode, uid, gid, minimal_acl, ..Default::default() };
-        let metadata = &self.context.metadata;
-        let is_final = metadata.is_stopped()
-            || metadata.find_fence().is_some()
-            || matches!(error, Error::Posix(_))
-                && failed_batches.iter().all(|batch| batch.changes.is_empty());
-        if attributes != AttributeChanges::default() && !is_final {
-            let mut batch = Batch::new(self.context.runtime.now());
-            batch.max_ctime =
-                failed_batches[0].max_ctime.or(changes.change_time.max(Some(state.inode.ctime)));
-            batch.attributes = AttributeChanges { should_clear_setid: true, ..attributes };
-            batch.is_acknowledged = true;
-            batch.seal();
-            state.batches.push_back(batch);
-        }
     }
 
     pub(super) fn record_failure(&self, state: &mut FileState, error: &Error) {

@@ -36,6 +36,8 @@ pub(super) struct FileState {
     /// The newest committed state that this client has seen.
     pub inode: Arc<Inode>,
     pub validation_time: Instant,
+    /// No commit up to this data version was made under a lock that this client believes it holds.
+    pub verified_version: u64,
     /// Only own commits lead from each of these data versions to the end of the range.
     pub own_versions: Range<u64>,
     /// In commit order. Only the last can be open. A commit task runs while this is not empty.
@@ -80,6 +82,7 @@ impl File {
             state: Mutex::new(FileState {
                 inode,
                 validation_time: context.runtime.now(),
+                verified_version: 0,
                 own_versions: 0..0,
                 batches: VecDeque::new(),
                 failure_count: 0,
@@ -101,6 +104,15 @@ impl File {
         let mut state = self.state.lock();
         state.adopt_inode(inode);
         state.validation_time = self.context.runtime.now();
+        self.record_verified_version(&mut state);
+    }
+
+    /// Raises [`FileState::verified_version`] if that needs no request.
+    pub fn record_verified_version(&self, state: &mut FileState) {
+        let data_version = state.inode.data_version;
+        if state.verified_version < data_version && self.context.metadata.has_verified_locks() {
+            state.verified_version = data_version;
+        }
     }
 
     /// Returns the inode with the uncommitted changes, and whether there are any.

@@ -13,6 +13,8 @@ use super::{Files, OpenFile};
 pub(crate) struct SavedFile {
     inode: Arc<Inode>,
     validation_time: Instant,
+    #[serde(default)]
+    verified_version: u64,
     failure_count: u64,
     seen_failure_count: u64,
     last_failure: Option<Error>,
@@ -35,6 +37,7 @@ impl OpenFile {
         SavedFile {
             inode: state.inode.clone(),
             validation_time: state.validation_time,
+            verified_version: state.verified_version,
             failure_count: state.failure_count + u64::from(fence_error.is_some()),
             seen_failure_count: self.seen_failure_count.load(Ordering::Relaxed),
             last_failure: fence_error.or_else(|| state.last_failure.clone()),
@@ -49,6 +52,7 @@ impl Files {
         handle.seen_failure_count.store(saved.seen_failure_count, Ordering::Relaxed);
         let mut state = handle.file.state.lock();
         state.validation_time = saved.validation_time;
+        state.verified_version = saved.verified_version;
         state.failure_count = saved.failure_count + u64::from(saved.create_failure.is_some());
         state.last_failure = saved.create_failure.map(|(_, error)| error).or(saved.last_failure);
         drop(state);

@@ -20,6 +20,7 @@ mod page_merge;
 mod quota;
 mod read;
 mod readahead;
+mod requeued_permissions;
 mod sibling_files;
 mod staged_files;
 mod stored_data;

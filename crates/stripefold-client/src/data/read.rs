@@ -59,7 +59,22 @@ impl File {
             true => Bytes::new(),
             false => self.read_committed(range.clone()).await?,
         };
+        self.verify_read_version().await?;
         Ok(overlay.apply(&range, committed))
+    }
+
+    /// Call after a read. If a lock of this client has passed on, a newer version can have half of the
+    /// next holder's changes, and does not match the own uncommitted ones.
+    async fn verify_read_version(&self) -> Result<()> {
+        let data_version = match &*self.state.lock() {
+            state if state.inode.data_version <= state.verified_version => return Ok(()),
+            state => state.inode.data_version,
+        };
+        let metadata = &self.context.metadata;
+        Box::pin(metadata.run_with_deadline(|deadline| metadata.verify_locks(deadline))).await?;
+        let mut state = self.state.lock();
+        state.verified_version = state.verified_version.max(data_version);
+        Ok(())
     }
 
     async fn refresh_inode(&self) -> Result<()> {

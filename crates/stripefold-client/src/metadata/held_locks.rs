@@ -114,6 +114,12 @@ impl Metadata {
         })
     }
 
+    /// True if no lock of this client can have passed to another client so far.
+    pub fn has_verified_locks(&self) -> bool {
+        // In this order, because a fenced client drops its dependencies.
+        self.find_unverified_lock_session().is_none() && self.find_fence().is_none()
+    }
+
     /// Call it when any session has expired. The clocks can have missed a pause of the machine.
     pub(super) fn end_lock_terms(&self) {
         self.lock_sessions.sessions.read().values().for_each(|(session, _)| session.end_term());
@@ -135,8 +141,10 @@ impl Metadata {
     pub async fn verify_locks(self: &Arc<Self>, deadline: Instant) -> Result<()> {
         loop {
             let change = self.lock_sessions.changed.notified();
+            // In the order of `has_verified_locks`.
+            let session = self.find_unverified_lock_session();
             self.check_not_fenced()?;
-            let Some(session) = self.find_unverified_lock_session() else { return Ok(()) };
+            let Some(session) = session else { return Ok(()) };
             let verification = async {
                 match self.verify_session(&session, deadline).await {
                     Err(Error::SessionExpired) => std::future::pending().await,
@@ -159,12 +167,9 @@ impl Metadata {
         send: impl Fn() -> F,
     ) -> Result<T> {
         let runtime = self.get_runtime();
-        // After the check of the sessions, because a fenced client drops its dependencies.
-        let can_send =
-            || self.find_unverified_lock_session().is_none() && self.find_fence().is_none();
         let (mut call, mut poll_time) = (pin!(send()), runtime.now());
         loop {
-            let outcome = std::future::poll_fn(|task| match can_send() {
+            let outcome = std::future::poll_fn(|task| match self.has_verified_locks() {
                 true => {
                     poll_time = runtime.now();
                     call.as_mut().poll(task).map(Some)

@@ -192,6 +192,37 @@ fn former_holder_saves_no_other_file() {
 }
 
 #[test]
+fn read_after_a_pause_shows_no_write_of_the_next_holder() {
+    for (mode, expected) in [(LockMode::Shared, b"...."), (LockMode::Exclusive, b"aa..")] {
+        run_default_scenario(async |scenario @ Scenario { a, b, .. }| {
+            let lock_files = open_on_both(scenario).await;
+            let mut files = Vec::new();
+            for name in ["changed", "unchanged"] {
+                let inode = a.write_file(&create_location(ROOT, name), b"....").await.unwrap();
+                files.push(a.open_for_writing(inode).await.unwrap());
+            }
+            set_lock(a, &lock_files.0, LockClass::Flock, mode).await.unwrap();
+            if mode == LockMode::Exclusive {
+                a.client.write(files[0].handle, 0, b"aa").await.unwrap();
+            }
+            a.machine.pause();
+            set_lock(b, &lock_files.1, LockClass::Flock, LockMode::Exclusive).await.unwrap();
+            let file = b.open_for_writing(files[0].inode).await.unwrap();
+            b.client.write(file.handle, 0, b"bbbb").await.unwrap();
+            file.close().await.unwrap();
+            a.machine.resume();
+            match a.client.read(files[0].handle, 0, 4).await {
+                Ok(bytes) => assert_eq!(bytes, expected.as_slice()),
+                result => assert_fenced(result),
+            }
+            assert_fenced(a.make_directory(ROOT, "done").await);
+            // A running program still loads its pages.
+            assert_eq!(a.client.read(files[1].handle, 0, 4).await.unwrap(), b"....".as_slice());
+        });
+    }
+}
+
+#[test]
 fn fence_outlasts_a_restart_while_the_lost_lock_is_held() {
     run_default_scenario(async |scenario| {
         let Scenario { a, b, .. } = scenario;

@@ -1,8 +1,9 @@
 //! Logged changes whose lease has ended: they are replayed, or else the mount is fenced.
 
 use stripefold_protocol::clients::FenceReason;
-use stripefold_protocol::metadata::{OwnershipChange, RenameMode};
+use stripefold_protocol::metadata::{AttributeChanges, OwnershipChange, RenameMode};
 use stripefold_protocol::{Errno, NodeKind, Result, Scope};
+use stripefold_sim::SimulatedNode;
 
 use crate::evictions::create_inspector;
 use crate::write_back::{
@@ -216,8 +217,45 @@ fn chmod_of_a_failed_commit_replaces_no_later_one() {
         cluster.get_world().get_network().heal_partitions();
         scenario.sleep(AFTER_SESSION_TIMEOUT).await;
         assert_eq!(b.get_attributes(file.inode).await.unwrap().mode, 0o400);
-        assert_eq!(a.client.find_fence(), Some(FenceReason::LostChanges));
+        assert_eq!(a.client.flush(file.handle, 0).await, Err(Errno::Io.into()));
+        a.write_file(&create_location(ROOT, "other"), b"saved").await.unwrap();
     });
+}
+
+#[test]
+fn permissions_of_a_failed_commit_only_restrict_a_file_that_has_changed() {
+    let owner_change = AttributeChanges { uid: Some(7), ..create_mode_change(0o640) };
+    // The later change sets the mode that the file has, so only its ctime shows it.
+    for (changes, expected_mode, is_complete) in [
+        (create_mode_change(0o600), 0o600, true),
+        (create_mode_change(0o660), 0o640, false),
+        (owner_change, 0o640, false),
+    ] {
+        run_default_scenario(async |scenario @ Scenario { cluster, a, b }| {
+            let file = a.create_exclusively(&create_location(ROOT, "file")).await.unwrap();
+            let previous_uid = b.get_attributes(file.inode).await.unwrap().uid;
+            let storage_nodes = cluster.get_nodes(NodeKind::Storage);
+            a.client.write(file.handle, 0, &[1; 200_000]).await.unwrap();
+            a.client.set_attributes(file.inode, None, changes).await.unwrap();
+            storage_nodes.iter().for_each(|node| node.machine.kill());
+            scenario.sleep(LEASE_TERM).await;
+            b.client.set_attributes(file.inode, None, create_mode_change(0o644)).await.unwrap();
+            a.client.fsync(file.handle).await.unwrap_err();
+
+            // This write queues behind the permissions, and must not be saved without them.
+            a.client.write(file.handle, 0, b"secret").await.unwrap();
+            assert_eq!(a.client.fsync(file.handle).await.is_ok(), is_complete);
+            storage_nodes.iter().for_each(SimulatedNode::start);
+            scenario.sleep(LEASE_TERM).await;
+            let saved = b.get_attributes(file.inode).await.unwrap();
+            let expected_size = if is_complete { 6 } else { 0 };
+            assert_eq!(
+                (saved.mode, saved.uid, saved.size),
+                (expected_mode, previous_uid, expected_size)
+            );
+            a.write_file(&create_location(ROOT, "other"), &[2; 200_000]).await.unwrap();
+        });
+    }
 }
 
 fn use_default_write_back(settings: &mut Settings) {

@@ -341,6 +341,36 @@ fn restart_during_a_lock_return_saves_all_mappings_needs_linux_6_9() {
 }
 
 #[test]
+fn read_after_a_pause_shows_no_write_of_the_next_holder() {
+    let cluster = TestCluster::configure()
+        .with_setting("session_timeout=3s")
+        .with_setting("lease_term=1s")
+        .start();
+    let [a, b] = cluster.get_mounts();
+    save_file(a.join("file"), "old").unwrap();
+    // Its reads are direct, and the first one waits in the kernel for the paused mount.
+    let file = fs::OpenOptions::new().read(true).append(true).open(a.join("file")).unwrap();
+    file.lock_shared().unwrap();
+    cluster.pause_process("mount-0");
+    let successor = open_read_write(b.join("file"));
+    successor.lock().unwrap();
+    save_file(b.join("file"), "new").unwrap();
+    let mut bytes = [0; 3];
+    let (_, result) = run_concurrently(
+        || {
+            thread::sleep(Duration::from_millis(100));
+            cluster.resume_process("mount-0");
+        },
+        || file.read_exact_at(&mut bytes, 0),
+    );
+    match result {
+        Ok(()) => assert_eq!(&bytes, b"old"),
+        result => assert_errno(result, libc::EIO),
+    }
+    assert_errno(save_file(a.join("done"), ""), libc::EIO);
+}
+
+#[test]
 fn restart_ends_no_fence_under_a_running_job_needs_linux_6_9() {
     let cluster = TestCluster::configure()
         .with_setting("session_timeout=3s")

@@ -1,9 +1,18 @@
-//! Calls that queue in the kernel during an outage.
+//! Calls and unsaved changes during an outage.
 
+use std::fs::{self, Permissions};
+use std::os::unix::fs::{FileExt, PermissionsExt};
 use std::time::{Duration, Instant};
 
 use super::support::*;
-use crate::harness::TestCluster;
+use crate::harness::{TestCluster, wait_until};
+
+/// The two other nodes of [`start_small_cluster`] cannot store a stripe.
+const LOST_STORAGE_NODES: [&str; 2] = ["storage-0", "storage-1"];
+
+fn start_small_cluster() -> TestCluster {
+    TestCluster::configure().with_storage_nodes(4).with_setting("request_timeout=3s").start()
+}
 
 #[test]
 fn creates_in_one_directory_share_one_timeout_and_work_after_the_outage() {
@@ -38,4 +47,25 @@ fn creates_in_one_directory_share_one_timeout_and_work_after_the_outage() {
     names.iter().for_each(|name| cluster.start_process(name));
     create_file("new".to_owned()).unwrap();
     assert!(b.join("directory/new").exists());
+}
+
+#[test]
+fn chmod_of_unsaved_data_fences_no_mount_in_a_storage_outage() {
+    let cluster = start_small_cluster();
+    let [a, b] = cluster.get_mounts();
+    save_file(a.join("other"), generate_content(0, 200_000)).unwrap();
+    run_script(&a, "echo old > file; chmod 644 file; ln file link");
+    let file = open_read_write(a.join("file"));
+    LOST_STORAGE_NODES.iter().for_each(|name| cluster.kill_process(name));
+    file.write_all_at(&generate_content(1, 200_000), 0).unwrap();
+    file.set_permissions(Permissions::from_mode(0o660)).unwrap();
+    fs::remove_file(a.join("link")).unwrap();
+    assert_errno(close_file(file), libc::EIO);
+    let get_mode = || b.join("file").metadata().unwrap().permissions().mode() & 0o777;
+    wait_until("other users cannot read the file", || get_mode() & 0o007 == 0);
+    cluster.start_stopped_processes();
+    wait_until("the mount saves a file", || {
+        save_file(a.join("new"), generate_content(2, 200_000)).is_ok()
+    });
+    assert_eq!(fs::read(a.join("file")).unwrap(), b"old\n");
 }

@@ -83,7 +83,7 @@ pub async fn resolve_directory_path(
 /// An overwrite is never refused, so only this check limits what snapshots retain.
 async fn check_quotas(context: &impl CaptureContext, directories: &[Inode]) -> Result<()> {
     for directory in directories {
-        if directory.quota.is_some() && context.get_cluster().get_map().is_version_active(3) {
+        if directory.quota.is_some() {
             let request = GetQuotaUsage { directory: directory.id };
             let usage = context.query_shard(directory.id.get_shard(), request).await?;
             // A removed file counts as retained only after its purge, but is held all the time.
@@ -182,10 +182,7 @@ pub async fn publish_snapshot<C: CaptureContext>(
         let Some(directory) = create_snapshot_directory(context).await? else { continue };
         prepared.snapshot.directory = directory;
         let (snapshot, tree) = (prepared.snapshot.clone(), Box::new(prepared.tree.clone()));
-        let change = match context.get_cluster().get_map().is_version_active(3) {
-            true => SnapshotChange::CreateWithPathIds(snapshot, tree, prepared.path_ids.clone()),
-            false => SnapshotChange::Create(snapshot, tree),
-        };
+        let change = SnapshotChange::CreateWithPathIds(snapshot, tree, prepared.path_ids.clone());
         match change_snapshots(context, change).await {
             Err(Error::Posix(Errno::NotFound)) => {}
             result => return result.map(|()| prepared.snapshot),

@@ -82,12 +82,10 @@ impl<'a> Inspector<'a> {
     /// Returns the shards that have not confirmed the eviction.
     pub async fn evict_client(&self, client: ClientId) -> Vec<(ShardId, Error)> {
         // A lock in one shard can protect a change in any other.
-        if self.cluster.get_map().is_version_active(4) {
-            let prepare = |shard| self.call_shard(shard, PrepareEviction { shard, client });
-            let (_, errors) = self.call_all_shards(prepare).await;
-            if !errors.is_empty() {
-                return errors;
-            }
+        let prepare = |shard| self.call_shard(shard, PrepareEviction { shard, client });
+        let (_, errors) = self.call_all_shards(prepare).await;
+        if !errors.is_empty() {
+            return errors;
         }
         self.call_all_shards(|shard| self.call_shard(shard, EvictClient { shard, client })).await.1
     }

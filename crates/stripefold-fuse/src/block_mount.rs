@@ -11,7 +11,7 @@ use std::sync::OnceLock;
 use rustix::fs::{CWD, FileType, MemfdFlags, Mode};
 use rustix::mount::MountFlags;
 
-use crate::{Handover, MountOptions};
+use crate::MountOptions;
 
 const LOOP_CTL_GET_FREE: libc::Ioctl = 0x4C82;
 const LOOP_CONFIGURE: libc::Ioctl = 0x4C0A;
@@ -27,13 +27,6 @@ pub fn hold_mount_namespace() -> io::Result<()> {
     static NAMESPACE: OnceLock<File> = OnceLock::new();
     drop(NAMESPACE.set(File::open("/proc/self/ns/mnt")?));
     Ok(())
-}
-
-impl Handover {
-    /// A release before 0.4.0 would not answer the DESTROY of such a mount.
-    pub fn is_block_mount(&self) -> bool {
-        self.binding.as_ref().is_some_and(|binding| binding.device.0 != 0)
-    }
 }
 
 /// Returns an empty device.

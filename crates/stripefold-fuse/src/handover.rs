@@ -80,20 +80,15 @@ pub struct SavedMount {
     coherence: SavedCoherence,
     channels: Vec<SavedChannel>,
     opening_files: FxHashMap<InodeId, u32>,
-    /// Only release 0.2.0 uses it.
+    /// Unused. Release 0.4.0 refuses a state without it.
     setid_filter: Vec<(u16, u64)>,
     acl_filter: Vec<(u16, u64)>,
     overlay_filter: Vec<(u16, u64)>,
-    #[serde(default)]
     snapshot_connections: Vec<SavedConnection>,
     /// It outlasts an `execve` of the main thread.
-    #[serde(default)]
     has_watchdog: bool,
-    #[serde(default)]
     permissions: PermissionRecords,
-    #[serde(default)]
     is_fenced: bool,
-    #[serde(default)]
     reported_loss: Option<ReportedLoss>,
 }
 
@@ -116,11 +111,6 @@ impl Drop for LeaseSuspension {
 impl Handover {
     pub fn get_device(&self) -> BorrowedFd<'_> {
         self.device.as_fd()
-    }
-
-    /// See [`Client::has_sorted_listing`].
-    pub fn has_sorted_listing(&self) -> bool {
-        self.adapter.client.has_sorted_listing()
     }
 
     /// Returns the channel for the error of a restart that has failed. Cancel-safe.

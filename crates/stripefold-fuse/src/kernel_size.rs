@@ -167,26 +167,9 @@ impl Adapter {
         records.get_mut(&inode.into()).map(|record| access(&mut record.size)).unwrap_or_default()
     }
 
-    /// Call before the first request. Releases up to 0.3.0 hand over their open files without the
-    /// kernel's sizes and without the copies of its pages.
-    pub fn adopt_open_files(self: &Arc<Self>) {
-        if !self.kernel_permissions.0.lock().is_empty() {
-            return self.lease_adopted_pages();
-        }
-        for inode in self.client.list_open_files() {
-            self.kernel_permissions.record_reply(inode.id.into(), &inode, 0);
-        }
-        let adapter = self.clone();
-        self.client.get_runtime().spawn(async move {
-            for inode in adapter.client.list_mappable_files() {
-                drop(adapter.reload_file(inode).await);
-            }
-        });
-    }
-
     /// The kernel keeps its pages during a restart, but their leases end. Calls, and with them the reply to
-    /// `restart-mount`, wait for new ones.
-    fn lease_adopted_pages(self: &Arc<Self>) {
+    /// `restart-mount`, wait for new ones. Call it before the first request.
+    pub fn lease_adopted_pages(self: &Arc<Self>) {
         let (adapter, inodes) = (self.clone(), self.client.list_mappable_files());
         if inodes.is_empty() {
             return;
@@ -526,7 +509,7 @@ impl Adapter {
         let (inode, runtime) = (request.inode, self.client.get_runtime());
         if request.is_direct() {
             self.access_size(inode, |kernel| kernel.lowering.has_direct_appends = true);
-            // Releases up to 0.3.0 do not hand over which handles are direct. `fcntl` can clear `O_DIRECT`.
+            // `fcntl` can clear `O_DIRECT`.
             if request.open_flags.0 & (libc::O_ACCMODE | libc::O_DIRECT) == libc::O_RDWR {
                 self.client.record_direct_handle(request.handle)?;
             }

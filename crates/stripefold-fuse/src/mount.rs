@@ -179,11 +179,9 @@ pub fn mount(client: Client, mountpoint: &Path, options: &MountOptions) -> io::R
     };
     let canonical_path =
         mountpoint.canonicalize().map_err(|error| explain_mount_error(error, mountpoint))?;
-    // Until then the mount can return to an earlier release.
-    let is_upgrade_final = client.get_cluster().get_map().is_version_active(4);
     let handler = create_handler(client, options, root_node)?;
     let adapter = handler.0.clone();
-    let block_connection = (temporary_mountpoint.is_some() && is_upgrade_final)
+    let block_connection = temporary_mountpoint.is_some()
         .then(|| mount_block_device(fuse_mountpoint, options))
         .and_then(|result| {
             result.inspect_err(|error| tracing::warn!(%error, "cannot mount a loop device, so syncfs needs FUSE protocol 7.47")).ok()
@@ -234,7 +232,7 @@ pub(crate) fn serve_session(
     let (readers, device) = (adapter.readers.clone(), session.as_fd().try_clone_to_owned()?);
     readers.start(device.try_clone()?)?;
     adapter.connect_notifier(&session)?;
-    adapter.adopt_open_files();
+    adapter.lease_adopted_pages();
     let (sender, receiver) = oneshot::channel();
     std::thread::Builder::new().name("fuse-session".to_owned()).spawn(move || {
         let result = session.run();

@@ -60,9 +60,6 @@ pub async fn read_blocks(
             .map(|result| parse_payload(result?.1))
     };
     let (map, key) = (nodes.cluster.get_map(), (stripe.id, call.node.id));
-    if !map.is_version_active(3) {
-        return read_from_holder().await;
-    }
     let cache_id = match nodes.redirects.find_node(key, nodes.runtime.now()) {
         Some(id) => id,
         None => {

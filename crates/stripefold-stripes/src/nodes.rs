@@ -368,9 +368,7 @@ impl StorageNodes {
         let timeout = (call.deadline - start).min(request_timeout / 2);
         let is_read = call.class.is_read();
         let expiry = async {
-            if !is_read && !self.are_hung_disks_silent() {
-                return self.runtime.sleep_until(start + timeout).await;
-            }
+            // A node that answers also completes writes, because it closes its server if its disk hangs.
             let interval = request_timeout / 32;
             let max_reordering = interval.max(timeout / 2);
             self.runtime.sleep_until(start + max_reordering).await;
@@ -403,11 +401,6 @@ impl StorageNodes {
         }
     }
 
-    /// True if a node that answers also completes writes, because it would close its server otherwise.
-    fn are_hung_disks_silent(&self) -> bool {
-        self.cluster.get_map().is_version_active(4)
-    }
-
     /// How long after `start` the latest request began that `node` has answered. A connection keeps
     /// the order of responses, so a queue in the network adds nothing to this.
     fn measure_reordering(&self, node: &Node, start: Instant) -> Duration {
@@ -424,9 +417,7 @@ impl StorageNodes {
     /// Tells the controller that bytes arrive from `node`, if they take long enough to matter.
     fn report_traffic(&self, node: NodeId, latency: Duration) {
         let is_congested = self.is_overloaded();
-        if (is_congested || latency >= MAX_CHECK_INTERVAL.get_value())
-            && self.cluster.get_map().is_version_active(3)
-        {
+        if is_congested || latency >= MAX_CHECK_INTERVAL.get_value() {
             let class = LatencyClass::Queued;
             self.cluster.record_latency(NodeLatency { node, class, latency, is_congested });
         }
@@ -466,7 +457,6 @@ impl StorageNodes {
                 self.report_traffic(call.node.id, now - start);
                 if let Some(write) = call.stripe_write
                     && previous_check - start >= self.cluster.get_settings().request_timeout / 8
-                    && self.are_hung_disks_silent()
                 {
                     write.has_queued.store(true, Relaxed);
                 }

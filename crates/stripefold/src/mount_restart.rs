@@ -193,29 +193,10 @@ impl Invocation {
                 "it does not start while the mount is paused; the binary, its configuration and \
              LD_LIBRARY_PATH must be outside the mount",
             )?;
-        ensure!(
-            !handover.has_sorted_listing()
-                || !self.predates_release(3, paused_check_timeout).await?,
-            "its release would repeat the entries of a directory that a program is listing; \
-             try again when that program has closed the directory"
-        );
-        ensure!(
-            !handover.is_block_mount() || !self.predates_release(4, paused_check_timeout).await?,
-            "its release cannot unmount a file system of the type fuseblk; unmount and mount again"
-        );
         let state = self.write_state(handover, identity)?;
         let descriptors = [state.as_fd(), handover.get_device(), executable.as_fd()];
         let _suspension = handover.suspend_readers()?;
         self.execute_binary(self.executable.clone(), descriptors, None)
-    }
-
-    /// True if the installed binary is older than the release `0.minor_version.0`.
-    async fn predates_release(&self, minor_version: u32, timeout: Duration) -> Result<bool> {
-        let mut command = tokio::process::Command::new(&self.executable);
-        command.arg0(PROGRAM_NAME).arg("--version").kill_on_drop(true);
-        let version = tokio::time::timeout(timeout, command.output()).await??.stdout;
-        Ok((1..minor_version)
-            .any(|old| version.starts_with(format!("stripefold 0.{old}.").as_bytes())))
     }
 
     fn write_state(&self, handover: &Handover, identity: MountIdentity) -> Result<File> {

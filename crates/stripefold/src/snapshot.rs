@@ -329,8 +329,8 @@ fn list_snapshots(path: &Path, is_json: bool) -> Result<()> {
     let (directory, removed_names) = split_removed_names(path)?;
     let (removed_count, command) = (removed_names.len(), ListSnapshots { removed_names });
     let listing = CommandChannel::open_directory(&directory)?.run_command(&command, drop)?;
-    let failures = CommandChannel::open_directory(&directory)?
-        .run_command_if_supported(&ListScheduleFailures)?;
+    let failures =
+        CommandChannel::open_directory(&directory)?.run_command(&ListScheduleFailures, drop)?;
     let root = get_printed_root(&directory, &listing.path[..listing.path.len() - removed_count]);
     let format_path = |names: &[Name]| join_names(&root, names).to_string_lossy().into_owned();
     let format_name = |name: &Name| String::from_utf8_lossy(name.as_bytes()).into_owned();
@@ -353,11 +353,8 @@ fn list_snapshots(path: &Path, is_json: bool) -> Result<()> {
     for schedule in &listing.schedules {
         let (name, source) = (format_name(&schedule.key.name), format_path(&schedule.key.source));
         let SchedulePolicy { interval, keep_count } = schedule.policy;
-        let failure = failures
-            .iter()
-            .flatten()
-            .find(|failure| failure.key == schedule.key)
-            .map(describe_failure);
+        let failure =
+            failures.iter().find(|failure| failure.key == schedule.key).map(describe_failure);
         if !is_json {
             let interval = humantime::format_duration(interval);
             let suffix = failure.as_ref().map_or(String::new(), |failure| format!("; {failure}"));
@@ -382,9 +379,6 @@ fn describe_failure(ScheduleFailure { time, error, .. }: &ScheduleFailure) -> St
 
 /// For `status`, which reports an unavailable shard itself. A restricted certificate gets none.
 pub(crate) async fn list_schedule_warnings(cluster: &ClusterClient) -> Vec<String> {
-    if !cluster.get_map().is_version_active(3) {
-        return Vec::new();
-    }
     let request = metadata::ListScheduleFailures { after: None };
     let deadline = cluster.get_runtime().now() + WARNING_TIMEOUT;
     let reply = cluster.call_leader(InodeId::ROOT.get_shard(), &request, deadline).await;

@@ -9,8 +9,7 @@ use anyhow::{Context, Result};
 use indicatif::{ProgressBar, ProgressFinish, ProgressStyle};
 use nix::unistd::{Group, User};
 use stripefold_fuse::commands::{
-    ChangeOwnership, CloneTree, CloneTreeWithOptions, CommandChannel, EndSilentOwnership, Progress,
-    RemoveTree,
+    ChangeOwnership, CloneTreeWithOptions, CommandChannel, EndSilentOwnership, Progress, RemoveTree,
 };
 use stripefold_protocol::Name;
 use stripefold_protocol::metadata::OwnershipChange;
@@ -58,7 +57,7 @@ impl TreeCommand {
             Self::Own { path } => change_ownership(&path, OwnershipChange::Own),
             Self::Release { path } => change_ownership(&path, OwnershipChange::Release),
             Self::TakeOver { path } => {
-                // The next command names the error, and also works with a mount of an earlier release.
+                // The next command names the error.
                 drop(end_silent_ownership(&path));
                 change_ownership(&path, OwnershipChange::TakeOver)
             }
@@ -123,12 +122,8 @@ fn send_clone_command(
 ) -> Result<()> {
     let (source, _source_channel) = reference.open_source()?;
     let report_progress = create_progress_reporter("files");
-    let result = match name {
-        Some(name) if owner.is_none() && source.snapshot_name.is_none() => {
-            channel.run_command(&CloneTree { source: source.directory, name }, report_progress)
-        }
-        name => channel.run_command(&CloneTreeWithOptions { source, name, owner }, report_progress),
-    };
+    let result =
+        channel.run_command(&CloneTreeWithOptions { source, name, owner }, report_progress);
     result.map_err(|error| add_refused_path(error, &reference.path))
 }
 

@@ -76,12 +76,10 @@ impl UsageArguments {
         let [byte_limit, inode_limit] =
             [quota.bytes, quota.inode_count].map(|limit| (limit != u64::MAX).then_some(limit));
         let quota_usage =
-            CommandChannel::open_directory(path)?.run_command_if_supported(&ReportQuotaUsage)?;
-        let snapshot_bytes = quota_usage.unwrap_or_default().retained_bytes;
+            CommandChannel::open_directory(path)?.run_command(&ReportQuotaUsage, drop)?;
+        let snapshot_bytes = quota_usage.retained_bytes;
         let get_total = |limit: Option<u64>| {
-            quota_usage
-                .filter(|_| is_for_quota && limit.is_some())
-                .map_or(report.total, |usage| usage.total)
+            if is_for_quota && limit.is_some() { quota_usage.total } else { report.total }
         };
         let (bytes, inode_count) =
             (get_total(byte_limit).bytes, get_total(inode_limit).inode_count);

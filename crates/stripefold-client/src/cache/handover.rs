@@ -21,7 +21,7 @@ pub(crate) struct SavedCache {
 #[derive(Serialize, Deserialize)]
 struct SavedOwnership {
     session: SessionId,
-    /// Only release 0.2.0 reads it.
+    /// Unused. Release 0.4.0 refuses a state without it.
     epoch: u64,
 }
 

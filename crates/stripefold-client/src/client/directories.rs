@@ -167,11 +167,7 @@ impl Client {
     ) -> Result<Vec<DirectoryEntry>> {
         let directory = self.0.directory_handles.get(handle.0)?;
         let mut stream = directory.stream.lock().await;
-        // Until version 3 is active, the mount can return to release 0.2.0, which does not sort.
-        if cookie < FIRST_ENTRY_COOKIE && !self.get_cluster().get_map().is_version_active(3) {
-            *stream = DirectoryStream::new(directory.id);
-            stream.seek_to_cookie(cookie);
-        } else if cookie < FIRST_ENTRY_COOKIE
+        if cookie < FIRST_ENTRY_COOKIE
             || stream.start_cookie.is_none() && cookie < SORTED_COOKIE_END
         {
             *stream = self.start_stream(directory.id).await?;
@@ -181,13 +177,6 @@ impl Client {
             index = 0;
         }
         Ok(stream.entries[index..].iter().take(max_count).cloned().collect())
-    }
-
-    /// True if an open directory can have a position that release 0.2.0 would misread.
-    pub fn has_sorted_listing(&self) -> bool {
-        let directories = self.0.directory_handles.list_entries();
-        (directories.iter())
-            .any(|(_, open)| open.stream.try_lock().ok().is_none_or(|stream| stream.is_sorted))
     }
 
     /// `fsync`. Saves all changes that this client has made under write leases.

@@ -216,15 +216,6 @@ impl Client {
         self.0.files.take_failure()
     }
 
-    /// The last known attributes of each open file.
-    pub fn list_open_files(&self) -> Vec<Arc<Inode>> {
-        let inodes = self.0.open_inodes.list_all();
-        inodes
-            .iter()
-            .filter_map(|open| Some(self.0.files.reopen(open.id)?.get_overlaid_inode().0))
-            .collect()
-    }
-
     /// True if a file that has lost writes is still open for writing.
     pub fn has_failed_writer(&self) -> bool {
         self.0.open_inodes.list_all().iter().any(|open| {

@@ -22,13 +22,10 @@ use crate::metadata::SavedMetadata;
 pub struct SavedClient {
     locks: Vec<SavedLocks>,
     files: Vec<SavedHandle>,
-    #[serde(default)]
     page_bases: SavedPageBases,
     directories: Vec<(u64, InodeId)>,
     /// The handles of those with a pin.
-    #[serde(default)]
     pinned_directories: Vec<u64>,
-    #[serde(default)]
     kernel_pins: Vec<InodeId>,
     last_file_handle: u64,
     last_directory_handle: u64,
@@ -44,12 +41,11 @@ struct SavedHandle {
     is_writable: bool,
     is_mappable: bool,
     /// See [`Client::record_direct_handle`].
-    #[serde(default)]
     is_direct: bool,
     unconfirmed_version: Option<u64>,
     padding_start: u64,
     has_readers: bool,
-    /// Only 0.2.0 reads this, and repeats its first permission check unless it is right.
+    /// Unused. Release 0.4.0 refuses a state without it.
     permissions: Permissions,
 }
 

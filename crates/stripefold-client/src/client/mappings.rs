@@ -473,12 +473,11 @@ impl Client {
 
     async fn buffer_pages(&self, handle: &OpenHandle, offset: u64, data: &[u8]) -> Result<()> {
         let (inode, bases) = (&handle.inode, &self.0.page_bases);
-        let has_conditions = self.get_cluster().get_map().is_version_active(3);
         let (client, id, length) = (self.clone(), inode.id, data.len() as u64);
         let claim = async move { client.check_mapped_write(id, offset, length).await };
         let claim = claim.boxed().shared();
         // No signal ends the kernel's wait for a write-back, so only the commit waits for the shard.
-        if self.get_runtime().poll_then_spawn(claim.clone().map(drop)) || !has_conditions {
+        if self.get_runtime().poll_then_spawn(claim.clone().map(drop)) {
             claim.clone().await?;
         }
         let min_version = inode.mappings.min_page_version.load(SeqCst);
@@ -496,7 +495,7 @@ impl Client {
                 for run in inode.mappings.select_written_bytes(part_start, bytes, &base) {
                     base.split_to(run.start - index);
                     index = run.end;
-                    let base = has_conditions.then_some(base.split_to(run.len()));
+                    let base = Some(base.split_to(run.len()));
                     handle
                         .file
                         .write_with_base(part_start + run.start as u64, &bytes[run], base)

@@ -340,7 +340,7 @@ impl Client {
             return Ok(vec![Arc::unwrap_or_clone(inode)]);
         }
         let create_operation = || match (name.clone(), expected_directory) {
-            (name, Some(inode)) if self.can_expect_entries() => {
+            (name, Some(inode)) => {
                 let entry = Entry { inode, kind: FileKind::Directory };
                 Operation::RemoveExpected { directory, name, entry }
             }

@@ -19,12 +19,6 @@ impl Client {
     }
 
     pub async fn get_quota_usage(&self, directory: InodeId) -> Result<QuotaUsage> {
-        if !self.get_cluster().get_map().is_version_active(3) {
-            return Ok(QuotaUsage {
-                total: self.get_usage(directory).await?,
-                ..Default::default()
-            });
-        }
         Ok(self
             .0
             .metadata
@@ -65,11 +59,7 @@ impl Client {
     ) -> Result<(QuotaCharge, Option<MutexGuard<'_, ()>>)> {
         let usage = TreeUsage::from_image(&tree.directory).to_usage() + Usage::ONE_INODE;
         let reserve_usage = async || match self.reserve_name_quota(directory, name, usage).await {
-            Err(Error::Posix(Errno::QuotaExceeded))
-                if self.get_cluster().get_map().is_version_active(4) =>
-            {
-                Ok(None)
-            }
+            Err(Error::Posix(Errno::QuotaExceeded)) => Ok(None),
             result => result.map(Some),
         };
         if let Some(charge) = reserve_usage().await? {

@@ -49,10 +49,9 @@ impl Client {
             user: user.clone(),
         };
         self.0.metadata.record_usage_release();
-        let is_reported = self.get_cluster().get_map().is_version_active(3);
         let effects = self.mutate_name(directory, name, create_operation).await?;
-        // From version 3 on, a change of the root tells that the tree can have hard links.
-        if (!is_reported || effects.inodes.iter().any(|changed| changed.id == inode.id))
+        // A change of the root tells that the tree can have hard links.
+        if effects.inodes.iter().any(|changed| changed.id == inode.id)
             && let Err(error) = wait_for_deletion(self.get_cluster(), Some(inode.id)).await
         {
             return Err(Error::Unavailable(format!(
@@ -69,10 +68,9 @@ pub async fn wait_for_removals(cluster: &ClusterClient) -> Result<()> {
     wait_for_deletion(cluster, None).await
 }
 
-/// Without `root`, or before version 4, it waits for all removed trees.
+/// Without `root`, it waits for all removed trees.
 async fn wait_for_deletion(cluster: &ClusterClient, root: Option<InodeId>) -> Result<()> {
-    let (runtime, root) =
-        (cluster.get_runtime(), root.filter(|_| cluster.get_map().is_version_active(4)));
+    let runtime = cluster.get_runtime();
     let is_deleted = |shard, deadline| async move {
         if let Some(root) = root {
             return cluster.call_leader(shard, &DeleteRemovedTree { shard, root }, deadline).await;

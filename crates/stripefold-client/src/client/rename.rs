@@ -53,7 +53,7 @@ impl Client {
             OptionFuture::from(reservation).await.transpose()?.unwrap_or_default();
         metadata.record_usage_release();
         let replaced_id = self.guess_named_inode(names[1]).filter(|_| mode != RenameMode::Exchange);
-        let is_conditional = expected != [None; 2] && self.can_expect_entries();
+        let is_conditional = expected != [None; 2];
         if !is_conditional && metadata.log_rename(names, mode).is_some() {
             metadata.record_moved_names(moves);
             self.0.files.record_removed_name(target_directory, replaced_id);

@@ -102,9 +102,7 @@ impl Client {
             RevalidationCause::Read => lease.unchanged_query_count.saturating_add(1),
             RevalidationCause::Timer => MIN_UNCHANGED_QUERY_COUNT,
         };
-        if lease.unchanged_query_count >= MIN_UNCHANGED_QUERY_COUNT
-            && self.get_cluster().get_map().is_version_active(3)
-        {
+        if lease.unchanged_query_count >= MIN_UNCHANGED_QUERY_COUNT {
             lease.is_requested = true;
             metadata.access_cache(id.get_shard(), |cache| cache.request_grant(key));
         }
@@ -157,7 +155,6 @@ impl Client {
 
     fn can_lease_pages(&self) -> bool {
         self.0.metadata.page_cache.invalidation.get().is_some()
-            && self.get_cluster().get_map().is_version_active(4)
     }
 
     /// True if the kernel must not keep a page of `id`. See [`Self::lease_mapped_pages`].

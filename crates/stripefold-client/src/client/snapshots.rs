@@ -81,11 +81,8 @@ impl Client {
 
     /// See [`FindSnapshotTree`].
     pub async fn find_snapshot_tree(&self, query: SnapshotQuery) -> Result<Option<ImageTree>> {
-        // Since version 4 the leader checks the user, also if the tree has no summary of its rules.
-        let is_checked = self.get_cluster().get_map().is_version_active(4);
         let request = FindSnapshotTree(query);
-        let tree = self.0.metadata.query_shard(InodeId::ROOT.get_shard(), &request).await?.value;
-        Ok(tree.filter(|tree| is_checked || tree.is_readable_by(&request.0.user)))
+        Ok(self.0.metadata.query_shard(InodeId::ROOT.get_shard(), &request).await?.value)
     }
 
     /// Those of all users, oldest first.
@@ -98,9 +95,6 @@ impl Client {
     }
 
     pub async fn list_schedule_failures(&self) -> Result<Vec<ScheduleFailure>> {
-        if !self.get_cluster().get_map().is_version_active(3) {
-            return Ok(Vec::new());
-        }
         self.list_registry(|after| ListScheduleFailures { after }).await
     }
 

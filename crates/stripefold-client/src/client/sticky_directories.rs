@@ -130,21 +130,12 @@ impl Client {
     ) -> Result<Vec<Inode>> {
         self.load_fallback_quotas((directory, name)).await;
         self.0.metadata.record_usage_release();
-        let create_operation = || match (name.clone(), entry.kind) {
-            (name, _) if self.can_expect_entries() => {
-                Operation::RemoveExpected { directory, name, entry }
-            }
-            (name, FileKind::Directory) => Operation::RemoveDirectory { directory, name },
-            (name, _) => Operation::Unlink { directory, name },
-        };
+        let create_operation =
+            || Operation::RemoveExpected { directory, name: name.clone(), entry };
         let is_last_name = !self.0.metadata.has_several_links(entry.inode);
         let inodes = self.mutate_name(directory, name, create_operation).await?.inodes;
         self.0.files.record_removed_name(directory, is_last_name.then_some(entry.inode));
         Ok(inodes)
-    }
-
-    pub(super) fn can_expect_entries(&self) -> bool {
-        self.get_cluster().get_map().is_version_active(4)
     }
 
     /// With `is_retry`, the cache can be older than the shard's refusal.

@@ -33,9 +33,6 @@ impl Client {
         tree: TemporaryTree,
         mut content: TreeContent,
     ) -> Result<TemporaryTreeHandle> {
-        if !self.get_cluster().get_map().is_version_active(3) {
-            return Err(Error::Invalid("temporary trees need version 3; upgrade all nodes".into()));
-        }
         let (metadata, TemporaryTree { directory, name, .. }) = (&self.0.metadata, &tree);
         let _quota_charge = match &mut content {
             TreeContent::EmptyDirectory(inode) => {
@@ -89,9 +86,6 @@ impl Client {
         match self.mutate_name(tree.directory, &tree.name, || tree.build_removal(root)).await {
             Err(Error::Posix(Errno::NotFound | Errno::Stale)) => {}
             result => return result.map(drop),
-        }
-        if !self.get_cluster().get_map().is_version_active(4) {
-            return Ok(());
         }
         let request = ForgetTemporaryTree(handle.renewal);
         match self.0.metadata.query_shard(handle.renewal.shard, &request).await {

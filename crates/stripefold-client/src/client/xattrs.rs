@@ -63,10 +63,7 @@ impl Client {
 
     /// Returns the names if the certificate permits only those, and not the values.
     async fn list_unreadable_xattrs(&self, inode: &Inode) -> Result<Option<Vec<Bytes>>> {
-        if !inode.has_xattrs
-            || self.get_scope().check_permission(inode, Permission::Read).is_ok()
-            || !self.get_cluster().get_map().is_version_active(4)
-        {
+        if !inode.has_xattrs || self.get_scope().check_permission(inode, Permission::Read).is_ok() {
             return Ok(None);
         }
         let request = ListXattrNames { inode: inode.id };

@@ -6,6 +6,7 @@ use std::sync::Arc;
 use stripefold_protocol::metadata::{MAX_PAGE_LENGTH, Operation, SharedExtents};
 use stripefold_protocol::{Errno, Error, Extent, Result};
 
+use super::batch::Change;
 use super::file::File;
 use super::handle::{OpenFile, compute_end};
 
@@ -61,7 +62,7 @@ impl OpenFile {
     async fn share_extents(&self, range: Range<u64>, extents: Vec<Extent>) -> Result<()> {
         let (file, metadata) = (&self.file, &self.file.context.metadata);
         if extents.is_empty() {
-            self.remove_capability(file.open_batch(&mut file.state.lock()));
+            file.open_batch(&mut file.state.lock()).add_change(Change::RemoveCapability);
         }
         file.commit().await?;
         self.check_failure(&file.state.lock())?;

@@ -120,7 +120,7 @@ impl OpenFile {
                 && !state.inode.security.has_value(SecurityXattr::Capability);
             let batch = self.file.add_attributes(&mut state, attributes, size.is_some());
             if should_remove_capability {
-                self.remove_capability(batch);
+                batch.add_change(Change::RemoveCapability);
             }
             batch.is_acknowledged |= is_deferred;
             size.into_iter().for_each(|size| batch.add_change(Change::SetSize(size)));
@@ -153,7 +153,7 @@ impl OpenFile {
                 let mut state = self.file.state.lock();
                 let batch = self.file.open_batch(&mut state);
                 if batch.changes.is_empty() {
-                    self.remove_capability(batch);
+                    batch.add_change(Change::RemoveCapability);
                     batch.add_change(Change::Extend(0));
                 }
                 return Ok(());
@@ -165,17 +165,11 @@ impl OpenFile {
         let commit = {
             let mut state = self.file.state.lock();
             let batch = self.file.open_batch(&mut state);
-            self.remove_capability(batch);
+            batch.add_change(Change::RemoveCapability);
             changes.into_iter().for_each(|change| batch.add_change(change));
             self.file.start_commit(&mut state)
         };
         commit.await
-    }
-
-    pub(super) fn remove_capability(&self, batch: &mut Batch) {
-        if self.file.context.metadata.get_cluster().get_map().is_version_active(3) {
-            batch.add_change(Change::RemoveCapability);
-        }
     }
 
     /// The `close` of one descriptor. An error stays, because a duplicate can be closed first.

@@ -5,7 +5,7 @@ use std::sync::atomic::Ordering;
 
 use serde::{Deserialize, Serialize};
 use stripefold_platform::Instant;
-use stripefold_protocol::{Error, Inode, ShardId};
+use stripefold_protocol::{Error, Inode};
 
 use super::{Files, OpenFile};
 
@@ -18,15 +18,6 @@ pub(crate) struct SavedFile {
     failure_count: u64,
     seen_failure_count: u64,
     last_failure: Option<Error>,
-    /// Only release 0.2.0 sets it.
-    create_failure: Option<(CreateMark, Error)>,
-}
-
-#[derive(Serialize, Deserialize)]
-struct CreateMark {
-    shard: ShardId,
-    epoch: u64,
-    end: u64,
 }
 
 impl OpenFile {
@@ -41,7 +32,6 @@ impl OpenFile {
             failure_count: state.failure_count + u64::from(fence_error.is_some()),
             seen_failure_count: self.seen_failure_count.load(Ordering::Relaxed),
             last_failure: fence_error.or_else(|| state.last_failure.clone()),
-            create_failure: None,
         }
     }
 }
@@ -53,8 +43,8 @@ impl Files {
         let mut state = handle.file.state.lock();
         state.validation_time = saved.validation_time;
         state.verified_version = saved.verified_version;
-        state.failure_count = saved.failure_count + u64::from(saved.create_failure.is_some());
-        state.last_failure = saved.create_failure.map(|(_, error)| error).or(saved.last_failure);
+        state.failure_count = saved.failure_count;
+        state.last_failure = saved.last_failure;
         drop(state);
         handle
     }

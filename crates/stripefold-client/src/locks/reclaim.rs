@@ -95,9 +95,6 @@ impl InodeLocks {
 
     /// `None` if another client can have had a conflicting lock.
     async fn request_previous_grant(&self, session: &Session) -> Result<Option<LockGrant>> {
-        if !self.locks.metadata.get_cluster().get_map().is_version_active(4) {
-            return Ok(None);
-        }
         let request = ReclaimLocks { session: session.get_handle(), inode: self.id };
         match self.locks.call_shard(request.session, &request, Default::default()).await {
             Err(Error::Posix(_)) => Ok(None),

@@ -172,8 +172,7 @@ fn ignore_read_error<T>(id: InodeId, result: Result<T>) -> Option<T> {
 impl Metadata {
     /// An image can have files outside a restricted client's scope.
     pub(super) fn can_read_images(&self) -> bool {
-        self.cluster.get_map().is_version_active(3)
-            && !self.cluster.get_rpc().get_scope().is_restricted()
+        !self.cluster.get_rpc().get_scope().is_restricted()
     }
 
     /// The attachment of `id`, once its tree lease is valid.
@@ -340,7 +339,7 @@ impl Metadata {
         directory: InodeId,
         lazy_inode_count: &mut u64,
     ) -> bool {
-        if !is_image_id(directory) || !self.cluster.get_map().is_version_active(3) {
+        if !is_image_id(directory) {
             return false;
         }
         let deadline =

@@ -54,10 +54,9 @@ impl Metadata {
     async fn report_fence(self: Arc<Self>, reason: FenceReason) {
         let report = ReportFence { client: self.identity.lock().clone(), reason };
         loop {
-            if self.cluster.get_map().is_version_active(3) {
-                let shard = InodeId::ROOT.get_shard();
-                drop(self.cluster.call_leader(shard, &report, self.create_deadline()).await);
-            }
+            let shard = InodeId::ROOT.get_shard();
+            drop(self.cluster.call_leader(shard, &report, self.create_deadline()).await);
+
             let term = self.cluster.get_settings().get_effective_lease_term();
             self.get_runtime().sleep(term / REPORTS_PER_TERM).await;
         }

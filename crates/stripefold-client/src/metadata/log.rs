@@ -124,10 +124,7 @@ impl Metadata {
         self.wait_for_leader(shard, deadline).await?;
         self.wait_for_other_claims(shard).await?;
         let send = || self.cluster.call_leader(shard, &request, deadline);
-        let result = match self.cluster.get_map().is_version_active(3) {
-            true => self.send_under_locks(deadline, send).await,
-            false => Err(Error::Invalid("a replay needs the upgrade of all nodes".into())),
-        };
+        let result = self.send_under_locks(deadline, send).await;
         let end = RequestMarks::new(&request.log).end;
         match &result {
             _ if self.access_cache(shard, |cache| cache.is_confirmed(end)) => {}

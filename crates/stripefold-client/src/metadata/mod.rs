@@ -231,7 +231,7 @@ impl Metadata {
         request: &R,
         timeout: Duration,
     ) -> Option<R::Response> {
-        let map = Some(self.cluster.get_map()).filter(|map| map.is_version_active(3))?;
+        let map = Some(self.cluster.get_map()).filter(|map| map.version != 0)?;
         let shard =
             ShardId(self.get_runtime().generate_index(map.shard_count.max(1).into()) as u16);
         let node = self.cluster.get_leader_hint(shard.into())?;

@@ -58,7 +58,6 @@ impl Metadata {
     /// Moves sessions to their new leader as soon as `node` knows it.
     pub(super) async fn poll_leaders(self: &Arc<Self>, node: NodeId, sessions: &NodeSessions) {
         let runtime = self.get_runtime();
-        self.cluster.wait_for_map(|map| map.is_version_active(3)).await;
         loop {
             runtime.sleep(LEADER_POLL_DELAY.get_value()).await;
             // The request includes the changes so far.

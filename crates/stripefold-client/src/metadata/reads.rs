@@ -131,7 +131,7 @@ impl Metadata {
                 !cache.has_lease(key) && (is_split || cache.is_lease_refused(key))
             })
         };
-        if !(directory.is_some_and(is_busy) && self.cluster.get_map().is_version_active(3)) {
+        if !directory.is_some_and(is_busy) {
             return Ok(self.query_tree(shard, &request).await?.map_value(|value| (value, None)));
         }
         let request_time = self.get_runtime().now();
@@ -174,8 +174,7 @@ impl Metadata {
             self.expose_entries(partition, index).await;
         }
         let can_lease_name =
-            value.as_ref().is_some_and(|found| found.entry.kind == FileKind::Directory)
-                && self.cluster.get_map().is_version_active(3);
+            value.as_ref().is_some_and(|found| found.entry.kind == FileKind::Directory);
         Ok(self.access_cache(shard, |cache| {
             if can_lease_name {
                 cache.record_subdirectory_miss(directory, name);

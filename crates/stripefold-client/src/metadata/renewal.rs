@@ -13,8 +13,7 @@ use futures::future::{join_all, join3};
 use parking_lot::Mutex;
 use stripefold_platform::{Backoff, Instant};
 use stripefold_protocol::metadata::{
-    KeepAlive, RenewSessions, Renewal, RenewalReply, RenewalRequest, SessionHandle,
-    is_pin_request_urgent,
+    RenewSessions, Renewal, RenewalReply, RenewalRequest, SessionHandle, is_pin_request_urgent,
 };
 use stripefold_protocol::timing::{Tunable, compute_idle_renewal_interval};
 use stripefold_protocol::{Error, NodeId, Result, ShardId};
@@ -230,12 +229,9 @@ impl Metadata {
                     sessions.cursors.lock().remove(&handle);
                     continue;
                 };
-                let demand = match self.cluster.get_map().is_version_active(3) {
-                    true => self.access_cache(handle.shard, |cache| {
-                        cache.update_term_demand(TERM_IDLE_TIMEOUT.get_value())
-                    }),
-                    false => TermDemand::Writes,
-                };
+                let demand = self.access_cache(handle.shard, |cache| {
+                    cache.update_term_demand(TERM_IDLE_TIMEOUT.get_value())
+                });
                 let due_time =
                     session.get_next_renewal_time(demand, self.get_idle_interval(&session));
                 let next = (due_time, session.get_renewal_interval());
@@ -269,7 +265,7 @@ impl Metadata {
         let request = RenewSessions { sessions, traffic };
         let result = tokio::select! {
             biased;
-            result = self.call_renewal(node, &request, timeout) => result,
+            result = self.cluster.call_node(node, &request, timeout) => result,
             leader = self.wait_for_other_leader(node, request.sessions[0].session) => {
                 Err(Error::NotLeader { leader: Some(leader) })
             }
@@ -284,23 +280,6 @@ impl Metadata {
         }
         join_all(renewals).await;
         errors
-    }
-
-    async fn call_renewal(
-        &self,
-        node: NodeId,
-        request: &RenewSessions,
-        timeout: Duration,
-    ) -> Result<Vec<Result<RenewalReply>>> {
-        if self.cluster.get_map().is_version_active(3) {
-            return self.cluster.call_node(node, request, timeout).await;
-        }
-        let sessions = request.sessions.iter().map(|item| (item.session, item.pin_request));
-        let request = KeepAlive { sessions: sessions.collect(), traffic: request.traffic };
-        let results = self.cluster.call_node(node, &request, timeout).await?;
-        let create_reply =
-            |renewal| RenewalReply { renewal, index: 0, is_lapsed: false, has_locks: false };
-        Ok(results.into_iter().map(|result| result.map(create_reply)).collect())
     }
 
     async fn apply_renewal(

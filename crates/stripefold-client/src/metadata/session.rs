@@ -353,7 +353,7 @@ impl Metadata {
     pub async fn keep_sessions_open(self: Arc<Self>) {
         let runtime = self.get_runtime();
         loop {
-            let map = self.cluster.wait_for_map(|map| map.is_version_active(3)).await;
+            let map = self.cluster.wait_for_map(|map| map.version != 0).await;
             for shard in (0..map.count_writable_shards()).map(ShardId) {
                 if self.find_shard_session(shard).is_none() {
                     runtime.sleep(runtime.add_jitter(SESSION_OPENING_INTERVAL)).await;
@@ -417,15 +417,13 @@ impl Metadata {
     }
 
     /// Closes the session of `shard` if nothing holds it, it has been unused for its timeout, and it
-    /// has outdated settings or, before version 3, needs a term.
+    /// has outdated settings.
     pub(super) fn close_idle_session(self: &Arc<Self>, shard: ShardId) {
         let now = self.get_runtime().now();
-        let kept_timeouts = (self.cluster.get_map().is_version_active(3))
-            .then(|| self.cluster.get_settings().get_shared().session);
+        let kept_timeouts = self.cluster.get_settings().get_shared().session;
         let is_idle = |session: &Arc<Session>, has_leases: bool| {
             let SessionTerms { lease_term, session_timeout, garbage_retention, .. } = session.terms;
-            kept_timeouts
-                != Some(SessionTimeouts { lease_term, session_timeout, garbage_retention })
+            kept_timeouts != SessionTimeouts { lease_term, session_timeout, garbage_retention }
                 && !has_leases
                 && Arc::strong_count(session) == 1
                 && now - session.state.lock().last_mutation_time > session_timeout

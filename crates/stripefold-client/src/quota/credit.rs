@@ -6,9 +6,7 @@ use std::sync::Arc;
 use parking_lot::Mutex;
 use stripefold_platform::{Backoff, Instant, Runtime};
 use stripefold_protocol::timing::{CREDIT_LIFETIME, MAX_USAGE_DELAY, Tunable};
-use stripefold_protocol::usage::{
-    CheckUsageDelivery, CheckUsagePropagation, RequestQuotaCredit, Usage,
-};
+use stripefold_protocol::usage::{CheckUsageDelivery, RequestQuotaCredit, Usage};
 use stripefold_protocol::{Errno, InodeId, Result};
 
 use super::{REMOVAL_DELAY, UnnamedData};
@@ -173,13 +171,8 @@ impl Credit {
     /// See [`CheckUsageDelivery`].
     async fn check_propagation(&self, metadata: &Metadata) -> Result<Option<bool>> {
         let (cluster, directory) = (metadata.get_cluster(), self.directory);
-        let (map, shard, deadline) =
-            (cluster.get_map(), directory.get_shard(), metadata.create_deadline());
-        if map.is_version_active(4) {
-            return cluster.call_leader(shard, &CheckUsageDelivery { directory }, deadline).await;
-        }
-        let request = CheckUsagePropagation { directory };
-        Ok(Some(map.is_version_active(3) && cluster.call_leader(shard, &request, deadline).await?))
+        let (shard, deadline) = (directory.get_shard(), metadata.create_deadline());
+        cluster.call_leader(shard, &CheckUsageDelivery { directory }, deadline).await
     }
 
     /// Returns the limit minus the usage.

@@ -148,7 +148,7 @@ impl CommandChannel {
     fn read_error(&self, message: String) -> CommandError {
         let refusal = match send_message(&self.directory, &Message::GetRefusal) {
             Ok(Status::Refused(refusal)) => refusal,
-            _ => Refusal::parse_legacy_message(&message),
+            _ => None,
         };
         CommandError { message, refusal }
     }

@@ -33,7 +33,7 @@ pub struct CloneTreeWithOptions {
     pub owner: Option<(u32, u32)>,
 }
 
-/// The form that release 0.2.0 has too.
+/// The form that the commands of release 0.4.0 send for a clone without options.
 #[derive(Serialize, Deserialize)]
 pub struct CloneTree {
     pub source: DirectoryToken,

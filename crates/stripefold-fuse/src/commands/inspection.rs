@@ -1,6 +1,6 @@
 //! Finds the entries of a snapshot for which an overlay would differ from a clone.
 
-use std::ffi::{OsStr, OsString};
+use std::ffi::OsStr;
 use std::os::unix::ffi::OsStrExt;
 use std::path::PathBuf;
 
@@ -56,37 +56,6 @@ impl MountCommand for ReleaseLayer {
 fn change_overlay_count(context: &CommandContext, change: i64) {
     let snapshots = &context.adapter.snapshots;
     snapshots.change_overlay_count(context.directory, context.credentials.uid, change);
-}
-
-/// The form that the commands of release 0.3.0 send.
-#[derive(Serialize, Deserialize)]
-pub struct InspectSnapshot {
-    is_privileged: bool,
-    has_index: bool,
-    is_owner_assigned: bool,
-}
-
-#[derive(Serialize, Deserialize)]
-pub enum OverlaySupport {
-    Supported { hard_links: Vec<Vec<OsString>> },
-    Unsupported { reason: String },
-}
-
-impl MountCommand for InspectSnapshot {
-    type Reply = OverlaySupport;
-    const NAME: &'static str = "inspect-snapshot";
-    const IS_MUTATING: bool = false;
-
-    async fn execute(self, context: &CommandContext) -> Result<OverlaySupport> {
-        let inspection = async {
-            ensure!(self.has_index, "an overlay without an index would split hard links");
-            InspectLayer.execute(context).await
-        };
-        Ok(match inspection.await {
-            Ok(_) => OverlaySupport::Supported { hard_links: Vec::new() },
-            Err(error) => OverlaySupport::Unsupported { reason: format!("{error:#}") },
-        })
-    }
 }
 
 fn check_inode(context: &CommandContext, inode: &ImageInode) -> Result<()> {

@@ -38,7 +38,7 @@ pub enum Message {
     Input(Bytes),
     /// Ends the input, and waits briefly for the command.
     Poll,
-    /// After the output of a failed command. Releases before 0.4.0 answer with `EINVAL`.
+    /// After the output of a failed command.
     GetRefusal,
 }
 

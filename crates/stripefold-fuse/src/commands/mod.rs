@@ -25,7 +25,7 @@ use serde::de::DeserializeOwned;
 
 pub use self::arguments::ListArguments;
 pub use self::channel::CommandChannel;
-pub use self::clone::{CloneSource, CloneTree, CloneTreeWithOptions};
+pub use self::clone::{CloneSource, CloneTreeWithOptions};
 pub use self::context::CommandContext;
 pub use self::import::{ImportTree, RecordDecoder};
 pub use self::inspection::{InspectLayer, ReleaseLayer};
@@ -74,13 +74,12 @@ fn register_commands(server: &mut CommandServer) {
     server.register_command::<RemoveTree>();
     server.register_command::<RestartMount>();
     server.register_command::<ListArguments>();
-    server.register_command::<CloneTree>();
+    server.register_command::<clone::CloneTree>();
     server.register_command::<CloneTreeWithOptions>();
     server.register_command::<CreateSnapshotFrom>();
     server.register_command::<FindSnapshot>();
     server.register_command::<CreateTemporaryTree>();
     server.register_command::<RemoveTemporaryTree>();
-    server.register_command::<inspection::InspectSnapshot>();
     server.register_command::<InspectLayer>();
     server.register_command::<ReleaseLayer>();
     server.register_command::<StartJobGuard>();

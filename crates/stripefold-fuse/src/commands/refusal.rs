@@ -31,16 +31,6 @@ pub(super) struct CommandError {
 }
 
 impl Refusal {
-    /// A mount before release 0.4.0 sends only a message, whose text can no longer change.
-    pub(super) fn parse_legacy_message(message: &str) -> Option<Self> {
-        match message {
-            "there is no such snapshot" => Some(Self::NoSuchSnapshot),
-            _ if message.starts_with("the mount has no command") => Some(Self::UnknownCommand),
-            _ if message.starts_with("not authorized: ") => Some(Self::Unauthorized),
-            _ => None,
-        }
-    }
-
     pub fn find_in_error(error: &anyhow::Error) -> Option<Self> {
         match (error.downcast_ref(), error.downcast_ref()) {
             (Some(CommandError { refusal, .. }), _) => *refusal,

@@ -113,11 +113,7 @@ impl MountCommand for FindSnapshot {
             return Ok(None);
         }
         let query = build_snapshot_query(context, context.directory, self.0).await?;
-        match context.client.find_snapshot(query).await {
-            // Nodes before release 0.4.0 refuse it for any restricted certificate.
-            Err(Error::Unauthorized(_)) => Ok(None),
-            result => result?.context(MISSING_SNAPSHOT_MESSAGE).map(Some),
-        }
+        context.client.find_snapshot(query).await?.context(MISSING_SNAPSHOT_MESSAGE).map(Some)
     }
 }
 
@@ -127,10 +123,6 @@ pub(super) async fn build_snapshot_query(
     name: Name,
 ) -> Result<SnapshotQuery> {
     let client = &context.client;
-    ensure!(
-        client.get_cluster().get_map().is_version_active(3),
-        "SOURCE@NAME needs protocol version 3; finish the upgrade of the nodes"
-    );
     Ok(SnapshotQuery {
         root: client.get_scope().root,
         key: SnapshotKey { source: find_directory_path(context, source).await?, name },

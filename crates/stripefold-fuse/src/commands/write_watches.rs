@@ -22,7 +22,7 @@ impl MountCommand for WatchWrites {
 }
 
 /// Commits this mount's changes below the directory of another channel. Fails if its watch has
-/// recorded a loss. That channel has none if release 0.3.0 has opened it.
+/// recorded a loss. Without a watch, it only commits.
 #[derive(Serialize, Deserialize)]
 pub struct CommitWatchedTree(pub DirectoryToken);
 

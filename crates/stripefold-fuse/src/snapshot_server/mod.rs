@@ -65,10 +65,7 @@ impl SnapshotServer {
         should_assign_owner: bool,
     ) -> Result<Option<PathBuf>> {
         let client = &self.context.client;
-        // Release 0.2.0 could not resume the connection.
-        if client.get_scope().is_restricted()
-            || !client.get_cluster().get_map().is_version_active(3)
-        {
+        if client.get_scope().is_restricted() {
             return Ok(None);
         }
         let key = ViewKey {

@@ -2,8 +2,8 @@
 
 use std::collections::BTreeSet;
 
+use stripefold_protocol::Errno;
 use stripefold_protocol::metadata::{AttributeChanges, RenameMode};
-use stripefold_protocol::{Errno, ProtocolVersions};
 
 use crate::*;
 
@@ -185,23 +185,6 @@ fn copies_of_a_directory_are_listed_in_the_same_order() {
                     .map(|entry| &entry.name)
                     .eq(actual[50..].iter().map(|entry| &entry.name))
             );
-        }
-    });
-}
-
-#[test]
-fn listing_has_the_cookies_of_release_0_2_until_version_3_is_active() {
-    Simulation::new(1).run(|world| async move {
-        let versions = ProtocolVersions { oldest: 2, newest: 2 };
-        let cluster =
-            SimulatedCluster::start_with_versions(&world, ClusterOptions::default(), versions)
-                .await;
-        let mount = cluster.add_mount("mount").await;
-        create_files(&mount, ROOT, "file", 20).await;
-        let entries = mount.list_directory(ROOT).await.unwrap();
-        assert_eq!(entries.len(), 20);
-        for entry in entries {
-            assert_eq!(entry.cookie, entry.name.compute_hash(ROOT) + 1);
         }
     });
 }

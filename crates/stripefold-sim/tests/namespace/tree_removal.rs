@@ -152,24 +152,6 @@ fn link_count_is_exact_for_a_link_from_before_version_3() {
     });
 }
 
-/// Only `RemovalCheck::HardLinks`, which release 0.2.0 cannot decode, makes a removal touch its root.
-#[test]
-fn removal_before_version_3_logs_no_finding_and_gives_exact_link_counts() {
-    Simulation::new(1).run(|world| async move {
-        let (options, versions) =
-            (ClusterOptions::default(), ProtocolVersions { oldest: 2, newest: 2 });
-        let cluster = SimulatedCluster::start_with_versions(&world, options, versions).await;
-        let mount = cluster.add_mount("mount").await;
-        let tree = mount.make_directory(ROOT, "tree").await.unwrap();
-        let file = create_outer_link(&mount, tree).await;
-        mount.remove_tree(&create_location(ROOT, "tree"), USER).await.unwrap();
-        assert_eq!(mount.get_attributes(file).await.unwrap().link_count, 1);
-        let observer = cluster.add_mount("observer").await;
-        let root = observer.client.get_attributes(tree).await.unwrap().inode;
-        assert!(!root.is_relinked, "the removal has logged a finding of version 3");
-    });
-}
-
 #[test]
 fn removal_without_a_hard_link_does_not_wait_for_the_deletion() {
     run_default_scenario(async |scenario @ Scenario { a, .. }| {

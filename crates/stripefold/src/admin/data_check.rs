@@ -89,10 +89,6 @@ impl<'a> DataCheck<'a> {
         Ok((self.healths.borrow().count_rows(), degraded_stripes.count_rows()))
     }
 
-    fn can_read_lazy_trees(&self) -> bool {
-        self.reader.cluster.get_map().is_version_active(3)
-    }
-
     /// Finds the images whose lazy directories the walk has to read.
     pub async fn check_images(&self, audit: &ReferenceAudit) -> Result<()> {
         self.check_held_stripes(&audit.holds).await?;
@@ -193,7 +189,7 @@ impl<'a> DataCheck<'a> {
                     self.degraded_stripes.borrow_mut().insert(&id, &())?
                 }
                 Some(health) => {
-                    if !self.can_read_lazy_trees() || !self.is_loss_accepted(&stripe).await? {
+                    if !self.is_loss_accepted(&stripe).await? {
                         let is_lost = health == StripeHealth::Lost;
                         self.report_unreadable_image(image, is_lost, &format!("stripe {id}"))?;
                     }
@@ -206,7 +202,7 @@ impl<'a> DataCheck<'a> {
 
     /// Names the damaged files and directories below the lazy `directory`, and materializes nothing.
     pub async fn check_lazy_tree(&self, path: &str, directory: InodeId) -> Result<()> {
-        if self.unreadable_images.borrow().is_empty() || !self.can_read_lazy_trees() {
+        if self.unreadable_images.borrow().is_empty() {
             return Ok(());
         }
         let lazy = match self.find_lazy_directory(directory).await? {
@@ -383,10 +379,7 @@ impl<'a> DataCheck<'a> {
 
     /// For a directory from an image that its shard cannot list.
     pub async fn report_failed_listing(&self, path: &str, directory: InodeId) -> Result<()> {
-        let image = match self.can_read_lazy_trees() {
-            true => self.find_lazy_directory(directory).await?.map(|lazy| lazy.image),
-            false => None,
-        };
+        let image = self.find_lazy_directory(directory).await?.map(|lazy| lazy.image);
         self.report_unreadable_directory(path, image)
     }
 

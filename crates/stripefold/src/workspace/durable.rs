@@ -43,7 +43,7 @@ impl DurableWorkspace {
         // It only saves round trips, and is refused below a tree that another mount owns.
         drop(change_ownership(path, OwnershipChange::Own));
         let (root, watch) = (File::open(path)?, CommandChannel::open_directory(path)?);
-        watch.run_command_if_supported(&WatchWrites)?;
+        watch.run_command(&WatchWrites, drop)?;
         let root_inode = root.metadata()?.ino();
         Ok(Self { path: path.into(), root, root_inode, watch, temporary_tree })
     }
@@ -65,7 +65,8 @@ impl Workspace for DurableWorkspace {
         // The job can have made the root unreadable.
         let parent = CommandChannel::open_parent(&self.path);
         let command = CommitWatchedTree(self.watch.get_token());
-        (parent.and_then(|(parent, _)| parent.run_command_if_supported(&command)).map(drop))
+        parent
+            .and_then(|(parent, _)| parent.run_command(&command, drop))
             .with_context(|| format!("cannot save all that the job wrote in {:?}", self.path))
     }
 

@@ -110,7 +110,7 @@ impl PathGuard {
         if let Some((depth, channel)) = readable_ancestor {
             let relative_names = names[names.len() - depth..].to_vec();
             let command = StartJobGuard { expected_names: names, relative_names };
-            if channel.run_command_if_supported(&command)? == Some(true) {
+            if channel.run_command(&command, drop)? {
                 return Ok(Self::Mount { end_channel: channel.reopen_directory()?, channel });
             }
         }
@@ -139,9 +139,9 @@ impl PathGuard {
         let Self::Mount { channel, end_channel } = self else {
             return self.check_not_moved(mountpoint);
         };
-        let result = end_channel.run_command_if_supported(&EndJobGuard(channel.get_token()));
+        let result = end_channel.run_command(&EndJobGuard(channel.get_token()), drop);
         let is_attached = result.with_context(|| describe_detachment(mountpoint))?;
-        ensure!(is_attached != Some(false), describe_detachment(mountpoint));
+        ensure!(is_attached, describe_detachment(mountpoint));
         Ok(())
     }
 }

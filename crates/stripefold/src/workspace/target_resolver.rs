@@ -113,9 +113,9 @@ impl<'a> TargetResolver<'a> {
 
     /// A walk does not pass the directories above the root of a bind mount or of a subdirectory's mount.
     fn check_mount(&self, directory: &Path) -> Result<()> {
-        let location = CommandChannel::open_directory(directory)?
-            .run_command_if_supported(&LocateDirectory)?;
-        let ancestors = location.into_iter().flat_map(|reply| reply.ancestors);
+        let location =
+            CommandChannel::open_directory(directory)?.run_command(&LocateDirectory, drop)?;
+        let ancestors = location.ancestors.into_iter();
         for index in ancestors.filter_map(|id| self.replaced_directories.get(&id.0)).flatten() {
             ensure!(
                 !is_in_same_cluster(&self.parents[*index].current_path, directory)?,
@@ -243,13 +243,12 @@ fn resolve_from_ancestor(target: &Path) -> Option<PathBuf> {
     is_same_directory.then_some(path.join(target.strip_prefix(prefix).ok()?))
 }
 
-/// A mount before release 0.4.0 does not report its cluster, and matches any other.
 fn is_in_same_cluster(first: &Path, second: &Path) -> Result<bool> {
     // The parent of a target is a readable directory on a mount.
     let [Ok(first), Ok(second)] = [first, second].map(CommandChannel::open_directory) else {
         return Ok(false);
     };
     let [first, second] =
-        [first, second].map(|channel| channel.run_command_if_supported(&LocateDirectory));
-    Ok(first?.zip(second?).is_none_or(|(first, second)| first.cluster_id == second.cluster_id))
+        [first, second].map(|channel| channel.run_command(&LocateDirectory, drop));
+    Ok(first?.cluster_id == second?.cluster_id)
 }

@@ -31,8 +31,7 @@ pub(crate) struct SavedMetadata {
     kernel_files: Vec<(InodeId, KernelFile)>,
 }
 
-/// A fence that outlasts the restart, or the lost changes that a process of release 0.2.0, which has
-/// no fence, has yet to report.
+/// A fence that outlasts the restart. The lists are empty, but release 0.4.0 refuses a state without them.
 #[derive(Default, Serialize, Deserialize)]
 struct SavedLosses {
     records: LossRecords,

@@ -1,13 +1,9 @@
 //! The coherence tests again, on mounts that cannot see their callers.
 
-use std::fs;
-use std::os::unix::fs::PermissionsExt;
-use std::path::Path;
 use std::process::Command;
 
 use super::support::*;
 use crate::harness::*;
-use crate::operations::HelperMount;
 
 /// The tests of cached names. `STRIPEFOLD_FULL_SIZE=1` runs all of `MODULES`.
 const TESTS: [&str; 12] = [
@@ -105,23 +101,6 @@ fn block_mount_exits_as_the_last_process_of_its_namespace_needs_root_needs_host(
     let mut command = build_shell_command(cluster.get_state_directory(), script);
     command.env("STRIPEFOLD", EXECUTABLE).env("MOUNTPOINT", mountpoint.path());
     assert_eq!(capture_output(&mut command), "137");
-}
-
-#[test]
-fn block_mount_refuses_a_restart_with_release_0_3_needs_root_needs_host() {
-    require_root();
-    let cluster = TestCluster::configure().with_mounts(0).start();
-    let mut mount = HelperMount::configure(&cluster, "rw");
-    run_command(&mut mount.command);
-    let link = Path::new(mount.command.get_program());
-    let script = format!(
-        "#!/bin/sh\n[ $1 = --version ] && exec echo stripefold 0.3.0; exec {EXECUTABLE} \"$@\""
-    );
-    fs::remove_file(link).and_then(|()| fs::write(link, script)).unwrap();
-    fs::set_permissions(link, fs::Permissions::from_mode(0o755)).unwrap();
-    let output =
-        run_failing_command(Command::new(EXECUTABLE).arg("restart-mount").arg(&mount.mountpoint));
-    assert!(output.contains("cannot unmount a file system of the type fuseblk"), "{output}");
 }
 
 #[test]

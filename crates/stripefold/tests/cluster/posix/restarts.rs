@@ -242,14 +242,8 @@ fn installed_binary_takes_over_or_else_the_previous_one_keeps_serving() {
     run_command(mount.command.arg(format!("-olog_file={}", mount.log_path.display())));
     let mut file = open_read_write(mount.mountpoint.join("file"));
     file.lock().unwrap();
-    let mut listing = fs::read_dir(&mount.mountpoint).unwrap();
-    listing.next().unwrap().unwrap();
     let run_binary = format!("exec {EXECUTABLE} \"$@\"");
     for (script, expected) in [
-        (
-            format!("[ $1 = --version ] && exec echo stripefold 0.2.0; {run_binary}"),
-            "would repeat the entries",
-        ),
         ("exit 0".to_owned(), "did not accept the mount's state"),
         (format!("chmod -x $0; {run_binary}"), "Permission denied"),
         (
@@ -274,7 +268,7 @@ fn installed_binary_takes_over_or_else_the_previous_one_keeps_serving() {
     let remote_path = cluster.get_mountpoint(0).join("file");
     assert!(matches!(open_read_write(&remote_path).try_lock(), Err(TryLockError::WouldBlock)));
     close_file(file).unwrap();
-    assert_eq!(fs::read(remote_path).unwrap(), b"old old old old new");
+    assert_eq!(fs::read(remote_path).unwrap(), b"old old old new");
 }
 
 #[test]
@@ -386,54 +380,4 @@ fn install_script(mount: &HelperMount, script: &str) {
     fs::remove_file(path).unwrap();
     fs::write(path, format!("#!/bin/sh\n{script}\n")).unwrap();
     fs::set_permissions(path, fs::Permissions::from_mode(0o755)).unwrap();
-}
-
-/// Renames the last occurrence of each of `fields`, which release 0.3.0 lacks, in the saved state.
-fn restart_without_fields(mount: &HelperMount, fields: &[&str]) {
-    let script = format!(
-        "#!/usr/bin/env python3
-import glob, os, sys
-for path in glob.glob('/proc/self/fd/*'):
-    if 'mount-state' in os.path.realpath(path):
-        state = open(path, 'rb').read()
-        for field in {fields:?}:
-            os.pwrite(int(os.path.basename(path)), b'_', state.rindex(field.encode()))
-os.execv('{EXECUTABLE}', ['stripefold'] + sys.argv[1:])"
-    );
-    let link = Path::new(mount.command.get_program());
-    fs::remove_file(link).and_then(|()| fs::write(link, script)).unwrap();
-    fs::set_permissions(link, fs::Permissions::from_mode(0o755)).unwrap();
-    restart_mount(&mount.mountpoint);
-}
-
-#[test]
-fn appender_from_a_state_without_direct_handles_does_not_wait_for_a_read() {
-    let cluster =
-        TestCluster::configure().with_mounts(1).with_setting("request_timeout=60s").start();
-    let mut mount = HelperMount::configure(&cluster, "rw");
-    run_command(&mut mount.command);
-    let paths = [mount.mountpoint.join("log"), cluster.get_mountpoint(0).join("log")];
-    super::appends::append_during_remote_truncations(paths, true, |_| {
-        restart_without_fields(&mount, &["is_direct"])
-    });
-}
-
-#[test]
-fn state_without_sizes_and_page_copies_is_resumed() {
-    let cluster = TestCluster::configure().with_mounts(1).start();
-    let mut mount = HelperMount::configure(&cluster, "rw");
-    run_command(&mut mount.command);
-    let [remote, local] = [cluster.get_mountpoint(0), mount.mountpoint.clone()];
-    ["log", "mapped"].iter().for_each(|name| save_file(remote.join(name), [1; 20_000]).unwrap());
-    let log = File::options().write(true).open(local.join("log")).unwrap();
-    let mapping = SharedMapping::new(&open_read_write(local.join("mapped")), 2, true).unwrap();
-    mapping.load_bytes(0, 1);
-    restart_without_fields(&mount, &["permissions", "page_bases"]);
-
-    open_read_write(remote.join("log")).set_len(100).unwrap();
-    assert_eq!(rustix::fs::seek(&log, rustix::fs::SeekFrom::End(0)), Ok(100));
-    mapping.store_bytes(0, &[2]);
-    open_read_write(remote.join("mapped")).write_all_at(&[3], 1).unwrap();
-    mapping.sync_pages().unwrap();
-    assert_eq!(fs::read(remote.join("mapped")).unwrap()[..3], [2, 3, 1]);
 }

@@ -3,23 +3,33 @@
 mod access_times;
 mod attached_trees;
 mod directory_attributes;
+#[path = "../mutations/effects.rs"]
 mod effects;
 mod exposure;
+#[path = "../sessions/fence.rs"]
 mod fence;
+#[path = "../sessions/held_locks.rs"]
 mod held_locks;
+#[path = "../sessions/history.rs"]
 mod history;
 mod kernel_pins;
 mod leases;
+#[path = "../operation_log/mod.rs"]
 mod log;
 mod maintenance;
+#[path = "../mutations/mod.rs"]
 mod mutation;
 mod ownership;
+#[path = "../sessions/polls.rs"]
 mod polls;
 mod reads;
+#[path = "../sessions/renewal.rs"]
 mod renewal;
+#[path = "../sessions/session.rs"]
 mod session;
 mod walk_window;
 mod walks;
+#[path = "../operation_log/write_back.rs"]
 mod write_back;
 
 use std::pin::pin;

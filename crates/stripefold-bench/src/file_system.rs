@@ -37,6 +37,14 @@ pub trait FileSystem: Send + Sync + 'static {
         path: &str,
         mode: OpenMode,
     ) -> impl Future<Output = Result<Self::File>> + Send;
+    /// The caller writes `size` bytes in order.
+    fn create_file(
+        &self,
+        path: &str,
+        _size: u64,
+    ) -> impl Future<Output = Result<Self::File>> + Send {
+        self.open_file(path, OpenMode::Create)
+    }
     /// Returns the number of bytes read, which is 0 at the end of the file.
     fn read_at(
         &self,

@@ -107,7 +107,7 @@ impl<F: FileSystem> Worker<F> {
                 }
                 let open_file = match file.take() {
                     Some(file) => file,
-                    None => self.own_client.open_file(path, OpenMode::Create).await?,
+                    None => self.own_client.create_file(path, *size).await?,
                 };
                 self.write_range(&open_file, *key, offset, length).await?;
                 if offset + length == *size {

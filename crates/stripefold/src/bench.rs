@@ -4,7 +4,7 @@ use std::path::PathBuf;
 
 use anyhow::Result;
 use stripefold_bench::{
-    BuildArguments, FarmCommand, JobArguments, MergeArguments, MountedDirectory,
+    BuildArguments, FarmCommand, GatewayArguments, JobArguments, MergeArguments, MountedDirectory,
     NamespaceArguments, RunArguments, connect_clients, merge_reports, run_build, run_job,
     run_namespace_workload, run_workloads,
 };
@@ -15,7 +15,7 @@ use crate::daemon::DaemonOptions;
 
 #[derive(clap::Subcommand)]
 pub enum BenchCommand {
-    /// Run verified workloads on mounted directories or on the client library
+    /// Run verified workloads on mounted directories, on the client library or on S3 gateways
     Run(Box<GeneratorArguments>),
     /// Load or use a namespace of many small files, through the client library
     Namespace(Box<NamespaceGeneratorArguments>),
@@ -35,15 +35,19 @@ pub enum BenchCommand {
 pub struct GeneratorArguments {
     /// One directory of any file system, once per mount; repeat it or separate with commas
     #[arg(long = "mount", value_name = "DIR", value_delimiter = ',')]
-    #[arg(required_unless_present = "client_count", conflicts_with = "client_count")]
+    #[arg(required_unless_present_any = ["client_count", "gateway_urls"])]
+    #[arg(conflicts_with_all = ["client_count", "gateway_urls"])]
     mounts: Vec<PathBuf>,
     /// Use this many independent library clients instead of mounts
     #[arg(long = "clients", value_name = "COUNT", value_parser = clap::value_parser!(u16).range(1..))]
+    #[arg(conflicts_with = "gateway_urls")]
     client_count: Option<u16>,
     #[command(flatten)]
     cluster: ClusterOptions,
     #[command(flatten)]
     workloads: RunArguments,
+    #[command(flatten)]
+    gateways: GatewayArguments,
     #[command(flatten)]
     daemon: DaemonOptions,
 }
@@ -77,6 +81,9 @@ impl BenchCommand {
 impl GeneratorArguments {
     fn run(self) -> Result<()> {
         self.daemon.run_daemon("bench", async |_| {
+            if let Some(gateways) = self.gateways.create_clients()? {
+                return run_workloads(self.workloads, gateways).await.map(drop);
+            }
             let Some(client_count) = self.client_count else {
                 let mounts = self.mounts.iter().map(|path| MountedDirectory::open(path));
                 return run_workloads(self.workloads, mounts.collect::<Result<_>>()?)

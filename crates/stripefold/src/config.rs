@@ -128,6 +128,27 @@ pub fn read_toml<T: DeserializeOwned>(path: &Path) -> Result<T> {
     parse().with_context(|| path.display().to_string())
 }
 
+/// Like [`read_toml`], but a syntax error does not quote its line, which can hold a secret.
+pub fn read_secret_toml<T: DeserializeOwned>(path: &Path) -> Result<T> {
+    let text = read_text(path)?;
+    if let Err(error) = text.parse::<Table>() {
+        let preceding = text.bytes().take(error.span().map_or(0, |span| span.start));
+        let line_number = preceding.filter(|byte| *byte == b'\n').count() + 1;
+        return Err(anyhow!("{}: line {line_number}: {}", path.display(), error.message()));
+    }
+    read_toml(path)
+}
+
+fn normalize_value(value: Value) -> Result<Value> {
+    Ok(match value {
+        Value::Table(table) => Value::Table(normalize_keys(table)?),
+        Value::Array(items) => {
+            Value::Array(items.into_iter().map(normalize_value).collect::<Result<_>>()?)
+        }
+        value => value,
+    })
+}
+
 fn normalize_key(key: &str) -> String {
     key.trim().to_lowercase().replace('-', "_")
 }
@@ -135,11 +156,7 @@ fn normalize_key(key: &str) -> String {
 fn normalize_keys(table: Table) -> Result<Table> {
     let mut normalized = Table::new();
     for (key, value) in table {
-        let value = match value {
-            Value::Table(table) => Value::Table(normalize_keys(table)?),
-            value => value,
-        };
-        let previous = normalized.insert(normalize_key(&key), value);
+        let previous = normalized.insert(normalize_key(&key), normalize_value(value)?);
         ensure!(previous.is_none(), "key {:?} appears twice", normalize_key(&key));
     }
     Ok(normalized)

@@ -24,6 +24,7 @@ mod data_directory;
 mod disk_cache;
 mod files;
 mod founding_marker;
+mod gateway;
 mod generate;
 mod history;
 mod import;
@@ -75,6 +76,8 @@ pub enum Command {
     Snapshot(snapshot::SnapshotCommand),
     /// List, download or upload files without a mount
     Files(files::FilesArguments),
+    /// Serve a directory over S3 and plain HTTP
+    Gateway(gateway::GatewayArguments),
     /// Limit the bytes and inodes of a directory tree on a mount
     #[command(subcommand)]
     Quota(usage::QuotaCommand),
@@ -109,6 +112,7 @@ impl Command {
             Self::Tree(command) => command.run(),
             Self::Snapshot(command) => command.run(),
             Self::Files(arguments) => arguments.run(),
+            Self::Gateway(arguments) => arguments.run(),
             Self::Status(arguments) => arguments.run(),
             Self::Quota(command) => command.run(),
             Self::Wait(arguments) => arguments.run(),

@@ -73,6 +73,9 @@ pub fn list_event_counters(role: &str) -> &'static [&'static str] {
             "stripefold_fuse_repeated_changes_total",
             "stripefold_fuse_slow_operations_total",
         ],
+        "gateway" => {
+            &["stripefold_dropped_log_lines_total", "stripefold_gateway_abandoned_uploads_total"]
+        }
         _ => &[],
     }
 }

@@ -12,6 +12,7 @@ mod disk_damage;
 mod durability;
 mod format_fixture;
 mod full_disks;
+mod gateway;
 mod harness;
 mod history;
 mod membership;

@@ -1,0 +1,134 @@
+//! The contents and extended attributes of files. The futures of the data path are boxed, because their
+//! types are too deep for the compiler's `Send` check in the callers.
+
+use std::ops::Range;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use futures::{FutureExt, Stream};
+use stripefold_client::{Client, FileHandle, OpenOptions};
+use stripefold_protocol::metadata::XattrCondition;
+use stripefold_protocol::{Errno, FileKind, Inode, InodeId, READ_ACCESS};
+
+use crate::error::Result;
+use crate::tree::Tree;
+
+const READ_LENGTH: u64 = 1 << 20;
+
+/// Closes the file when it is dropped, as it is when a client disconnects.
+pub struct OpenFile {
+    client: Client,
+    handle: FileHandle,
+    /// As of the open, or of the last call that takes `&mut self`.
+    pub inode: Arc<Inode>,
+}
+
+impl Tree {
+    pub async fn open_file(&self, inode: &Arc<Inode>) -> Result<OpenFile> {
+        match inode.kind {
+            FileKind::Regular => {}
+            FileKind::Directory => return Err(Errno::IsDirectory.into()),
+            _ => return Err(Errno::NotFound.into()),
+        }
+        self.check_access(inode, READ_ACCESS)?;
+        let handle = self.client.open(inode.id, OpenOptions::default()).await?.handle;
+        let mut file = OpenFile { client: self.client.clone(), handle, inode: inode.clone() };
+        file.update_inode();
+        Ok(file)
+    }
+
+    /// The file has no name, so the cluster reclaims it if this process dies.
+    pub async fn create_file(&self, directory: &Inode, mode: u16) -> Result<OpenFile> {
+        self.check_writable(directory)?;
+        let inode = self.describe_inode(FileKind::Regular, mode);
+        let (inode, reply) = self.client.create_unlinked(directory.id, inode).await?;
+        Ok(OpenFile { client: self.client.clone(), handle: reply.handle, inode })
+    }
+
+    pub async fn find_xattr(&self, inode: &Inode, name: &str) -> Result<Option<Bytes>> {
+        if !inode.has_xattrs || self.check_access(inode, READ_ACCESS).is_err() {
+            return Ok(None);
+        }
+        match self.client.get_xattr(inode.id, name.as_bytes()).await {
+            Err(error) if error.to_errno() == Errno::NoData => Ok(None),
+            result => Ok(Some(result?)),
+        }
+    }
+
+    /// For an inode that this request has created.
+    pub async fn set_xattr(&self, inode: InodeId, name: &str, value: &[u8]) -> Result<()> {
+        Ok(self.client.set_xattr(inode, name.as_bytes(), Some(value), XattrCondition::None).await?)
+    }
+}
+
+impl OpenFile {
+    fn update_inode(&mut self) {
+        if let Some(reply) = self.client.get_open_attributes(self.inode.id) {
+            self.inode = reply.inode;
+        }
+    }
+
+    /// Later reads see what other clients have committed so far.
+    pub async fn revalidate_inode(&mut self) -> Result<()> {
+        self.inode = self.client.get_attributes(self.inode.id).await?.inode;
+        Ok(())
+    }
+
+    /// Updates the access time, by which expiry finds unused files.
+    pub fn record_access(&self) -> Result<()> {
+        Ok(self.client.record_access(self.handle)?)
+    }
+
+    /// Reads a prefix of `range`, and removes it from `range`. Fails if the file has been truncated.
+    pub async fn read_chunk(&self, range: &mut Range<u64>) -> Result<Bytes> {
+        let length = (range.end - range.start).min(READ_LENGTH) as usize;
+        let data = self.client.read(self.handle, range.start, length).boxed().await?;
+        range.start += data.len() as u64;
+        if data.len() == length { Ok(data) } else { Err(Errno::Stale.into()) }
+    }
+
+    pub fn into_stream(self, range: Range<u64>) -> impl Stream<Item = Result<Bytes>> + Send {
+        futures::stream::try_unfold((self, range), async |(file, mut range)| {
+            if range.is_empty() {
+                return Ok(None);
+            }
+            Ok(Some((file.read_chunk(&mut range).await?, (file, range))))
+        })
+    }
+
+    pub async fn write_data(&self, offset: u64, data: &[u8]) -> Result<()> {
+        Ok(self.client.write(self.handle, offset, data).boxed().await?)
+    }
+
+    /// Shares the stripes where it can. Fails if `source` has been truncated.
+    pub async fn copy_range(
+        &self,
+        mut offset: u64,
+        source: &Self,
+        mut range: Range<u64>,
+    ) -> Result<()> {
+        while !range.is_empty() {
+            let (from, to) = ((source.handle, range.start), (self.handle, offset));
+            let length = self.client.copy_range(from, to, range.end - range.start).boxed().await?;
+            if length == 0 {
+                return Err(Errno::Stale.into());
+            }
+            (range.start, offset) = (range.start + length, offset + length);
+        }
+        Ok(())
+    }
+
+    pub async fn sync_data(&mut self) -> Result<()> {
+        self.client.fsync(self.handle).boxed().await?;
+        self.update_inode();
+        Ok(())
+    }
+}
+
+impl Drop for OpenFile {
+    fn drop(&mut self) {
+        let (client, handle) = (self.client.clone(), self.handle);
+        // A published file has been synchronized, so an error here loses nothing.
+        tokio::spawn(async move { drop(client.release(handle).boxed().await) });
+    }
+}

@@ -1,0 +1,154 @@
+//! What S3 stores beside an object's bytes. It is JSON in one extended attribute.
+
+use std::time::{Duration, SystemTime};
+
+use hyper::HeaderMap;
+use hyper::header::{HeaderName, HeaderValue};
+use s3s::S3ErrorCode;
+use s3s::crypto::{Checksum, Md5};
+use serde::{Deserialize, Serialize};
+use stripefold_protocol::{Inode, InodeId, Timestamp};
+
+use crate::checksums::format_hex;
+use crate::error::{Error, Result};
+use crate::tree::Tree;
+
+const RECORD_XATTR: &str = "user.stripefold.s3";
+const STORED_HEADER_NAMES: [&str; 6] = [
+    "cache-control",
+    "content-disposition",
+    "content-encoding",
+    "content-language",
+    "content-type",
+    "expires",
+];
+/// S3 allows 8 KiB for all headers of an upload.
+const MAX_HEADER_BYTES: usize = 8 << 10;
+/// The last second of the year 9999, which HTTP dates cannot exceed.
+const MAX_UNIX_SECONDS: i128 = 253_402_300_799;
+
+pub type HeaderList = Vec<(String, String)>;
+
+#[derive(Clone, Default, Serialize, Deserialize)]
+#[serde(default)]
+pub struct Record {
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    pub headers: HeaderList,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub digests: Option<Digests>,
+    /// The [`format_content_version`] that `digests` describe. A write through a mount outdates it.
+    pub content_version: String,
+    /// The multipart upload that has created the object.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub upload_id: Option<String>,
+    /// For the directory of a multipart upload.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub target: Option<UploadTarget>,
+}
+
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Digests {
+    pub etag: String,
+    /// The `x-amz-checksum-*` headers that the upload has verified.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub checksums: HeaderList,
+}
+
+#[derive(Clone, PartialEq, Serialize, Deserialize)]
+pub struct UploadTarget {
+    pub bucket: String,
+    pub key: String,
+    pub uid: u32,
+}
+
+/// Changes with each change of the bytes. The suffix tells S3 clients that it is not an MD5 digest.
+pub fn format_content_version(inode: &Inode) -> String {
+    format!("{:016x}{:016x}-1", inode.id.0, inode.data_version)
+}
+
+/// Whole seconds, as HTTP dates have.
+pub fn to_system_time(time: Timestamp) -> SystemTime {
+    let seconds = (time.0 / 1_000_000_000).clamp(0, MAX_UNIX_SECONDS);
+    SystemTime::UNIX_EPOCH + Duration::from_secs(seconds as u64)
+}
+
+fn is_stored_header(name: &str) -> bool {
+    STORED_HEADER_NAMES.contains(&name) || name.starts_with("x-amz-meta-")
+}
+
+/// Skips what is not a valid header, since any writer of the file can change its record.
+pub fn parse_headers<'a>(list: impl IntoIterator<Item = &'a (String, String)>) -> HeaderMap {
+    let parse_header = |(name, value): &(String, String)| {
+        HeaderName::try_from(name).ok().zip(HeaderValue::from_bytes(value.as_bytes()).ok())
+    };
+    list.into_iter().filter_map(parse_header).collect()
+}
+
+impl Record {
+    pub fn from_headers(request_headers: &HeaderMap) -> Result<Self> {
+        let mut headers = HeaderList::new();
+        for (name, value) in
+            request_headers.iter().filter(|(name, _)| is_stored_header(name.as_str()))
+        {
+            let mut value = String::from_utf8_lossy(value.as_bytes()).into_owned();
+            if name == "content-encoding" {
+                let codings =
+                    value.split(',').map(str::trim).filter(|coding| *coding != "aws-chunked");
+                value = codings.collect::<Vec<_>>().join(",");
+                if value.is_empty() {
+                    continue;
+                }
+            }
+            headers.push((name.to_string(), value));
+        }
+        if headers.iter().map(|(name, value)| name.len() + value.len()).sum::<usize>()
+            > MAX_HEADER_BYTES
+        {
+            let message = format!("the stored headers exceed {MAX_HEADER_BYTES} bytes");
+            return Err(Error::new(S3ErrorCode::MetadataTooLarge, message));
+        }
+        Ok(Self { headers, ..Self::default() })
+    }
+
+    /// S3 clients see a directory as an empty object, so its ETag is the MD5 digest of no bytes.
+    pub fn for_directory() -> Self {
+        let digests = Digests { etag: format_hex(&Md5::checksum(&[])), checksums: Vec::new() };
+        let headers = vec![("content-type".into(), "application/x-directory".into())];
+        Self { headers, digests: Some(digests), ..Self::default() }
+    }
+
+    pub async fn load(tree: &Tree, inode: &Inode) -> Result<Self> {
+        let value = tree.find_xattr(inode, RECORD_XATTR).await?;
+        let mut record: Self =
+            value.and_then(|value| serde_json::from_slice(&value).ok()).unwrap_or_default();
+        record.headers.retain(|(name, _)| is_stored_header(name));
+        let content_version = format_content_version(inode);
+        record.digests.take_if(|digests| {
+            record.content_version != content_version
+                || !digests.etag.bytes().all(|byte| byte.is_ascii_hexdigit() || byte == b'-')
+                || !digests.checksums.iter().all(|(name, _)| name.starts_with("x-amz-checksum-"))
+        });
+        Ok(Self { content_version, ..record })
+    }
+
+    pub async fn save(&self, tree: &Tree, inode: InodeId) -> Result<()> {
+        if self.headers.is_empty() && self.digests.is_none() && self.target.is_none() {
+            return Ok(());
+        }
+        let value = serde_json::to_vec(self).map_err(s3s::S3Error::internal_error)?;
+        tree.set_xattr(inode, RECORD_XATTR, &value).await
+    }
+
+    /// Without quotes.
+    pub fn get_etag(&self) -> &str {
+        self.digests.as_ref().map_or(&self.content_version, |digests| &digests.etag)
+    }
+
+    pub fn build_etag_header(&self) -> HeaderMap {
+        parse_headers(&[("etag".to_owned(), format!("\"{}\"", self.get_etag()))])
+    }
+
+    pub fn build_checksum_headers(&self) -> HeaderMap {
+        parse_headers(self.digests.iter().flat_map(|digests| &digests.checksums))
+    }
+}

@@ -1,0 +1,95 @@
+//! The key file, TLS and restricted certificates.
+
+use std::fs;
+use std::process::Command;
+
+use super::{Fixture, create_client_command, set_mode};
+use crate::harness::{EXECUTABLE, create_directory, run_command, run_failing_command};
+
+const KEY_FILE: &str = "[[keys]]\nid = \"ci\"\nsecret = \"hunter2\"\nuid = 1000\ngid = 1000\n";
+
+#[test]
+fn invalid_key_files_and_addresses_are_refused_with_their_cause() {
+    let directory = create_directory();
+    let start_gateway = |text: &str, address: &str| {
+        fs::write(directory.path().join("keys.toml"), text).unwrap();
+        let mut command = Command::new(EXECUTABLE);
+        command.args([
+            "gateway",
+            "--config-dir=.",
+            "--root=/",
+            "--keys=keys.toml",
+            "--listen",
+            address,
+        ]);
+        run_failing_command(command.current_dir(directory.path()))
+    };
+    // The configuration directory is empty, which is found after all other checks.
+    let accepted = "cluster.toml does not exist";
+    for (text, expected_message) in [
+        (KEY_FILE.to_owned(), accepted),
+        (format!("\u{feff}{}", KEY_FILE.replace('\n', "\r\n").to_uppercase()), accepted),
+        (format!("{KEY_FILE}Read-Only = true\ngroups = [5]"), accepted),
+        (format!("{KEY_FILE}user = 1"), "unknown field `user`"),
+        (KEY_FILE.replace("gid = 1000", ""), "missing field `gid`"),
+        (KEY_FILE.replace("uid = 1000", "uid = -1"), "keys.uid"),
+        (KEY_FILE.replace("\"hunter2\"", "hunter2"), "line 3"),
+        (
+            KEY_FILE.replace("hunter2", "hunter2 "),
+            "key \"ci\": secret is empty, or starts or ends with whitespace",
+        ),
+        (KEY_FILE.replace("ci", "c:i"), "id must consist of"),
+        (KEY_FILE.repeat(2), "key \"ci\" appears twice"),
+        (String::new(), "missing field `keys`"),
+    ] {
+        let output = start_gateway(&text, "127.0.0.1:0");
+        assert!(
+            output.contains(expected_message) && !output.contains("hunter2"),
+            "{text}: {output}"
+        );
+    }
+    assert!(start_gateway(KEY_FILE, "0.0.0.0:0").contains("needs TLS"));
+    assert!(start_gateway(KEY_FILE, "9000").contains("HOST:PORT"));
+}
+
+#[test]
+fn gateway_serves_tls_with_a_restricted_certificate() {
+    let fixture = Fixture::start();
+    let identity = rcgen::generate_simple_self_signed(["127.0.0.1".to_owned()]).unwrap();
+    let [certificate, key, credentials] = ["tls.crt", "tls.key", "tenant.pem"]
+        .map(|name| fixture.get_local_path(name).display().to_string());
+    fs::write(&certificate, identity.cert.pem()).unwrap();
+    fs::write(&key, identity.signing_key.serialize_pem()).unwrap();
+    let mut command = fixture.cluster.create_command(&["admin", "issue-certificate", "tenant"]);
+    run_command(command.args(["--subtree=/served", "--squash-root", "--output", &credentials]));
+    for path in ["", "bucket"] {
+        set_mode(fixture.root.join(path), 0o777);
+    }
+    let gateway = fixture.start_gateway(&[
+        "--root=/",
+        "--credentials",
+        &credentials,
+        "--tls-certificate",
+        &certificate,
+        "--tls-key",
+        &key,
+    ]);
+    let run_curl = |options: &[&str]| {
+        let mut command = create_client_command("curl");
+        command.args([
+            "--silent",
+            "--show-error",
+            "--fail-with-body",
+            "--user",
+            "alice:alice-secret",
+            "--cacert",
+            &certificate,
+        ]);
+        run_command(command.args(options).arg(format!("https://{}/bucket/file", gateway.address)))
+    };
+    for content in ["first", "second"] {
+        run_curl(&["--request", "PUT", "--data", content]);
+        assert_eq!(run_curl(&[]), content);
+    }
+    assert_eq!(fs::read(fixture.root.join("bucket/file")).unwrap(), b"second");
+}

@@ -1,0 +1,233 @@
+//! The S3 operations.
+
+use std::collections::BTreeSet;
+use std::ffi::OsStr;
+use std::fs;
+use std::os::unix::ffi::OsStrExt;
+
+use percent_encoding::{NON_ALPHANUMERIC, percent_decode_str, utf8_percent_encode};
+
+use super::{Fixture, Gateway};
+use crate::harness::{generate_bytes, run_command};
+
+#[test]
+fn rclone_copies_checks_links_and_purges_a_tree() {
+    let fixture = Fixture::start();
+    let gateway = fixture.start_gateway(&[]);
+    let run_rclone = |arguments: &[&str]| {
+        let mut command = gateway.create_rclone_command(arguments);
+        command.args(["--s3-upload-cutoff=5Mi", "--s3-copy-cutoff=5Mi", "--s3-list-chunk=2"]);
+        run_command(command.current_dir(fixture.get_local_path(".")))
+    };
+    let files = [("empty", 0), ("a/b/é +&%?#<", 100), ("a/medium", 300_000), ("a.large", 11 << 20)];
+    fs::create_dir_all(fixture.get_local_path("source/a/b")).unwrap();
+    for (name, length) in files {
+        fs::write(fixture.get_local_path("source").join(name), generate_bytes(1, length)).unwrap();
+    }
+    run_rclone(&["copy", "source", "s3:new/first"]);
+    run_rclone(&["copy", "--s3-list-version=2", "--fast-list", "s3:new/first", "s3:new/second"]);
+    run_rclone(&["copy", "s3:new/second", "target"]);
+    for (name, length) in files {
+        for directory in [
+            fixture.root.join("new/first"),
+            fixture.root.join("new/second"),
+            fixture.get_local_path("target"),
+        ] {
+            assert!(
+                fs::read(directory.join(name)).unwrap() == generate_bytes(1, length),
+                "{directory:?} {name}"
+            );
+        }
+    }
+    // These come from ETags and from user metadata.
+    let list_files = |path| {
+        BTreeSet::from_iter(
+            run_rclone(&["lsf", "-R", "--files-only", "--format=psth", path])
+                .lines()
+                .map(String::from),
+        )
+    };
+    assert_eq!(list_files("s3:new/second"), list_files("source"));
+    assert_eq!(run_rclone(&["lsf", "s3:"]), "bucket/\nnew/\n");
+
+    let link = run_rclone(&["link", "--expire=1h", "s3:new/first/a/medium"]);
+    let (_, link) = link.trim().split_once(&gateway.address).unwrap();
+    let send = |request: String| gateway.send_request(&[], &request, b"");
+    assert!(send(format!("GET {link}")).expect_status(200).body == generate_bytes(1, 300_000));
+    send(format!("GET {}", link.replace("first", "second"))).expect_error("SignatureDoesNotMatch");
+    send(format!("DELETE {link}")).expect_error("SignatureDoesNotMatch");
+    send(format!("GET {link}\nx-amz-copy-source: new/empty")).expect_error("AccessDenied");
+
+    gateway.send_s3("owner", "DELETE /new", b"").expect_error("BucketNotEmpty");
+    run_rclone(&["purge", "s3:new"]);
+    assert_eq!(fixture.list_names(""), [".stripefold-uploads", "bucket"]);
+}
+
+/// Returns the keys and the common prefixes of all pages.
+fn list_keys(gateway: &Gateway, prefix: &str, delimiter: &str, page_length: usize) -> Vec<String> {
+    let encode = |text: &str| {
+        utf8_percent_encode(text, NON_ALPHANUMERIC)
+            .to_string()
+            .replace("%2D", "-")
+            .replace("%5F", "_")
+            .replace("%2E", ".")
+    };
+    let (mut keys, mut token) = (Vec::new(), Some(String::new()));
+    while let Some(current_token) = token {
+        let query = format!(
+            "continuation-token={current_token}&delimiter={}&encoding-type=url&list-type=2&max-keys={page_length}&prefix={}",
+            encode(delimiter),
+            encode(prefix)
+        );
+        let response =
+            gateway.send_s3("owner", &format!("GET /bucket?{query}"), b"").expect_status(200);
+        let decode_all = |tag| {
+            Vec::from_iter(
+                response
+                    .list_elements(tag)
+                    .iter()
+                    .map(|key| percent_decode_str(key).decode_utf8().unwrap().into_owned()),
+            )
+        };
+        let mut page = [decode_all("Key"), decode_all("CommonPrefixes><Prefix")];
+        assert!(page.iter().all(|keys| keys.is_sorted()), "{page:?}");
+        page[0] = page.concat();
+        page[0].sort();
+        assert!(page[0].len() <= page_length);
+        keys.append(&mut page[0]);
+        token = response.list_elements("NextContinuationToken").pop();
+    }
+    keys
+}
+
+#[test]
+fn listings_are_in_key_order_for_any_prefix_delimiter_and_page_length() {
+    let fixture = Fixture::start();
+    let gateway = fixture.start_gateway(&[]);
+    let bucket = fixture.root.join("bucket");
+    let mut keys =
+        BTreeSet::from(["a-1", "a.b/c-d", "a/b", "a/b-c/d", "a/c/d/e", "a0", "b\n&<", "é/x"]);
+    for key in &keys {
+        fs::create_dir_all(bucket.join(key).parent().unwrap()).unwrap();
+        fs::write(bucket.join(key), key).unwrap();
+    }
+    fs::write(bucket.join(OsStr::from_bytes(b"z\xff")), "bytes").unwrap();
+    std::os::unix::fs::symlink("a/b", bucket.join("link")).unwrap();
+    std::os::unix::fs::symlink("absent", bucket.join("dangling")).unwrap();
+    keys.extend(["z\u{efff}", "link"]);
+    assert_eq!(gateway.send_s3("owner", "GET /bucket/z%EE%BF%BF", b"").body, b"bytes");
+
+    for prefix in ["", "a", "a/", "a/b", "a/b/", "a//"] {
+        for (delimiter, page_length) in [("", 1), ("", 1000), ("/", 1), ("/", 3), ("-", 2)] {
+            let shorten_key = |key: &&str| {
+                let rest = key.strip_prefix(prefix)?;
+                let end = rest.find(delimiter).filter(|_| !delimiter.is_empty());
+                Some(format!("{prefix}{}", end.map_or(rest, |end| &rest[..=end])))
+            };
+            let expected = Vec::from_iter(BTreeSet::from_iter(keys.iter().filter_map(shorten_key)));
+            assert_eq!(
+                list_keys(&gateway, prefix, delimiter, page_length),
+                expected,
+                "{prefix:?} {delimiter:?} {page_length}"
+            );
+        }
+    }
+    let response = gateway.send_s3("owner", "GET /bucket?marker=a%2Fb-&max-keys=2", b"");
+    assert_eq!(response.list_elements("Key"), ["a/b-c/d", "a/c/d/e"]);
+    gateway.send_s3("owner", "GET /absent", b"").expect_error("NoSuchBucket");
+
+    let objects = ["a0", "absent", "a/c/", "a/c/d/e", "../x"]
+        .map(|key| format!("<Object><Key>{key}</Key></Object>"));
+    let response = gateway.send_s3(
+        "owner",
+        "POST /bucket?delete=",
+        format!("<Delete>{}</Delete>", objects.concat()).as_bytes(),
+    );
+    assert_eq!(response.list_elements("Deleted><Key"), ["a0", "absent", "a/c/d/e", "a/c/"]);
+    response.expect_error("InvalidArgument");
+    assert_eq!(fixture.list_names("bucket/a"), ["b", "b-c"]);
+}
+
+#[test]
+fn uploads_are_verified_and_etags_follow_the_content() {
+    let fixture = Fixture::start();
+    let gateway = fixture.start_gateway(&[]);
+    let send = |request: &str, body: &str| gateway.send_s3("owner", request, body.as_bytes());
+    let chunked = "x-amz-content-sha256: STREAMING-UNSIGNED-PAYLOAD-TRAILER\nx-amz-decoded-content-length: 3\nx-amz-trailer: x-amz-checksum-crc32";
+    for (headers, body, code) in [
+        ("Content-MD5: kAFQmDzST7DWlj99KOF/cg==", "abd", "BadDigest"),
+        ("x-amz-checksum-crc32: NSRBwg==", "abd", "BadDigest"),
+        (&format!("x-amz-content-sha256: {}", "0".repeat(64)), "abc", "IncompleteBody"),
+        (chunked, "3\r\nabd\r\n0\r\nx-amz-checksum-crc32:NSRBwg==\r\n\r\n", "BadDigest"),
+        (chunked, "2\r\nab\r\n", "IncompleteBody"),
+        ("x-amz-server-side-encryption: AES256", "abc", "NotImplemented"),
+    ] {
+        send(&format!("PUT /bucket/a/file\n{headers}"), body).expect_error(code);
+    }
+    assert_eq!(fixture.list_names("bucket"), [""; 0]);
+
+    let request =
+        format!("PUT /bucket/file\nContent-Type: text/x-c\nx-amz-meta-job: 17\n{chunked}");
+    let md5 = "\"900150983cd24fb0d6963f7d28e17f72\"";
+    assert_eq!(
+        send(&request, "3\r\nabc\r\n0\r\nx-amz-checksum-crc32:NSRBwg==\r\n\r\n").get_header("etag"),
+        md5
+    );
+    let response = send("GET /bucket/file\nx-amz-checksum-mode: ENABLED", "");
+    let names = ["etag", "content-type", "x-amz-meta-job", "x-amz-checksum-crc32"];
+    assert_eq!(names.map(|name| response.get_header(name)), [md5, "text/x-c", "17", "nsrbwg=="]);
+    send(&format!("GET /bucket/file\nIf-None-Match: {md5}"), "").expect_status(304);
+    assert_eq!(send("GET /bucket/file\nRange: bytes=1-", "").expect_status(206).body, b"bc");
+
+    // The size and the mtime stay the same.
+    let path = fixture.root.join("bucket/file");
+    let mtime = path.metadata().unwrap().modified().unwrap();
+    fs::write(&path, "xyz").unwrap();
+    fs::File::open(&path).unwrap().set_modified(mtime).unwrap();
+    let response =
+        send(&format!("GET /bucket/file\nIf-None-Match: {md5}\nx-amz-checksum-mode: ENABLED"), "")
+            .expect_status(200);
+    assert!(
+        response.body == b"xyz" && !response.headers.contains("x-amz-checksum"),
+        "{}",
+        response.headers
+    );
+    let request = format!(
+        "PUT /bucket/copy\nx-amz-copy-source: bucket/file\nx-amz-copy-source-if-match: {md5}"
+    );
+    send(&request, "").expect_error("PreconditionFailed");
+}
+
+#[test]
+fn one_of_the_concurrent_conditional_writes_succeeds() {
+    let fixture = Fixture::start();
+    let gateways = [(); 2].map(|()| fixture.start_gateway(&[]));
+    let write_concurrently = |key: &str, condition: &str, round: usize| {
+        let send = |index: usize| {
+            gateways[index % 2].send_s3(
+                "owner",
+                &format!("PUT /bucket/{key}{condition}"),
+                format!("{round} {index}").as_bytes(),
+            )
+        };
+        std::thread::scope(|scope| {
+            let threads = Vec::from_iter((0..6).map(|index| scope.spawn(move || send(index))));
+            Vec::from_iter(threads.into_iter().map(|thread| thread.join().unwrap()))
+        })
+    };
+    let mut condition = "\nIf-None-Match: *".to_owned();
+    for round in 0..5 {
+        let responses = write_concurrently("a/lock", &condition, round);
+        let statuses = Vec::from_iter(responses.iter().map(|response| response.status));
+        assert_eq!(statuses.iter().filter(|status| **status == 412).count(), 5, "{statuses:?}");
+        let winner = statuses.iter().position(|status| *status == 200).unwrap();
+        assert_eq!(
+            fs::read_to_string(fixture.root.join("bucket/a/lock")).unwrap(),
+            format!("{round} {winner}")
+        );
+        condition = format!("\nIf-Match: {}", responses[winner].get_header("etag"));
+        for response in write_concurrently(&format!("{round}/file"), "", round) {
+            response.expect_status(200);
+        }
+    }
+}

@@ -5,21 +5,18 @@
 
 **Cause.** The next process always started without a fence. Only open descriptors kept an error.
 
-**Fix.** The next process stays fenced while a process holds a lock, or a `stripefold` command such as `workspace run` has a channel
-open. The restart then reports that. Refusing it in the old process would miss a fence that begins during the restart. A flag for
-ending a fence would break the documented procedure.
+**First fix.** The next process stayed fenced while a process held a lock, a `stripefold` command had a channel open, or `/proc` showed a working
+directory on the mount. Independent tests, run by models, then found three scripts that the scan missed: one whose main thread had exited, one
+in an overlay over the mount, and one that works elsewhere and uses absolute paths. The last holds nothing on the mount, so no scan can find it.
 
-A plain script holds nothing between its commands but its working directory. So the fence also stays while any process has that on the
-mount, which would make `umount` fail too. The message lists those processes. The cost is that the operator's own shell must leave the mount.
-The scan reads each thread's working directory: an independent test, run by a model, showed that it missed a process whose main thread had exited.
+**Fix.** A restart keeps the fence unless the operator passes `--end-fence`, which states that the jobs are stopped. It ends only a fence that had
+begun before the command. A held lock or another command's channel still keeps the fence, since each disproves that statement. The scan is deleted.
 
-**Open:** a script whose working directory is elsewhere, or that `/proc` hides from the mount. It would outlast a remount too, so the operator
-has to stop it. The same test showed this for a working directory in an overlay over the mount, which has its own device number.
-A process of 0.3.0 does not pass its fence on. Refusing the processes that predate the restart would refuse the operator's shell and each daemon, and still admit the
-script's next command, which is a new process.
+**Rejected.** Refusing the processes that predate the restart would refuse the operator's shell and each daemon, and still admit the script's next
+command, which is a new process. Keeping only the lost names fenced misses a lost lock, which can protect any file.
 
-**Tests.** `restart_ends_no_fence_under_a_running_job_needs_linux_6_9`, `fence_outlasts_a_restart_while_the_lost_lock_is_held`,
-`restart_ends_no_fence_under_a_plain_script_needs_linux_6_9`,
-`restart_ends_no_fence_under_a_process_whose_main_thread_has_exited_needs_linux_6_9`, and for the open part
-`known_issue_restart_ends_no_fence_under_a_script_in_an_overlay_needs_root_needs_linux_6_9` and
-`known_issue_restart_ends_no_fence_under_a_script_outside_the_mount_needs_linux_6_9`.
+**Cost.** The procedure of 0.4.0 now fails with a message that names the flag. A routine restart and one that ends a fence had the same command
+line, so one of them had to change.
+
+**Tests.** `restart_ends_no_fence_under_a_script_outside_the_mount_needs_linux_6_9`, `restart_ends_no_fence_under_a_running_job_needs_linux_6_9`,
+`fence_outlasts_a_restart_while_the_lost_lock_is_held`, `conflicting_change_fences_the_mount_until_a_restart`.

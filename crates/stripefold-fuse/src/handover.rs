@@ -9,7 +9,6 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use fuser::{INodeNo, InitFlags, KernelConfig, Session, Version};
-use futures::channel::oneshot;
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 use stripefold_client::{Client, SavedClient};
@@ -18,11 +17,11 @@ use stripefold_protocol::InodeId;
 
 use crate::adapter::Adapter;
 use crate::admission::Gate;
-use crate::commands::SavedChannel;
+use crate::commands::{RestartRequest, SavedChannel};
 use crate::filesystem::{CAPABILITIES, MAX_REQUEST_BYTES, RequestHandler};
 use crate::mount::{Mount, MountOptions, create_handler, serve_session};
 use crate::permissions::PermissionRecords;
-use crate::root_binding::{BOUND_ROOT_NODE, RootBinding, read_device};
+use crate::root_binding::{BOUND_ROOT_NODE, RootBinding};
 use crate::snapshot_server::SavedConnection;
 use crate::syncfs::ReportedLoss;
 
@@ -89,6 +88,9 @@ pub struct SavedMount {
     has_watchdog: bool,
     permissions: PermissionRecords,
     is_fenced: bool,
+    /// See [`RestartRequest::should_end_fence`].
+    #[serde(default)]
+    should_end_fence: bool,
     reported_loss: Option<ReportedLoss>,
 }
 
@@ -113,8 +115,8 @@ impl Handover {
         self.device.as_fd()
     }
 
-    /// Returns the channel for the error of a restart that has failed. Cancel-safe.
-    pub async fn wait_for_restart_command(&self) -> oneshot::Sender<anyhow::Error> {
+    /// Cancel-safe.
+    pub async fn wait_for_restart_command(&self) -> RestartRequest {
         self.adapter.commands.restarts.receive_request().await
     }
 
@@ -169,7 +171,7 @@ impl Handover {
     }
 
     /// Only the state of a paused mount can be resumed.
-    pub fn save_state(&self) -> SavedMount {
+    pub fn save_state(&self, should_end_fence: bool) -> SavedMount {
         let adapter = &self.adapter;
         SavedMount {
             protocol: *adapter.protocol.wait(),
@@ -179,7 +181,7 @@ impl Handover {
                 .binding
                 .clone()
                 .map(|binding| (binding.mountpoint.into(), binding.device)),
-            client: adapter.client.save_state(),
+            client: adapter.client.save_state(should_end_fence),
             coherence: adapter.coherence.save_state(),
             channels: adapter.commands.save_state(),
             opening_files: adapter.opening_files.lock().clone(),
@@ -190,6 +192,7 @@ impl Handover {
             has_watchdog: true,
             reported_loss: adapter.reported_loss.lock().clone(),
             is_fenced: adapter.client.find_fence().is_some(),
+            should_end_fence,
             permissions: adapter.kernel_permissions.0.lock().clone(),
         }
     }
@@ -241,16 +244,14 @@ impl Resumption {
         // Before the client, whose pins ask which inodes the kernel has.
         *adapter.kernel_permissions.0.lock() = saved.permissions;
         adapter.client.restore_state(saved.client);
-        // One channel is that of the restart. A job with another can have seen the lost changes.
-        // So can a script, which shows only in its working directory.
-        let device = saved.binding.as_ref().map(|(_, device)| *device).filter(|_| saved.is_fenced);
-        let process_ids = device.map(list_processes_on_device).unwrap_or_default();
-        if saved.is_fenced && (saved.channels.len() > 1 || !process_ids.is_empty()) {
+        // A script holds nothing between its commands, so only the operator knows that none is left.
+        // One channel is that of the restart, and a job with another disproves the operator.
+        if saved.is_fenced && (!saved.should_end_fence || saved.channels.len() > 1) {
             adapter.client.restore_fence();
         }
         let is_still_fenced = saved.is_fenced && adapter.client.find_fence().is_some();
-        let failure =
-            failure.or_else(|| is_still_fenced.then(|| describe_remaining_fence(&process_ids)));
+        let failure = failure
+            .or_else(|| is_still_fenced.then(|| describe_remaining_fence(saved.should_end_fence)));
         adapter.coherence.restore_state(saved.coherence);
         adapter.commands.restore_state(&adapter, saved.channels, failure);
         *adapter.opening_files.lock() = saved.opening_files;
@@ -271,26 +272,13 @@ impl Resumption {
     }
 }
 
-/// The processes with a thread whose working directory is on the file system `device`. Sends no FUSE request.
-fn list_processes_on_device(device: (u32, u32)) -> Vec<u32> {
-    let find_process = |entry: std::fs::DirEntry| {
-        let id = entry.file_name().to_str()?.parse().ok()?;
-        // The process's own `cwd` is absent once its main thread has exited.
-        let mut threads = std::fs::read_dir(entry.path().join("task")).ok()?.flatten();
-        let is_on_device = |thread: std::fs::DirEntry| {
-            read_device(&thread.path().join("cwd")).is_ok_and(|found| found == device)
-        };
-        threads.any(is_on_device).then_some(id)
-    };
-    std::fs::read_dir("/proc").into_iter().flatten().flatten().filter_map(find_process).collect()
-}
-
-fn describe_remaining_fence(process_ids: &[u32]) -> String {
-    let cause = match process_ids {
-        [] => "a process holds a lock or a `stripefold` command runs on the mount".into(),
-        ids => format!("the processes {ids:?} have their working directory on the mount"),
+fn describe_remaining_fence(should_end_fence: bool) -> String {
+    let cause = match should_end_fence {
+        true => "a process holds a lock or a `stripefold` command runs on the mount",
+        false => "a running job would continue without its lost changes",
     };
     format!(
-        "the new process stays fenced, because {cause}; stop those and repeat the restart from outside the mount"
+        "the new process stays fenced, because {cause}; stop all jobs that use the mount and run \
+         `stripefold restart-mount --end-fence`"
     )
 }

@@ -116,10 +116,12 @@ define_request!(3101, PrepareEviction => (), Role::ADMIN);
 pub enum FenceReason {
     #[error(
         "it has lost a lock, or changes whose calls had returned; stop its jobs and run \
-         `stripefold restart-mount`"
+         `stripefold restart-mount --end-fence`"
     )]
     LostChanges,
-    #[error("an operator has evicted it; stop its jobs and run `stripefold restart-mount`")]
+    #[error(
+        "an operator has evicted it; stop its jobs and run `stripefold restart-mount --end-fence`"
+    )]
     Eviction,
     #[error(
         "shard {shard} was rolled back after this mount had seen its log index {seen_index}; mount \

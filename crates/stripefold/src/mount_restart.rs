@@ -14,7 +14,9 @@ use anyhow::{Context, Error, Result, ensure};
 use rustix::fs::{MemfdFlags, Mode, OFlags, memfd_create};
 use rustix::io::{FdFlags, dup, fcntl_setfd};
 use serde::{Deserialize, Serialize};
-use stripefold_fuse::commands::{CommandChannel, RestartMount};
+use stripefold_fuse::commands::{
+    CommandChannel, RestartMount, RestartMountWithoutFence, RestartRequest,
+};
 use stripefold_fuse::{Handover, SavedMount};
 use stripefold_protocol::ClusterId;
 
@@ -32,12 +34,22 @@ pub const PROGRAM_NAME: &str = "stripefold";
 pub struct RestartArguments {
     /// Any directory of the mount
     path: PathBuf,
+    /// Let a fenced mount serve calls again. Stop its jobs first, or they continue without their
+    /// lost changes
+    #[arg(long = "end-fence")]
+    should_end_fence: bool,
 }
 
 impl RestartArguments {
     pub fn run(self) -> Result<()> {
-        let Self { path } = self;
-        let result = CommandChannel::open_directory(&path)?.run_command(&RestartMount, drop);
+        let Self { path, should_end_fence } = self;
+        let channel = CommandChannel::open_directory(&path)?;
+        let result = match should_end_fence {
+            true => channel.run_command_if_supported(&RestartMountWithoutFence).and_then(|reply| {
+                reply.context("its release has no --end-fence; restart it without that first")
+            }),
+            false => channel.run_command(&RestartMount, drop),
+        };
         let version = result.with_context(|| format!("cannot restart the mount of {path:?}"))?;
         print_line!("restarted the mount of {path:?} with version {version}");
         Ok(())
@@ -166,11 +178,12 @@ impl Invocation {
     /// Runs each restart that is requested. A successful one does not return.
     pub async fn serve_restarts(&self, handover: Handover, identity: MountIdentity) -> Infallible {
         loop {
-            let reply = handover.wait_for_restart_command().await;
-            let Err(error) =
-                self.restart_mount(&handover, identity).await.context(self.describe_failure());
+            let RestartRequest { should_end_fence, failure_sender } =
+                handover.wait_for_restart_command().await;
+            let restart = self.restart_mount(&handover, identity, should_end_fence);
+            let Err(error) = restart.await.context(self.describe_failure());
             tracing::warn!("{error:#}");
-            drop(reply.send(error));
+            drop(failure_sender.send(error));
         }
     }
 
@@ -178,34 +191,34 @@ impl Invocation {
         &self,
         handover: &Handover,
         identity: MountIdentity,
+        should_end_fence: bool,
     ) -> Result<Infallible> {
+        let write_state = || self.write_state(identity, &handover.save_state(should_end_fence));
         let start = Instant::now();
-        self.check_binary(self.write_state(handover, identity)?, CHECK_TIMEOUT).await?;
+        self.check_binary(write_state()?, CHECK_TIMEOUT).await?;
         let paused_check_timeout = MIN_PAUSED_CHECK_TIMEOUT + 4 * start.elapsed();
         let executable =
             rustix::fs::open("/proc/self/exe", OFlags::PATH | OFlags::CLOEXEC, Mode::empty())?;
         tracing::info!(executable = ?self.executable, "restarting");
         let _pause = handover.pause_mount().await?;
         // After `execve`, nothing would answer the requests of the process's own start.
-        self.check_binary(self.write_state(handover, identity)?, paused_check_timeout)
-            .await
-            .context(
-                "it does not start while the mount is paused; the binary, its configuration and \
+        self.check_binary(write_state()?, paused_check_timeout).await.context(
+            "it does not start while the mount is paused; the binary, its configuration and \
              LD_LIBRARY_PATH must be outside the mount",
-            )?;
-        let state = self.write_state(handover, identity)?;
+        )?;
+        let state = write_state()?;
         let descriptors = [state.as_fd(), handover.get_device(), executable.as_fd()];
         let _suspension = handover.suspend_readers()?;
         self.execute_binary(self.executable.clone(), descriptors, None)
     }
 
-    fn write_state(&self, handover: &Handover, identity: MountIdentity) -> Result<File> {
+    fn write_state(&self, identity: MountIdentity, state: &SavedMount) -> Result<File> {
         let mut writer =
             BufWriter::new(File::from(memfd_create("mount-state", MemfdFlags::CLOEXEC)?));
         ciborium::into_writer(self, &mut writer)?;
         ciborium::into_writer(&STATE_VERSION, &mut writer)?;
         ciborium::into_writer(&identity, &mut writer)?;
-        ciborium::into_writer(&handover.save_state(), &mut writer)?;
+        ciborium::into_writer(state, &mut writer)?;
         Ok(writer.into_inner()?)
     }
 

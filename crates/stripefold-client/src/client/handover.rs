@@ -82,7 +82,7 @@ impl Client {
 
     /// The result can be restored only if no call is running, all changes are committed, and lock
     /// returns and mutations stay paused until this process ends.
-    pub fn save_state(&self) -> SavedClient {
+    pub fn save_state(&self, should_end_fence: bool) -> SavedClient {
         let save_handle = |(id, handle): (u64, Arc<OpenHandle>)| SavedHandle {
             id,
             file: handle.file.save_state(),
@@ -113,7 +113,7 @@ impl Client {
             last_file_handle: files.last_id.load(SeqCst),
             last_directory_handle: directories.last_id.load(SeqCst),
             last_failure: self.0.files.get_failure(),
-            metadata: self.0.metadata.save_state(),
+            metadata: self.0.metadata.save_state(should_end_fence),
             capabilities: self
                 .get_cluster()
                 .get_rpc()
@@ -149,7 +149,7 @@ impl Client {
         self.0.metadata.pins_outdated.notify_one();
     }
 
-    /// Call it after [`Self::restore_state`] if the previous process was fenced while a job ran.
+    /// Call it after [`Self::restore_state`] to keep the fence of the previous process.
     pub fn restore_fence(&self) {
         self.0.metadata.fence_client(FenceReason::LostChanges);
     }

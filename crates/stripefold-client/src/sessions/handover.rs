@@ -109,8 +109,8 @@ impl Metadata {
         Ok(MutationPause { sessions: sessions.collect(), _session_gate })
     }
 
-    /// The next process ends a fence, unless a process still relies on a lost lock.
-    pub fn save_state(self: &Arc<Self>) -> SavedMetadata {
+    /// Even with `should_end_fence`, a fence lasts while a process relies on a lost lock.
+    pub fn save_state(self: &Arc<Self>, should_end_fence: bool) -> SavedMetadata {
         let shards = self.iterate_shards().map(|shard| {
             self.access_cache(shard.id, |cache| SavedShard {
                 id: shard.id,
@@ -126,7 +126,8 @@ impl Metadata {
                 && mutations.logged_watermark >= mutations.abandoned_end
         };
         let fence = self.find_fence();
-        let is_unreported = fence.is_some() && self.find_lock_session(|_| true).is_some();
+        let is_unreported =
+            fence.is_some() && (!should_end_fence || self.find_lock_session(|_| true).is_some());
         let records = LossRecords { is_unreported, ids: Vec::new() };
         // The shards refuse the id of an evicted client.
         let (client, cache) = match fence {

@@ -35,7 +35,7 @@ pub use self::ownership::{ChangeOwnership, EndSilentOwnership};
 pub use self::publication::{LocateDirectory, RenameOwnDirectory};
 pub use self::refusal::Refusal;
 pub use self::removal::RemoveTree;
-pub use self::restart::RestartMount;
+pub use self::restart::{RestartMount, RestartMountWithoutFence, RestartRequest};
 pub(crate) use self::server::{CommandServer, SavedChannel};
 pub use self::snapshots::{
     CreateSnapshot, CreateSnapshotFrom, DeleteSnapshot, FindSnapshot, ListScheduleFailures,
@@ -73,6 +73,7 @@ fn register_commands(server: &mut CommandServer) {
     server.register_command::<EndSilentOwnership>();
     server.register_command::<RemoveTree>();
     server.register_command::<RestartMount>();
+    server.register_command::<RestartMountWithoutFence>();
     server.register_command::<ListArguments>();
     server.register_command::<clone::CloneTree>();
     server.register_command::<CloneTreeWithOptions>();

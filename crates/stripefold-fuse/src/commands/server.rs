@@ -19,9 +19,9 @@ use stripefold_protocol::{
 use tokio::sync::{Notify, Semaphore, mpsc, watch};
 
 use super::messages::*;
-use super::restart::RestartRequests;
+use super::restart::{RestartRequests, is_restart_command};
 use super::temporary_trees::TemporaryTrees;
-use super::{CommandContext, ListArguments, MountCommand, Refusal, RestartMount};
+use super::{CommandContext, ListArguments, MountCommand, Refusal};
 use crate::adapter::{Adapter, CallerIds};
 use crate::job_guards::{GuardRegistration, JobGuard};
 
@@ -321,7 +321,7 @@ impl Adapter {
         let (input, input_receiver) = mpsc::channel(MAX_QUEUED_INPUT_CHUNKS);
         let (progress_sender, progress) = watch::channel(Progress::default());
         let (completion_sender, completion) = oneshot::channel();
-        let (is_restart, owner) = (name == RestartMount::NAME, rustix::process::geteuid());
+        let (is_restart, owner) = (is_restart_command(&name), rustix::process::geteuid());
         // `/proc` does not show the capabilities of a hidden caller.
         let is_hidden_admin =
             credentials.groups.is_none() && credentials.uid == 0 && channel.is_admin.load(Relaxed);

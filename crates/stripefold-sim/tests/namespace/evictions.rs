@@ -74,7 +74,7 @@ fn directory_sync_reports_a_create_that_was_lost_earlier() {
         cluster.get_world().get_network().reconnect_machine(&a.machine);
         scenario.sleep(PROPAGATION_DELAY).await;
         assert_eq!(a.client.sync_directory(tree).await, Err(Error::Evicted));
-        let next = restarts::restart_mount(scenario, a).await;
+        let next = restarts::restart_without_fence(scenario, a).await;
         next.write_file(&create_location(ROOT, "later"), b"data").await.unwrap();
     });
 }

@@ -232,10 +232,14 @@ fn fence_outlasts_a_restart_while_the_lost_lock_is_held() {
         set_lock(b, &successor, LockClass::Flock, LockMode::Exclusive).await.unwrap();
         a.machine.resume();
         assert_fenced(a.make_directory(ROOT, "done").await);
-        let next = restarts::restart_mount(scenario, a).await;
+        let next = restarts::restart_without_fence(scenario, a).await;
         assert_fenced(next.make_directory(ROOT, "done").await);
         set_lock(&next, &holder, LockClass::Flock, LockMode::Unlocked).await.unwrap();
-        restarts::restart_mount(scenario, &next).await.make_directory(ROOT, "done").await.unwrap();
+        restarts::restart_without_fence(scenario, &next)
+            .await
+            .make_directory(ROOT, "done")
+            .await
+            .unwrap();
     });
 }
 

@@ -115,6 +115,8 @@ fn check_conflict(conflict: impl AsyncFn(&SimulatedMount, &[Location], InodeId) 
 
         a.client.get_attributes(ROOT).await.unwrap();
         let next = restarts::restart_mount(scenario, a).await;
+        assert_fenced(next.write_file(&done, b"done").await);
+        let next = restarts::restart_without_fence(scenario, &next).await;
         assert_fenced(next.client.write(log.handle, 0, b"done").await);
         // This unlink has no conflict, but follows a lost change.
         assert!(next.lookup(&files[2]).await.unwrap().is_some());

@@ -12,11 +12,23 @@ use crate::*;
 const ROUND_COUNT: u8 = 12;
 
 pub async fn restart_mount(scenario: &Scenario, mount: &SimulatedMount) -> SimulatedMount {
+    start_next_process(scenario, mount, false).await
+}
+
+pub async fn restart_without_fence(scenario: &Scenario, mount: &SimulatedMount) -> SimulatedMount {
+    start_next_process(scenario, mount, true).await
+}
+
+async fn start_next_process(
+    scenario: &Scenario,
+    mount: &SimulatedMount,
+    should_end_fence: bool,
+) -> SimulatedMount {
     let world = scenario.cluster.get_world();
     let _returns = mount.client.pause_lock_returns().await;
     mount.client.commit_changes().await.unwrap();
     let _mutations = mount.client.pause_mutations().await.unwrap();
-    let state = encode(&mount.client.save_state());
+    let state = encode(&mount.client.save_state(should_end_fence));
     // Background tasks run until `execve` ends them.
     world.sleep(world.generate_duration(Duration::ZERO..=Duration::from_millis(1200))).await;
     let next = scenario.cluster.start_mount(&mount.machine).await.unwrap();
@@ -32,7 +44,7 @@ fn read_after_the_state_is_saved_leaves_no_lease_that_delays_a_writer() {
         async |scenario| {
             let Scenario { cluster, a, b } = scenario;
             let _mutations = a.client.pause_mutations().await.unwrap();
-            let state = a.client.save_state();
+            let state = a.client.save_state(false);
             a.client.get_attributes(ROOT).await.unwrap();
             scenario.sleep(Duration::from_millis(200)).await;
             let next = cluster.start_mount(&a.machine).await.unwrap();

@@ -404,7 +404,7 @@ fn restart_ends_no_fence_under_a_running_job_needs_linux_6_9() {
     drop(lock);
 
     let mut restart = Command::new(EXECUTABLE);
-    restart.arg("restart-mount").arg(&a);
+    restart.args(["restart-mount", "--end-fence"]).arg(&a);
     assert!(run_failing_command(&mut restart).contains("stays fenced"));
     assert_eq!(job.wait().unwrap().code(), Some(125));
     assert!(!b.join("result").exists());

@@ -5,10 +5,10 @@ use std::io::Read;
 use std::os::fd::AsRawFd;
 use std::os::unix::fs::PermissionsExt;
 use std::path::PathBuf;
-use std::process::{Output, Stdio};
+use std::process::Stdio;
 
 use super::support::*;
-use crate::harness::{TestCluster, create_directory, run_command, wait_until};
+use crate::harness::{TestCluster, run_command, run_failing_command, wait_until};
 
 const METADATA_NODES: [&str; 3] = ["metadata-0", "metadata-1", "metadata-2"];
 
@@ -87,77 +87,35 @@ fn paused_mount_replays_its_changes_or_is_fenced_until_a_restart_needs_linux_6_9
     wait_until("status and the metric show the fence", || {
         is_reported() && cluster.read_metric("mount-0", "stripefold_client_fenced") == 1.0
     });
-    run_stripefold(cluster, &["restart-mount", a.parent().unwrap().to_str().unwrap()]);
+    run_stripefold(
+        cluster,
+        &["restart-mount", "--end-fence", a.parent().unwrap().to_str().unwrap()],
+    );
     assert_eq!(fs::read_to_string(a.join("stale")).unwrap(), "new");
     save_file(a.with_file_name("done"), "").unwrap();
     wait_until("status shows no fence", || !is_reported());
 }
 
-/// Restarts a fenced mount while a script waits after the command `prefix`. Returns the restart's output.
-fn restart_under_script(cluster: &TestCluster, prefix: &str) -> Output {
+#[test]
+fn restart_ends_no_fence_under_a_script_outside_the_mount_needs_linux_6_9() {
+    let cluster = &TestCluster::configure().with_setting("session_timeout=10s").start();
     let mountpoint = cluster.get_mountpoint(0);
-    // The script sends no request while it waits. The unlink below stands for its last command.
-    let script =
-        format!("root=$PWD; {prefix}; echo; read || true; cp $root/job/stale $root/result");
-    let mut job = build_shell_command(&mountpoint, &script);
+    // The script holds nothing on the mount while it waits. The unlink below stands for its last command.
+    let script = "root=$PWD; cd /; echo; read || true; cp $root/job/stale $root/result";
+    let mut job = build_shell_command(&mountpoint, script);
     let mut job = job.stdin(Stdio::piped()).stdout(Stdio::piped()).spawn().unwrap();
     job.stdout.as_mut().unwrap().read_exact(&mut [0]).unwrap();
     let [_, b] = pause_with_unsent_changes(cluster, "job");
     fs::set_permissions(b.join("stale"), Permissions::from_mode(0o400)).unwrap();
     cluster.resume_process("mount-0");
     assert_errno(save_file(mountpoint.join("done"), ""), libc::EIO);
-    let output = cluster.create_command(&["restart-mount"]).arg(&mountpoint).output().unwrap();
-    job.wait().unwrap();
+    for _ in 0..2 {
+        let message =
+            run_failing_command(cluster.create_command(&["restart-mount"]).arg(&mountpoint));
+        assert!(message.contains("stays fenced") && message.contains("--end-fence"), "{message}");
+    }
+    assert!(!job.wait().unwrap().success());
     assert!(!b.with_file_name("result").exists(), "the job has published without its unlink");
-    output
-}
-
-#[test]
-fn restart_ends_no_fence_under_a_plain_script_needs_linux_6_9() {
-    let cluster = &TestCluster::configure().with_setting("session_timeout=10s").start();
-    let message = String::from_utf8(restart_under_script(cluster, "true").stderr).unwrap();
-    assert!(message.contains("have their working directory on the mount"), "{message}");
-    let mountpoint = cluster.get_mountpoint(0);
-    run_stripefold(cluster, &["restart-mount", mountpoint.to_str().unwrap()]);
+    run_stripefold(cluster, &["restart-mount", "--end-fence", mountpoint.to_str().unwrap()]);
     save_file(mountpoint.join("done"), "").unwrap();
-}
-
-#[test]
-#[should_panic(expected = "the job has published without its unlink")]
-fn known_issue_restart_ends_no_fence_under_a_script_outside_the_mount_needs_linux_6_9() {
-    let cluster = &TestCluster::configure().with_setting("session_timeout=10s").start();
-    restart_under_script(cluster, "cd /");
-}
-
-#[test]
-fn restart_ends_no_fence_under_a_process_whose_main_thread_has_exited_needs_linux_6_9() {
-    let cluster = &TestCluster::configure().with_setting("session_timeout=10s").start();
-    let prefix = r#"exec python3 -c '
-import ctypes, os, threading, time
-def run_job():
-    while os.path.exists("/proc/self/cwd"): time.sleep(0.01)
-    print(flush=True)
-    os.read(0, 1)
-    os.system("cp job/stale result")
-    os._exit(0)
-threading.Thread(target=run_job).start()
-ctypes.CDLL(None).pthread_exit(0)'"#;
-    let message = String::from_utf8(restart_under_script(cluster, prefix).stderr).unwrap();
-    assert!(message.contains("have their working directory on the mount"), "{message}");
-}
-
-#[test]
-#[should_panic(expected = "the job has published without its unlink")]
-fn known_issue_restart_ends_no_fence_under_a_script_in_an_overlay_needs_root_needs_linux_6_9() {
-    require_root();
-    let cluster = &TestCluster::configure().with_setting("session_timeout=10s").start();
-    let layers = create_directory();
-    // The private namespace ends the overlay with the script.
-    let prefix = format!(
-        r#"mkdir lower; cd {:?}; mkdir upper work merged; export root; exec unshare --mount sh -ec '
-        mount -t overlay overlay -o lowerdir=$root/lower,upperdir=upper,workdir=work merged
-        cd merged; echo; read line || true; cp $root/job/stale $root/result'"#,
-        layers.path()
-    );
-    restart_under_script(cluster, &prefix);
 }

@@ -34,6 +34,11 @@ pub struct Guard {
     timelines: Mutex<FxHashMap<ShardId, u64>>,
 }
 
+/// False for a file without a name, or with more directories than its shard records.
+fn has_known_names<T>(names: impl IntoIterator<Item = T, IntoIter: ExactSizeIterator>) -> bool {
+    (1..MAX_NAME_DIRECTORY_COUNT - 1).contains(&names.into_iter().len())
+}
+
 impl Guard {
     pub fn new(shards: Weak<Shards>, cluster: ClusterClient) -> Self {
         let (directories, invalidation_time, timelines) = Default::default();
@@ -80,7 +85,13 @@ impl Guard {
         Ok(())
     }
 
-    pub async fn is_lease_permitted(&self, scope: Scope, key: LeaseKey) -> Result<bool> {
+    /// `is_pinned` means that the client has pinned the inode of `key`, which was in its scope then.
+    pub async fn is_lease_permitted(
+        &self,
+        scope: Scope,
+        key: LeaseKey,
+        is_pinned: bool,
+    ) -> Result<bool> {
         let permission = match key {
             LeaseKey::Attributes(_) => Permission::FindQuota,
             LeaseKey::Contents(_) | LeaseKey::Subdirectory(..) => Permission::Search,
@@ -98,6 +109,9 @@ impl Guard {
             }
             // `parent` is only the directory in which the file was created.
             let names = self.read_inode(id).await?.map(|(_, names)| names).unwrap_or_default();
+            if is_pinned && !has_known_names(&names) {
+                return Ok(true);
+            }
             return self.has_name_in_scope(scope, names.into_iter(), Duration::ZERO).await;
         }
         self.is_directory_permitted(scope, id, permission).await
@@ -172,7 +186,7 @@ impl Guard {
             let is_last_attempt = runtime.now() >= deadline;
             // An absent file is deleted, or has a number that is reserved for this client.
             let Some((file, names)) = self.read_inode(id).await? else { return Ok(()) };
-            if names.is_empty() || names.len() >= MAX_NAME_DIRECTORY_COUNT - 1 {
+            if !has_known_names(&names) {
                 return scope.check_permission(&file, permission);
             }
             if self.has_name_in_scope(scope, names.into_iter(), max_age).await? {

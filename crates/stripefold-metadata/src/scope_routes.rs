@@ -76,8 +76,11 @@ pub async fn grant_permitted_leases(
     scope: Scope,
     mut request: AcquireLeases,
 ) -> Result<Vec<Option<Grant>>> {
-    let checks =
-        stream::iter(request.keys.clone()).map(|key| leader.guard.is_lease_permitted(scope, key));
+    let session = request.session.id;
+    let checks = stream::iter(request.keys.clone()).map(|key| {
+        let is_pinned = leader.read(|reader| reader.has_pin(key.get_directory(), session));
+        leader.guard.is_lease_permitted(scope, key, is_pinned)
+    });
     let verdicts: Vec<bool> = checks.buffered(MAX_CONCURRENT_CHECK_COUNT).try_collect().await?;
     let mut remaining_verdicts = verdicts.iter();
     request.keys.retain(|_| remaining_verdicts.next() == Some(&true));

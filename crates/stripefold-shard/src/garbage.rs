@@ -104,6 +104,10 @@ impl Reader<'_> {
         Ok(items)
     }
 
+    pub fn has_pin(&self, inode: InodeId, session: SessionId) -> bool {
+        self.state.pins.contains_key(&(inode, session))
+    }
+
     fn is_pinned(&self, inode: InodeId) -> bool {
         self.state.pins.range((inode, SessionId(0))..=(inode, SessionId(u64::MAX))).next().is_some()
     }

@@ -62,7 +62,7 @@ impl Pin {
         Ok(())
     }
 
-    async fn pin_immediately(&self, inode: InodeId) -> Result<()> {
+    pub async fn pin_immediately(&self, inode: InodeId) -> Result<()> {
         let (metadata, runtime) = (&self.metadata, self.metadata.get_runtime());
         self.is_required.store(true, Ordering::SeqCst);
         let wait_until_logged = async {

@@ -133,9 +133,14 @@ impl Client {
             return Ok(());
         }
         let find_grant = || metadata.access_cache(shard, |cache| cache.find_grant_index(key));
-        for _ in 0..MAX_GRANT_ATTEMPTS {
+        for attempt in 0..MAX_GRANT_ATTEMPTS {
             if find_grant().is_some() {
                 break;
+            }
+            // Only a pin shows the shard that a file without a name was in the scope. Its check also
+            // waits for a new name in the scope to reach that shard.
+            if attempt > 0 && self.get_scope().needs_capabilities() {
+                Box::pin(metadata.run_with_deadline(|_| open.pin.pin_immediately(id))).await?;
             }
             let session = metadata.get_session(shard).await?;
             metadata

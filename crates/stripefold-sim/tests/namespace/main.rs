@@ -7,6 +7,7 @@ mod directories;
 mod early_replies;
 mod evictions;
 mod exclusive;
+mod expired_owners;
 mod failover;
 mod file_leases;
 mod idle_mounts;

@@ -264,19 +264,14 @@ fn use_default_write_back(settings: &mut Settings) {
     settings.unowned_write_back = Settings::default().unowned_write_back;
 }
 
-/// Cuts `a` off, and lets it unlink the first of `files`.
-async fn check_unlink_of_silent_mount(Scenario { cluster, a, b }: &Scenario, files: &[Location]) {
-    cluster.get_world().get_network().isolate_machine(&a.machine);
-    if a.remove_without_sync(&files[0], FileKind::Regular).await.is_ok() {
-        assert_eq!(b.lookup(&files[0]).await, Ok(None), "another mount misses an unlink");
-    }
-}
-
 #[test]
 fn other_mounts_see_an_unlink_of_a_silent_mount() {
-    run_scenario(1, use_default_write_back, async |scenario| {
-        let (_, files) = create_leased_directory(&scenario.a, "tree").await;
-        check_unlink_of_silent_mount(scenario, &files).await;
+    run_scenario(1, use_default_write_back, async |Scenario { cluster, a, b }| {
+        let (_, files) = create_leased_directory(a, "tree").await;
+        cluster.get_world().get_network().isolate_machine(&a.machine);
+        if a.remove_without_sync(&files[0], FileKind::Regular).await.is_ok() {
+            assert_eq!(b.lookup(&files[0]).await, Ok(None), "another mount misses an unlink");
+        }
     });
 }
 
@@ -360,35 +355,5 @@ fn file_that_is_moved_out_of_an_owned_tree_has_no_write_back() {
         restrict_mode_locally(a, kept);
         let change = a.client.set_attributes(moved, None, create_mode_change(0o600));
         assert!(change.now_or_never().is_none(), "a chmod outside the tree is written back");
-    });
-}
-
-#[test]
-#[should_panic(expected = "another mount misses an unlink")]
-fn known_issue_other_mounts_see_an_unlink_of_an_owner_whose_session_has_ended() {
-    run_scenario(1, use_default_write_back, async |scenario @ Scenario { a, .. }| {
-        let (tree, files) = create_leased_directory(a, "tree").await;
-        a.client.change_ownership(tree, OwnershipChange::Own).await.unwrap();
-        check_unlink_of_silent_mount(scenario, &files).await;
-    });
-}
-
-#[test]
-#[should_panic(expected = "the split has fenced the mount")]
-fn known_issue_log_is_replayed_after_a_split_of_its_directory() {
-    let configure = |settings: &mut Settings| {
-        (settings.directory_split_entries, settings.unowned_write_back) = (64, true);
-    };
-    run_scenario(1, configure, async |scenario @ Scenario { cluster, a, b }| {
-        let (directory, _) = create_leased_directory(a, "tree").await;
-        let files = create_files(a, directory, "more", 16).await;
-        cluster.get_world().get_network().isolate_machine(&a.machine);
-        files.iter().for_each(|file| unlink_locally(a, file));
-        create_files(b, directory, "other", 128).await;
-        scenario.sleep(LEASE_TERM).await;
-        cluster.get_world().get_network().heal_partitions();
-        let result = a.client.sync_all().await;
-        assert_eq!(a.client.find_fence(), None, "the split has fenced the mount");
-        result.unwrap();
     });
 }

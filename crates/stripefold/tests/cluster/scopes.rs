@@ -634,10 +634,23 @@ fn store_is_saved_in_a_file_that_was_created_outside_the_subtree() {
 }
 
 #[test]
-fn known_issue_sometimes_store_is_saved_in_an_unlinked_file_from_outside_the_subtree() {
-    run_known_issue("AssertionError: the store is lost", || {
-        check_stores_to_moved_file(r#"os.unlink("packed"); time.sleep(4)"#)
-    });
+fn store_is_saved_in_an_unlinked_file_from_outside_the_subtree() {
+    check_stores_to_moved_file(r#"os.unlink("packed"); time.sleep(4)"#);
+}
+
+#[test]
+fn unlinked_file_of_another_tenant_gets_no_lease() {
+    let cluster = start_cluster();
+    let path = cluster.get_mountpoint(0).join("secret/striped");
+    let (_file, inode) = (fs::File::open(&path).unwrap(), get_inode_id(&path));
+    fs::remove_file(&path).unwrap();
+    let (shard, keys) = (inode.get_shard(), vec![LeaseKey::Contents(inode)]);
+    let caller = Caller::connect(&cluster, "tenant", &["--subtree", "/tenant"]);
+    let pin = Operation::SetPinned { inodes: vec![inode], is_pinned: true };
+    assert_denied(caller.send_operation(inode, pin));
+    let session = caller.open_session(shard);
+    let request = AcquireLeases { session, cache: CACHE, urgent_keys: keys.clone(), keys };
+    assert!(matches!(caller.call_shard(shard, request).unwrap()[..], [None]));
 }
 
 /// Runs the Python statement `setup` once both mounts have opened the file.

@@ -1,0 +1,107 @@
+//! An owner that is silent beyond `session_timeout`. Other mounts see its tree as after a crash. If it
+//! returns, it saves all of its changes or fails every call.
+
+use std::collections::BTreeSet;
+
+use stripefold_protocol::Name;
+use stripefold_protocol::metadata::{OwnershipChange, RenameMode};
+
+use crate::replays::{AFTER_SESSION_TIMEOUT, assert_fenced};
+use crate::write_back::unlink_locally;
+use crate::*;
+
+const SPLIT_ENTRY_COUNT: usize = 64;
+
+struct Job {
+    tree: InodeId,
+    directory: InodeId,
+    /// The names in `directory` after each change of the job, starting with the last saved one.
+    states: Vec<BTreeSet<Name>>,
+}
+
+fn run_owner_scenario(test: impl AsyncFnOnce(&Scenario)) {
+    let configure = |settings: &mut Settings| {
+        settings.directory_split_entries = SPLIT_ENTRY_COUNT as u64;
+        settings.unowned_write_back = false;
+    };
+    run_scenario(1, configure, test);
+}
+
+async fn list_names(mount: &SimulatedMount, directory: InodeId) -> BTreeSet<Name> {
+    mount.list_directory(directory).await.unwrap().into_iter().map(|entry| entry.name).collect()
+}
+
+/// Lets `a` save `file_count` files and then make changes that reach no shard, until its session ends.
+async fn run_job_until_expiry(scenario: &Scenario, file_count: usize, has_claims: bool) -> Job {
+    let Scenario { cluster, a, .. } = scenario;
+    let tree = a.make_directory(ROOT, "tree").await.unwrap();
+    a.client.change_ownership(tree, OwnershipChange::Own).await.unwrap();
+    let directory = a.make_directory(tree, "directory").await.unwrap();
+    let files = create_files(a, directory, "saved", file_count).await;
+    a.client.sync_all().await.unwrap();
+    let mut names = BTreeSet::from_iter(files.iter().map(|file| file.1.clone()));
+    let mut states = vec![names.clone()];
+    cluster.get_world().get_network().isolate_machine(&a.machine);
+    for (index, file) in files[..8].iter().enumerate() {
+        for suffix in ["first", "second"] {
+            let location = create_location(directory, format!("{index}-{suffix}"));
+            a.create_file(&location).now_or_never().expect("a logged create").unwrap();
+            names.insert(location.1);
+            states.push(names.clone());
+        }
+        if has_claims {
+            let target = create_location(directory, format!("{index}-renamed"));
+            a.rename(file, &target, RenameMode::NoReplace).now_or_never().unwrap().unwrap();
+            names.insert(target.1);
+        } else {
+            unlink_locally(a, file);
+        }
+        names.remove(&file.1);
+        states.push(names.clone());
+    }
+    scenario.sleep(AFTER_SESSION_TIMEOUT).await;
+    Job { tree, directory, states }
+}
+
+async fn finish_job(scenario: &Scenario, job: &Job) -> stripefold_protocol::Result<()> {
+    scenario.cluster.get_world().get_network().heal_partitions();
+    scenario.sleep(LEASE_TERM).await;
+    scenario.a.client.change_ownership(job.tree, OwnershipChange::Release).await
+}
+
+#[test]
+fn other_mounts_see_the_saved_state_until_the_owner_replays_all_changes() {
+    // With the larger count, the replay itself takes the directory past the size of a split.
+    for (file_count, has_claims) in
+        [(8, false), (8, true), (SPLIT_ENTRY_COUNT - 4, false), (SPLIT_ENTRY_COUNT - 4, true)]
+    {
+        run_owner_scenario(async |scenario @ Scenario { b, .. }| {
+            let job = run_job_until_expiry(scenario, file_count, has_claims).await;
+            assert_eq!(list_names(b, job.directory).await, job.states[0]);
+            b.write_file(&create_location(job.tree, "other"), b"b").await.unwrap();
+            finish_job(scenario, &job).await.unwrap();
+            assert_eq!(Some(&list_names(b, job.directory).await), job.states.last());
+
+            // The split is only postponed.
+            create_files(b, job.directory, "later", 2).await;
+            scenario.sleep(LEASE_TERM).await;
+            let is_split = !b.get_attributes(job.directory).await.unwrap().partitions.is_empty();
+            assert_eq!(is_split, file_count > 8);
+        });
+    }
+}
+
+#[test]
+fn job_fails_and_leaves_a_prefix_if_other_mounts_have_split_its_directory() {
+    for has_claims in [false, true] {
+        run_owner_scenario(async |scenario @ Scenario { a, b, .. }| {
+            let job = run_job_until_expiry(scenario, 8, has_claims).await;
+            let other_files = create_files(b, job.directory, "other", 2 * SPLIT_ENTRY_COUNT).await;
+            assert_fenced(finish_job(scenario, &job).await);
+            assert_fenced(a.write_file(&create_location(ROOT, "done"), b"").await);
+            let mut names = list_names(b, job.directory).await;
+            assert!(other_files.iter().all(|file| names.remove(&file.1)), "a saved file is lost");
+            assert!(job.states.contains(&names), "the job has left no prefix: {names:?}");
+        });
+    }
+}

@@ -12,8 +12,10 @@ subtree, the mount got no lease, and so kept the outdated page.
 
 **Cost.** For such files, each lease reads the ancestors of that name.
 
-**What remains.** Such a file gets no lease once it has no name; a test of the fix lost 26 of 31 stores that way
-(`known_issue_sometimes_store_is_saved_in_an_unlinked_file_…`). Granting the lease of every unlinked file was rejected, because one tenant could
-then watch and delay another's commits. By reading, it also gets none until a new name in another shard has reached its own, within 3 s.
+**Unlinked files.** Such a file still got no lease once it had no name, and a test lost 26 of 31 stores that way. Granting the lease of every unlinked file
+would let one tenant watch and delay another's commits. The shard now grants it to a session that has pinned the file, which needs the file's capability.
+After a refusal the client pins the file and asks again. The pin's check also waits for a new name in another shard to reach the file's own.
+Sending the capability with the request would have needed a new request, since one refusal must not fail a batch.
 
-**Test.** `store_is_saved_in_a_file_that_was_created_outside_the_subtree`.
+**Tests.** `store_is_saved_in_a_file_that_was_created_outside_the_subtree`, `store_is_saved_in_an_unlinked_file_from_outside_the_subtree`,
+`unlinked_file_of_another_tenant_gets_no_lease`.

@@ -20,13 +20,19 @@ Rejected: treating every write lease as an owned one. Each dead mount would then
 | untar of them | 8.5, 8.1, 9.4 | 8.0, 8.4, 9.6 |
 | 500 shell redirections | 4.5, 3.8, 4.1 | 4.0, 3.7, 4.6 |
 
-**Open.** An ownership ends after `session_timeout`, since a dead owner would otherwise block its tree for good. Other mounts then miss
-the owner's last changes until it returns. If they also split its directory, the replay fences it. No fix of that was built:
+**After `session_timeout`.** An ownership ends then, and the owner counts as crashed: other mounts see a prefix of its changes, as ext4 shows one after a
+power failure. No other machine has the rest, so the only alternative is to refuse the tree until an operator takes it over. That was rejected, because each dead
+machine would then fail the retries of its jobs, and [callers reported that](dead-owner-gave-ebusy.md) as a bug. A job is safe because its
+final `fsync` or `tree release` succeeds only after the whole replay.
+
+A test of that rule found that a replay could fence its mount although no other mount had changed anything. Its own creates took the directory past
+`directory_split_entries`, no lease held the split back any more, and the split refused the remaining operations. A replay now starts no split.
+
+A split by other mounts still fences the owner, with nothing saved lost. It needs their creates in that directory, which fence any claim there anyway. Not built:
 
 - A replayed removal has to compare the inode's ctime, remove an entry in another shard and advance the log's position in one step.
   No transaction does that.
 - Deferring the split only moves the limit, because a directory of over 32,768 entries can no longer split.
 
 **Tests.** `other_mounts_see_an_unlink_of_a_silent_mount` (the former expected failure, with the default settings),
-`only_owned_trees_have_write_back_by_default`, `known_issue_other_mounts_see_an_unlink_of_an_owner_whose_session_has_ended`,
-`known_issue_log_is_replayed_after_a_split_of_its_directory`.
+`only_owned_trees_have_write_back_by_default`, those in `expired_owners.rs`, and `former_owner_replays_more_entries_than_a_split_needs`.

@@ -331,6 +331,8 @@ struct Applier<'a> {
     events: Events,
     /// Directories that are ready to move their entries.
     split_directories: BTreeSet<InodeId>,
+    /// A split would refuse the rest of a replay, and fence its client.
+    is_replay: bool,
 }
 
 impl StateMachine for ShardState {
@@ -436,6 +438,7 @@ impl<'a> Applier<'a> {
             revoked_image_keys: Vec::new(),
             events: Events::default(),
             split_directories: BTreeSet::new(),
+            is_replay: false,
         }
     }
 

@@ -67,6 +67,7 @@ impl Applier<'_> {
         record.log.admit_request(&request)?;
         // A delayed `ApplyLog` would confirm these operations without waiting for their revocations.
         record.log.is_refused = true;
+        self.is_replay = true;
         let result = self.apply_new_operations(&mut record.log, &request, |applier, index| {
             applier.cache = cache;
             applier.replay_operation(id, &request.operations[index], preconditions[index])

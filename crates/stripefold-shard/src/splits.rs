@@ -132,7 +132,7 @@ impl Applier<'_> {
             partition.activity.record_entry(self.cache, self.time);
             self.effects.is_directory_contended = partition.activity.is_contended(self.time);
         }
-        if has_new_entry && can_split {
+        if has_new_entry && can_split && !self.is_replay {
             let is_hot = partition.activity.is_hot(configuration.directory_split_entries);
             // After a recall, the next new entry starts the split.
             if (is_hot && configuration.shard_count > 1 || partition.is_too_large(configuration))

@@ -138,12 +138,13 @@ fn lost_lock_and_unreported_error_stay() {
     assert_errno(write_and_close(resumed), libc::EIO);
     assert_errno(close_file(failed.try_clone().unwrap()), libc::EIO);
 
-    assert!(run_failing_command(&mut build_restart_command(&a)).contains("stays fenced"));
+    let mut restart = build_restart_command(&a);
+    assert!(run_failing_command(restart.arg("--end-fence")).contains("stays fenced"));
     assert_errno(write_and_close(fenced), libc::EIO);
     assert_errno(save_file(a.join("journal"), "stale"), libc::EIO);
 
     files.iter().for_each(|file| file.unlock().unwrap());
-    restart_mount(&a);
+    run_command(&mut restart);
     assert_errno(failed.sync_all(), libc::EIO);
     assert_errno(write_and_close(fenced), libc::EIO);
     // No earlier write has left an error on this descriptor.

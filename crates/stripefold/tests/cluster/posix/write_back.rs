@@ -30,6 +30,15 @@ fn run_stripefold(cluster: &TestCluster, arguments: &[&str]) -> String {
 /// Leaves the first mount paused, without a session, and with an unsent `chmod` of `secret` and unlink
 /// of `stale`. Returns their directory on both mounts.
 fn pause_with_unsent_changes(cluster: &TestCluster, name: &str) -> [PathBuf; 2] {
+    pause_with_unsent_symlinks(cluster, name, 0)
+}
+
+/// Like [`pause_with_unsent_changes`], and also creates `symlink_count` symlinks.
+fn pause_with_unsent_symlinks(
+    cluster: &TestCluster,
+    name: &str,
+    symlink_count: usize,
+) -> [PathBuf; 2] {
     let [a, b] = cluster.get_mounts().map(|mount| mount.join(name));
     fs::create_dir(&a).unwrap();
     run_stripefold(cluster, &["tree", "own", a.to_str().unwrap()]);
@@ -39,9 +48,11 @@ fn pause_with_unsent_changes(cluster: &TestCluster, name: &str) -> [PathBuf; 2] 
     // This path needs no lease of the parent.
     let directory = fs::File::open(&a).unwrap();
     let leased = PathBuf::from(format!("/proc/self/fd/{}", directory.as_raw_fd()));
+    let symlinks = Vec::from_iter((0..symlink_count).map(|index| leased.join(index.to_string())));
     let count_logged = || cluster.read_metric("mount-0", "stripefold_client_logged_changes");
     wait_until("mount-0 has the write lease", || {
         let count = count_logged();
+        assert!(!symlinks.iter().any(|path| path.exists()));
         for name in ["first", "stale", "secret"] {
             fs::set_permissions(leased.join(name), Permissions::from_mode(0o644)).unwrap();
         }
@@ -55,6 +66,7 @@ fn pause_with_unsent_changes(cluster: &TestCluster, name: &str) -> [PathBuf; 2] 
     fs::remove_file(leased.join("first")).unwrap();
     fs::set_permissions(leased.join("secret"), Permissions::from_mode(0o600)).unwrap();
     fs::remove_file(leased.join("stale")).unwrap();
+    symlinks.iter().for_each(|path| std::os::unix::fs::symlink("secret", path).unwrap());
     stop_process(cluster, "mount-0");
     METADATA_NODES.iter().for_each(|name| cluster.resume_process(name));
     let blockers = run_stripefold(cluster, &["admin", "list-blockers", name]);
@@ -94,6 +106,17 @@ fn paused_mount_replays_its_changes_or_is_fenced_until_a_restart_needs_linux_6_9
     assert_eq!(fs::read_to_string(a.join("stale")).unwrap(), "new");
     save_file(a.with_file_name("done"), "").unwrap();
     wait_until("status shows no fence", || !is_reported());
+}
+
+#[test]
+fn former_owner_replays_more_entries_than_a_split_needs() {
+    let cluster = TestCluster::configure().with_setting("session_timeout=10s");
+    let cluster = &cluster.with_setting("directory_split_entries=16").start();
+    let [a, b] = pause_with_unsent_symlinks(cluster, "job", 24);
+    assert!(!b.join("0").exists());
+    cluster.resume_process("mount-0");
+    run_stripefold(cluster, &["tree", "release", a.to_str().unwrap()]);
+    assert_eq!(list_names(&b).len(), 1 + 24);
 }
 
 #[test]

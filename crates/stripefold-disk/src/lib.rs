@@ -15,4 +15,4 @@ pub use record_file::{
     overwrite_record_file, read_record_file, read_upgraded_record_file, remove_file_after_error,
     write_record_file,
 };
-pub use system_disk::{ACTIVATED_MARKER_VERSION, SystemDisk};
+pub use system_disk::SystemDisk;

@@ -13,17 +13,15 @@ use rustix::buffer::spare_capacity;
 use rustix::fs::FallocateFlags;
 use rustix::io::{ReadWriteFlags, retry_on_intr};
 use stripefold_platform::{Disk, DiskFile, DiskSpace, KeyValueStore};
-use stripefold_protocol::FORMAT_VERSION;
+use stripefold_protocol::{Feature, ProtocolVersions};
 
 use crate::permissions::{PRIVATE_UMASK, create_private_directory, restrict_permissions};
 use crate::record_file::check_format_version;
 use crate::store::{LsmStore, choose_memtable_bytes, remove_store};
 
-/// An empty file with this prefix and the version as its name marks the directory's format.
+/// An empty file with this prefix marks the directory's format. The suffix is the protocol version
+/// whose records the directory can have. An older program would take them for damage.
 const FORMAT_MARKER_PREFIX: &str = "stripefold-format-";
-/// The marker's version once this protocol version is active. The files keep [`FORMAT_VERSION`], but
-/// an older program would take their new records for damage.
-pub const ACTIVATED_MARKER_VERSION: u16 = 4;
 
 /// A longer write starts the write-back of each part while it copies the next (journal/streams.md).
 const WRITE_BEHIND_LENGTH: usize = 512 << 10;
@@ -50,9 +48,9 @@ impl SystemDisk {
         }
     }
 
-    /// Makes programs without [`ACTIVATED_MARKER_VERSION`] refuse the directory of `disk`.
+    /// Makes the previous release refuse the directory of `disk`.
     pub async fn record_activation(disk: &dyn Disk) -> io::Result<()> {
-        let [source, target] = [FORMAT_VERSION, ACTIVATED_MARKER_VERSION.into()]
+        let [source, target] = [ProtocolVersions::OLDEST, Feature::VERSION]
             .map(|version| format!("{FORMAT_MARKER_PREFIX}{version}"));
         match disk.rename_file(&source, &target) {
             Err(error) if error.kind() != io::ErrorKind::NotFound => Err(error),
@@ -76,14 +74,15 @@ impl SystemDisk {
         let disk = Self::lock(path)?;
         restrict_permissions(&disk.path)?;
         let names = disk.list_names()?;
-        let marker_path = disk.path.join(format!("{FORMAT_MARKER_PREFIX}{FORMAT_VERSION}"));
+        let marker_path =
+            disk.path.join(format!("{FORMAT_MARKER_PREFIX}{}", ProtocolVersions::OLDEST));
         match names.iter().find_map(|name| Some((name, name.strip_prefix(FORMAT_MARKER_PREFIX)?))) {
             Some((name, version)) => {
                 let version = version.parse().unwrap_or(0);
-                check_format_version(name, version, 1..=ACTIVATED_MARKER_VERSION.into())
+                check_format_version(name, version, 1..=Feature::VERSION.into())
                     .map_err(io::Error::other)?;
-                // The older program must refuse the directory before any file is converted.
-                if version < FORMAT_VERSION {
+                // The older program must refuse the directory before any file is changed.
+                if version < ProtocolVersions::OLDEST.into() {
                     fs::rename(disk.path.join(name), marker_path)?;
                     disk.directory.sync_all()?;
                 }

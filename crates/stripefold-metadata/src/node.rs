@@ -49,9 +49,7 @@ pub struct Shards {
     pub guard: Arc<Guard>,
     pub clock: Arc<NodeClock>,
     leaders: RwLock<FxHashMap<ShardId, Arc<Leader>>>,
-    /// Signals that this node has become the leader of a shard.
-    pub leader_started: Notify,
-    /// For any shard. Unlike a `watch` channel, it wakes its waiters in a deterministic order.
+    /// Signals a change in any shard. Unlike a `watch` channel, it wakes its waiters in a deterministic order.
     pub leadership_changed: Notify,
     pub disks: Arc<DiskSpaces>,
     pub cold_read_permits: Arc<Semaphore>,
@@ -74,7 +72,6 @@ pub async fn start_metadata_node(
             member: member.clone(),
             clock: NodeClock::new(platform.runtime.clone(), member.get_cluster_clock().clone()),
             leaders: RwLock::default(),
-            leader_started: Notify::new(),
             leadership_changed: Notify::new(),
             disks: Arc::new(DiskSpaces::new(platform.runtime.clone())),
             cold_read_permits: Arc::new(Semaphore::new(MAX_COLD_READ_COUNT)),
@@ -127,7 +124,6 @@ impl Shards {
         let leader = Leader::start(shard, leadership.term, group, self);
         leaders.insert(shard, leader.clone());
         drop(leaders);
-        self.leader_started.notify_waiters();
         Ok(leader)
     }
 

@@ -13,8 +13,7 @@ use crate::routes::{Routes, check_length};
 pub fn add_renewal_routes(routes: &mut Routes<'_>) {
     let shards = routes.shards.clone();
     routes.router.route(move |_, request| find_leader(shards.clone(), request));
-    let shards = routes.shards.clone();
-    routes.router.route(move |_, request| poll_leadership(shards.clone(), request));
+
     let shards = routes.shards.clone();
     routes.router.route(move |peer, request| renew_sessions(shards.clone(), peer, request));
     let shards = routes.shards.clone();
@@ -85,24 +84,6 @@ async fn poll_leaders(shards: Arc<Shards>, request: PollLeaders) -> Result<Vec<(
                 .run_until(if now < settled_time { settled_time } else { deadline }, change)
                 .await,
         );
-    }
-}
-
-async fn poll_leadership(shards: Arc<Shards>, request: PollLeadership) -> Result<Vec<ShardId>> {
-    check_length("shards", request.shards.len(), MAX_BATCH_LENGTH)?;
-    let runtime = shards.member.get_cluster().get_runtime();
-    let deadline = runtime.now() + LONG_POLL_DURATION;
-    loop {
-        let leader_started = shards.leader_started.notified();
-        // A leader that is cut off from its followers must not attract sessions.
-        let confirmations =
-            shards.find_leaders(&request.shards).into_iter().map(|(shard, leader)| async move {
-                leader.confirm_leadership().await.ok().map(|()| shard)
-            });
-        let led_shards: Vec<_> = join_all(confirmations).await.into_iter().flatten().collect();
-        if !led_shards.is_empty() || runtime.run_until(deadline, leader_started).await.is_err() {
-            return Ok(led_shards);
-        }
     }
 }
 

@@ -72,8 +72,7 @@ pub struct RenewNodeSession {
 }
 define_request!(1045, RenewNodeSession => Renewal, Role::NODE);
 
-/// Makes a metadata node send `deletion` to a storage node that the sender cannot reach. Needs
-/// protocol version 4.
+/// Makes a metadata node send `deletion` to a storage node that the sender cannot reach.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct RelayDeletion {
     pub node: NodeId,

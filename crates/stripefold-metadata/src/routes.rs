@@ -406,10 +406,6 @@ fn add_query_routes(routes: &mut Routes<'_>) {
         },
     );
     routes.add(
-        |request: &ReadFileBlock| request.shard,
-        |leader, _, _| async move { leader.query(|_| Ok(FileBlockPage::default())).await },
-    );
-    routes.add(
         |request: &ReadTree| request.shard,
         |leader, peer, request| async move {
             check_length("directories", request.directories.len(), MAX_BATCH_LENGTH)?;

@@ -124,7 +124,7 @@ pub fn list_accesses(request: &impl Request) -> Option<Vec<Access>> {
     let request: &dyn Any = request;
     Some(match_type!(request.downcast_ref {
         // These name no file.
-        GetClusterMap | GetClusterStatus | DescribeReplicas | FindLeader | PollLeadership
+        GetClusterMap | GetClusterStatus | DescribeReplicas | FindLeader 
         | ReadClock | GetShardStatistics | GetStorageSpace | ProbeStorage | OpenSession => vec![],
         ReportFence | PollLeaders | GetCompactClusterMap | GetCapacity => vec![],
         // It only advances work that is due.

@@ -103,7 +103,7 @@ pub struct EvictClient {
 define_request!(681, EvictClient => (), Role::ADMIN);
 
 /// Like [`EvictClient`], but the locks last until `session_timeout`. Returns once no change that
-/// `shard` has accepted from the client can still take effect. Needs version 4.
+/// `shard` has accepted from the client can still take effect.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct PrepareEviction {
     pub shard: ShardId,

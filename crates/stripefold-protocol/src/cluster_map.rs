@@ -139,6 +139,11 @@ impl ClusterMap {
         self.policy.active_version >= Some(version)
     }
 
+    /// Whether programs that follow this map may still lack [`crate::ProtocolVersions::OLDEST`].
+    pub fn has_obsolete_version(&self) -> bool {
+        self.version > 0 && self.policy.active_version < Some(crate::ProtocolVersions::OLDEST)
+    }
+
     /// Whether every node understands `_feature`. Mounts of the previous release may still connect.
     pub fn supports(&self, _feature: crate::Feature) -> bool {
         self.policy.active_version >= Some(crate::Feature::VERSION)

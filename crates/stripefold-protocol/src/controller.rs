@@ -70,8 +70,7 @@ pub struct StorageHeartbeat {
 }
 define_request!(2, StorageHeartbeat => HeartbeatVerdict, Role::NODE);
 
-/// Sent about once per second by a storage node whose attempts to complete slots fail. Needs
-/// protocol version 4.
+/// Sent about once per second by a storage node whose attempts to complete slots fail.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct ReportRebuildFailure {
     pub node: NodeId,

@@ -141,7 +141,7 @@ define_request!(661, AdoptMap => (), Role::ADMIN);
 pub struct GetWitnessedMap;
 define_request!(662, GetWitnessedMap => (ClusterMap, Progress), Role::ADMIN);
 
-/// From a storage node that reaches no controller, to each metadata node. Needs protocol version 4.
+/// From a storage node that reaches no controller, to each metadata node.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct AnnounceStorage {
     pub node: NodeId,

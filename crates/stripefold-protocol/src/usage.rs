@@ -276,7 +276,7 @@ pub struct QuotaUsage {
 }
 
 /// Returns the part of [`QuotaUsage::retained_bytes`] of `directory` that is in stripes of `shard` that
-/// `image` holds. A clone of the image ends that charge. Needs version 4.
+/// `image` holds. A clone of the image ends that charge.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct GetRetainedBytes {
     pub shard: ShardId,
@@ -294,7 +294,7 @@ pub struct CheckUsagePropagation {
 define_request!(1041, CheckUsagePropagation => bool, Role::ANY);
 
 /// Like [`CheckUsagePropagation`], but returns `None` if an outage delays a decrease or hides whether
-/// there is one. Needs version 4.
+/// there is one.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct CheckUsageDelivery {
     pub directory: InodeId,

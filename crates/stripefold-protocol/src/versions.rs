@@ -26,11 +26,14 @@ pub struct ProtocolVersions {
 
 impl Default for ProtocolVersions {
     fn default() -> Self {
-        Self { oldest: 2, newest: Feature::VERSION }
+        Self { oldest: Self::OLDEST, newest: Feature::VERSION }
     }
 }
 
 impl ProtocolVersions {
+    /// The version of the previous release. This program uses its requests and records unconditionally.
+    pub const OLDEST: u16 = 4;
+
     pub fn contains(self, version: u16) -> bool {
         (self.oldest..=self.newest).contains(&version)
     }

@@ -3,7 +3,6 @@
 use std::collections::BTreeMap;
 use std::ops::ControlFlow;
 use std::sync::Arc;
-use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -15,7 +14,7 @@ use crate::node::Node;
 use crate::state_store::KeySpace;
 use crate::value_checksum::split_trailer;
 
-/// Precedes the pass, and each further attempt while the version is inactive or the disk is full.
+/// Precedes the pass, and each further attempt while the disk is full.
 const START_DELAY: Duration = Duration::from_secs(60);
 const RANGE_SIZE: usize = 1 << 20;
 
@@ -27,9 +26,7 @@ pub(crate) async fn backfill_checksums(node: Arc<Node>, group: Arc<GroupCore>) -
         if group.applied.read().checkpoint.is_removed {
             return Ok(());
         }
-        if !node.store.is_version_4_active.load(Ordering::Relaxed)
-            || !node.measure_space().await.is_ok_and(|space| space.available_bytes > 0)
-        {
+        if !node.measure_space().await.is_ok_and(|space| space.available_bytes > 0) {
             continue;
         }
         let (start_time, group) = (node.runtime.now(), group.clone());

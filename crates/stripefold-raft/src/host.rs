@@ -3,7 +3,6 @@
 use std::any::Any;
 use std::collections::BTreeMap;
 use std::sync::Arc;
-use std::sync::atomic::Ordering;
 
 use futures::FutureExt;
 use futures::future::join_all;
@@ -93,16 +92,6 @@ impl RaftHost {
 
     pub fn add_routes(&self, router: &mut Router) {
         transport::add_routes(&self.0.node, router);
-    }
-
-    /// Call it once every node understands protocol version 3.
-    pub fn activate_version_3(&self) {
-        self.0.node.is_version_3_active.store(true, Ordering::Relaxed);
-    }
-
-    /// Call it once no node can return to a program without protocol version 4.
-    pub fn activate_version_4(&self) {
-        self.0.node.store.is_version_4_active.store(true, Ordering::Relaxed);
     }
 
     /// Replaces the addresses of the metadata nodes. May include this node.
@@ -232,7 +221,6 @@ async fn recover_node(
         lifecycle: lifecycle.clone(),
         recent_misses: Default::default(),
         watchdog: Default::default(),
-        is_version_4_active: Default::default(),
     });
     let checkpoints = store.load_checkpoints()?;
     // What a killed process wrote can still be only in the page cache.
@@ -281,7 +269,6 @@ async fn recover_node(
         peers: Default::default(),
         timer_wakeup: Notify::new(),
         commit_advanced: Notify::new(),
-        is_version_3_active: Default::default(),
         request_token: Arc::default(),
         snapshot_admission: Default::default(),
         snapshot_permits: Semaphore::new(MAX_OUTGOING_SNAPSHOT_COUNT),

@@ -40,17 +40,17 @@ define_request!(300, DeliverMessages => Envelope<Vec<Message>>, Role::NODE);
 pub(crate) type DeliverHeartbeats = Envelope<Vec<Heartbeat>>;
 define_request!(301, DeliverHeartbeats => Envelope<Vec<HeartbeatAnswer>>, Role::NODE);
 
-/// Replaces the body of [`DeliverHeartbeats`] from protocol version 3 on. Most answers are equal, so
+/// The periodic form of [`DeliverHeartbeats`]. Most answers are equal, so
 /// the response has each run of them once, with its length.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct HeartbeatBatch(pub Vec<Heartbeat>);
-type DeliverHeartbeatBatch = Envelope<HeartbeatBatch>;
+pub(crate) type DeliverHeartbeatBatch = Envelope<HeartbeatBatch>;
 define_request!(1020, DeliverHeartbeatBatch => Envelope<Vec<(HeartbeatAnswer, usize)>>, Role::NODE);
 
 pub(crate) type DeliverSnapshotChunk = Envelope<SnapshotChunk>;
 define_request!(302, DeliverSnapshotChunk => Envelope<SnapshotAnswer>, Role::NODE);
 
-/// A chunk with changes of the keys that earlier chunks have passed. Needs protocol version 4.
+/// A chunk with changes of the keys that earlier chunks have passed.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct ChunkWithChanges {
     pub chunk: SnapshotChunk,

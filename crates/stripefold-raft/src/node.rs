@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
+use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::Duration;
 
 use metrics::{Counter, counter};
@@ -51,7 +51,6 @@ pub(crate) struct Node {
     /// Includes removed groups, which keep their term and vote.
     pub groups: RwLock<BTreeMap<RaftGroupId, Arc<GroupCore>>>,
     pub group_count: AtomicUsize,
-    pub is_version_3_active: AtomicBool,
     pub peers: RwLock<BTreeMap<NodeId, Arc<Peer>>>,
     /// Signals an election deadline that is earlier than the next tick.
     pub timer_wakeup: Notify,

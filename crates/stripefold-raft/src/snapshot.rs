@@ -6,7 +6,6 @@
 use std::collections::BTreeMap;
 use std::pin::pin;
 use std::sync::Arc;
-use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -98,8 +97,7 @@ async fn stream_chunks(
     let permit = node.snapshot_permits.acquire().await;
     let job_group = group.clone();
     // Changes slow the receiver's store, so only a repeated transfer has them.
-    let is_moving = node.store.is_version_4_active.load(Ordering::Relaxed)
-        && group.replica.lock().has_received_snapshot(term, peer.id);
+    let is_moving = group.replica.lock().has_received_snapshot(term, peer.id);
     let open_source = move |node: &Node| SnapshotSource::open(node, job_group, is_moving);
     let source = node.run_disk_job(open_source).await?;
     let transfer = node.runtime.generate_u64();

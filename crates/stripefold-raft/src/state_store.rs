@@ -12,7 +12,6 @@ use std::collections::BTreeMap;
 use std::io;
 use std::ops::{ControlFlow, Range};
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering};
 use std::task::Poll;
 
 use bytes::{BufMut, Bytes, BytesMut};
@@ -82,8 +81,6 @@ pub(crate) struct StateStore {
     pub lifecycle: Arc<Lifecycle>,
     pub recent_misses: RecentMisses,
     pub watchdog: DiskWatchdog,
-    /// Earlier programs cannot read a value with a trailer.
-    pub is_version_4_active: AtomicBool,
 }
 
 impl StateStore {
@@ -135,9 +132,6 @@ impl StateStore {
 
     /// Returns the bytes to store for `value`.
     pub fn add_trailer(&self, key_space: KeySpace, value: Bytes, checksum: u32) -> Bytes {
-        if !self.is_version_4_active.load(Ordering::Relaxed) {
-            return value;
-        }
         let mut stored = Vec::with_capacity(value.len() + TRAILER_LENGTH);
         stored.extend_from_slice(&value);
         append_trailer(&mut stored, key_space, checksum);

@@ -13,7 +13,8 @@ use stripefold_sim_platform::Simulation;
 use crate::RaftHost;
 use crate::invalid_input_tests::Discard;
 use crate::message::{
-    Body, DeliverHeartbeats, DeliverMessages, Envelope, Header, HeartbeatAnswer, Message, VoteKind,
+    Body, DeliverHeartbeatBatch, DeliverMessages, Envelope, Header, HeartbeatAnswer, Message,
+    VoteKind,
 };
 use crate::witness::LogCounter;
 
@@ -57,13 +58,15 @@ fn leadership_moves_only_after_the_follower_has_applied_its_backlog() {
         router.route(|_, request: DeliverMessages| {
             ready(Ok(answer_request(request, accept_message)))
         });
-        router.route(move |_, request: DeliverHeartbeats| {
+        router.route(move |_, request: DeliverHeartbeatBatch| {
             let answer = HeartbeatAnswer::from_lease(
                 Duration::ZERO,
                 reported_count.load(Ordering::Relaxed),
                 true,
             );
-            ready(Ok(answer_request(request, |_| Some(answer))))
+            let request =
+                Envelope { header: request.header, body: request.body.map(|batch| batch.0) };
+            ready(Ok(answer_request(request, |_| Some((answer, 1)))))
         });
         let (platform, address) =
             (world.add_machine("follower").start(Role::Node), Address::from("follower:7000"));

@@ -2,7 +2,6 @@
 
 use std::collections::{BTreeSet, VecDeque};
 use std::sync::Arc;
-use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use futures::StreamExt;
@@ -230,9 +229,6 @@ impl Peer {
         heartbeats: Vec<Heartbeat>,
         timeout: Duration,
     ) -> Result<Vec<HeartbeatAnswer>> {
-        if !node.is_version_3_active.load(Ordering::Relaxed) {
-            return self.exchange(node, heartbeats, timeout).await;
-        }
         let heartbeat_count = heartbeats.len();
         let runs: Vec<_> = self.exchange(node, HeartbeatBatch(heartbeats), timeout).await?;
         let answers =

@@ -14,7 +14,7 @@ use crate::call_statistics::{CallStatistics, CallTimer};
 use crate::client_connection::{ClientConnection, PING_DELAY, PendingCall};
 use crate::dialer::Dialer;
 use crate::frame::OutgoingFrame;
-use crate::handshake::OwnCertificateRevoked;
+use crate::handshake::{Greeting, OwnCertificateRevoked};
 use crate::method_metrics::MethodMetrics;
 use crate::{CapabilityTable, Congestion};
 
@@ -47,7 +47,7 @@ impl RpcClient {
             runtime,
             capabilities: network.get_scope().needs_capabilities().then(Default::default),
             network,
-            cluster_id,
+            greeting: Greeting::new(cluster_id),
             congestion: Arc::default(),
             revoked_certificates,
             is_own_certificate_revoked,
@@ -174,6 +174,10 @@ impl RpcClient {
             certificate_ids.clone_into(&mut dialer.revoked_certificates.write());
             dialer.close_revoked_connections();
         }
+    }
+
+    pub(crate) fn get_dialer(&self) -> &Dialer {
+        &self.0.dialer
     }
 
     /// Fails once a server has reported that the certificate of this process is revoked.

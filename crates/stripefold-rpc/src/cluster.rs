@@ -226,6 +226,7 @@ impl ClusterState {
             });
             map.policy.settings.into_iter().for_each(|shared| self.settings.set_shared(shared));
             self.rpc.set_revoked_certificates(&map.revoked_certificates);
+            self.rpc.get_dialer().set_obsolete_map(map.has_obsolete_version());
             *current = map;
             true
         });
@@ -269,18 +270,8 @@ impl ClusterState {
     ) -> Result<Option<ClusterMapUpdate>> {
         let request =
             GetCompactClusterMap(GetClusterMap { known_version: map.version, should_wait: true });
-        if map.version == 0 || map.is_version_active(3) {
-            match self.rpc.call(address, &request, MAP_POLL_TIMEOUT).await {
-                // Only the first map tells whether the nodes have this method.
-                Err(Error::Invalid(_)) => {}
-                result => {
-                    return result?
-                        .map(|update| Arc::unwrap_or_clone(update).into_update())
-                        .transpose();
-                }
-            }
-        }
-        self.rpc.call(address, &request.0, MAP_POLL_TIMEOUT).await
+        let update = self.rpc.call(address, &request, MAP_POLL_TIMEOUT).await?;
+        update.map(|update| Arc::unwrap_or_clone(update).into_update()).transpose()
     }
 
     /// Returns `cursor` if that source delivered a newer map.

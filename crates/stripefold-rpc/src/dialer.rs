@@ -6,12 +6,12 @@ use std::sync::{Arc, Weak};
 
 use parking_lot::{Mutex, RwLock};
 use stripefold_platform::{Connection, Network, Runtime};
-use stripefold_protocol::{ClusterId, Role};
+use stripefold_protocol::Role;
 
 use crate::client_connection::ClientConnection;
 use crate::frame::create_protocol_error;
 use crate::handshake::{
-    HANDSHAKE_TIMEOUT, OwnCertificateRevoked, create_timeout_error, exchange_greetings,
+    Greeting, HANDSHAKE_TIMEOUT, OwnCertificateRevoked, create_timeout_error, exchange_greetings,
 };
 
 pub(crate) struct Dialer {
@@ -19,7 +19,7 @@ pub(crate) struct Dialer {
     pub network: Arc<dyn Network>,
     /// Present if the scope of the process needs capabilities.
     pub capabilities: Option<crate::CapabilityTable>,
-    pub cluster_id: ClusterId,
+    pub greeting: Arc<Greeting>,
     pub congestion: Arc<crate::Congestion>,
     pub revoked_certificates: RwLock<Vec<u64>>,
     pub is_own_certificate_revoked: AtomicBool,
@@ -40,6 +40,17 @@ impl Dialer {
         });
     }
 
+    /// Makes each server greet again if `is_obsolete` has become true.
+    pub fn set_obsolete_map(&self, is_obsolete: bool) {
+        if !self.greeting.has_obsolete_map.swap(is_obsolete, Ordering::Relaxed) && is_obsolete {
+            let connections = std::mem::take(&mut *self.connections.lock());
+            for connection in connections.iter().filter_map(|(_, connection)| connection.upgrade())
+            {
+                connection.retire("the cluster map has an obsolete protocol version");
+            }
+        }
+    }
+
     pub async fn connect(&self, address: &str) -> io::Result<Connection> {
         self.network.resolve_address(address).await?;
         let handshake = async {
@@ -49,7 +60,7 @@ impl Dialer {
                 return Err(create_protocol_error(format!("server has role {:?}", peer.role)));
             }
             let is_revoked = self.revoked_certificates.read().contains(&peer.certificate_id);
-            exchange_greetings(&mut connection, self.cluster_id, is_revoked).await?;
+            exchange_greetings(&mut connection, &self.greeting, is_revoked).await?;
             Ok(connection)
         };
         let result = self.runtime.run_with_timeout(HANDSHAKE_TIMEOUT, handshake).await;

@@ -1,6 +1,8 @@
 //! The greeting that both ends send first on an authenticated connection.
 
 use std::io;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use bytes::{Buf, BufMut};
@@ -20,16 +22,31 @@ const GREETING_LENGTH: usize = 17;
 #[error("the certificate of this process is revoked")]
 pub(crate) struct OwnCertificateRevoked;
 
+/// What this process tells its peers. The RPC client and the server of a process share it.
+pub(crate) struct Greeting {
+    cluster_id: ClusterId,
+    /// See [`stripefold_protocol::ClusterMap::has_obsolete_version`]. The previous release would then
+    /// pass this program's records on to even older ones, so the greeting omits its version.
+    pub has_obsolete_map: AtomicBool,
+}
+
+impl Greeting {
+    pub fn new(cluster_id: ClusterId) -> Arc<Self> {
+        Arc::new(Self { cluster_id, has_obsolete_map: AtomicBool::new(false) })
+    }
+}
+
 /// Fails if the ends differ in cluster, share no protocol version, or if a certificate is revoked.
 pub(crate) async fn exchange_greetings(
     connection: &mut Connection,
-    cluster_id: ClusterId,
+    Greeting { cluster_id, has_obsolete_map }: &Greeting,
     is_peer_revoked: bool,
 ) -> io::Result<()> {
     let mut greeting = [0; GREETING_LENGTH];
     let mut fields = &mut greeting[..];
     fields.put_u32_le(MAGIC);
-    let own_versions = ProtocolVersions::default();
+    let mut own_versions = ProtocolVersions::default();
+    own_versions.oldest += u16::from(has_obsolete_map.load(Ordering::Relaxed));
     fields.put_u16_le(own_versions.oldest);
     fields.put_u16_le(own_versions.newest - own_versions.oldest);
     fields.put_u64_le(cluster_id.0);
@@ -44,9 +61,17 @@ pub(crate) async fn exchange_greetings(
     let (peer_cluster_id, is_revoked) = (ClusterId(fields.get_u64_le()), fields.get_u8() != 0);
     let reason = if magic != MAGIC {
         "peer does not use the Stripefold protocol".to_owned()
+    } else if own_versions.oldest > ProtocolVersions::OLDEST
+        && versions.newest < own_versions.oldest
+    {
+        format!(
+            "peer has protocol {versions}, and the cluster has not activated version {}; \
+             complete its upgrade to release 0.4.0 first",
+            ProtocolVersions::OLDEST
+        )
     } else if versions.intersect(own_versions).is_none() {
         format!("peer has protocol {versions}, but this program has {own_versions}")
-    } else if peer_cluster_id != cluster_id {
+    } else if peer_cluster_id != *cluster_id {
         format!("peer belongs to cluster {peer_cluster_id}, expected {cluster_id}")
     } else if is_peer_revoked {
         format!("peer certificate {:016x} is revoked", connection.peer.certificate_id)

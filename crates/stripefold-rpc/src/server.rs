@@ -9,7 +9,7 @@ use stripefold_platform::{IncomingConnection, Listener, Network, Runtime, Task, 
 use stripefold_protocol::{ClusterId, Error, Result};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, watch};
 
-use crate::handshake::{HANDSHAKE_TIMEOUT, create_timeout_error, exchange_greetings};
+use crate::handshake::{Greeting, HANDSHAKE_TIMEOUT, create_timeout_error, exchange_greetings};
 use crate::pause_detector::PauseDetector;
 use crate::server_connection::{RequestBudget, serve_connection};
 use crate::{ClusterClient, Congestion, Router};
@@ -32,7 +32,7 @@ pub(crate) struct ServerState {
     pub pause_detector: PauseDetector,
     /// Closed when the [`Server`] is dropped.
     pub revoked_certificates: watch::Receiver<Vec<u64>>,
-    cluster_id: ClusterId,
+    greeting: Arc<Greeting>,
 }
 
 impl Server {
@@ -45,7 +45,8 @@ impl Server {
         router: Router,
     ) -> Result<Self> {
         let listener = listen(&runtime, &*network, listen_address).await?;
-        let (sender, state) = ServerState::create(&runtime, cluster_id, router, Arc::default());
+        let (sender, state) =
+            ServerState::create(&runtime, Greeting::new(cluster_id), router, Arc::default());
         let _accept_task = runtime.spawn_scoped(accept_connections(state, listener));
         Ok(Self { revoked_certificates: sender, _accept_task })
     }
@@ -62,8 +63,12 @@ impl Server {
         let runtime = cluster.get_runtime();
         let listener = listen(runtime, network, listen_address).await?;
         let congestion = cluster.get_rpc().get_congestion().clone();
-        let (sender, state) =
-            ServerState::create(runtime, cluster.get_config().cluster_id, router, congestion);
+        let (sender, state) = ServerState::create(
+            runtime,
+            cluster.get_rpc().get_dialer().greeting.clone(),
+            router,
+            congestion,
+        );
         let (cluster, revoked_certificates) = (cluster.clone(), sender.clone());
         let _accept_task = runtime.spawn_scoped(async move {
             let mut map = cluster.wait_for_map(|map| map.version >= min_map_version).await;
@@ -92,7 +97,7 @@ impl Server {
 impl ServerState {
     fn create(
         runtime: &Runtime,
-        cluster_id: ClusterId,
+        greeting: Arc<Greeting>,
         router: Router,
         congestion: Arc<Congestion>,
     ) -> (watch::Sender<Vec<u64>>, Arc<Self>) {
@@ -107,7 +112,7 @@ impl ServerState {
                 congestion,
                 pause_detector: PauseDetector::default(),
                 revoked_certificates,
-                cluster_id,
+                greeting,
             }),
         )
     }
@@ -163,7 +168,7 @@ async fn run_connection(
         let mut connection = handshake.await?;
         let certificate_id = connection.peer.certificate_id;
         let is_revoked = state.revoked_certificates.borrow().contains(&certificate_id);
-        exchange_greetings(&mut connection, state.cluster_id, is_revoked).await?;
+        exchange_greetings(&mut connection, &state.greeting, is_revoked).await?;
         Ok(connection)
     };
     let result = state.runtime.run_with_timeout(HANDSHAKE_TIMEOUT, handshake).await;

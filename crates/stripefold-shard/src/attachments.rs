@@ -94,7 +94,7 @@ impl Applier<'_> {
             .saturating_add(tree.directory.inode_count);
         let private_tree = Some(PrivateTree { creator: self.cache, inode_limit });
         let ids = self.reserve_image_ids(tree.directory.inode_count);
-        if self.is_version_3_active && !ids.is_empty() {
+        if !self.is_format_1 && !ids.is_empty() {
             let range = tree.directory.range.clone();
             let record = TreeRecord { attachment: pin, first_id: ids.start, range };
             self.store.put_new(build_tree_key(ids.end - 1), encode(&record));

@@ -58,7 +58,7 @@ pub enum BackupChange {
     Confirm,
     /// Like `Release`, if the backup is unconfirmed after its deadline.
     Expire,
-    /// Records the number of shards in the backup. Needs protocol version 4.
+    /// Records the number of shards in the backup.
     SetShardCount(u16),
 }
 

@@ -161,8 +161,7 @@ impl CaptureProgress {
             let directory = InodeId(parse_key::<1>(key)?.0[0]);
             self.lazy_directories.contains(&directory).then_some(Item::Listing(directory, None))
         } else if has_prefix(Prefix::Leases)
-            && let (LeaseKey::Exclusive(directory) | LeaseKey::Removal(directory, _), SessionId(_)) =
-                decode(&key[1..])?
+            && let (LeaseKey::Exclusive(directory), SessionId(_)) = decode(&key[1..])?
         {
             self.covering_directories.contains(&directory).then_some(Item::WriteLease(directory))
         } else {

@@ -19,11 +19,6 @@ use crate::ExecuteStep;
 pub struct TimedCommand {
     pub time: Timestamp,
     pub command: Command,
-    /// The command may write the records of format 3.
-    #[serde(default)]
-    pub is_version_3_active: bool,
-    #[serde(default)]
-    pub is_version_4_active: bool,
 }
 
 impl super::ShardState {
@@ -117,10 +112,8 @@ pub enum Command {
     /// Like `CloseSession`, but the client can still replay its operation log.
     ExpireSession {
         session: SessionId,
-        /// The client can also reclaim its locks. Needs version 4.
-        should_keep_locks: bool,
     },
-    /// How long leaders have waited for a renewal of each session. Needs version 4.
+    /// How long leaders have waited for a renewal of each session.
     RecordSilences(Vec<(SessionId, Duration)>),
     ReplayLog {
         owner: u64,
@@ -129,7 +122,6 @@ pub enum Command {
     EvictClient(stripefold_protocol::ClientId),
     ChangeBackup(u64, super::BackupChange),
     Rewrite(u64, super::RewriteChange),
-    /// Needs protocol version 4.
     AbandonStripes(Vec<stripefold_protocol::StripeId>),
     /// One entry of each directory, from the top.
     MaterializePath(Vec<super::DirectoryRecords>),

@@ -22,24 +22,15 @@ pub fn find_covering_directory(inode: &Inode) -> Option<InodeId> {
 }
 
 impl Reader<'_> {
-    /// The holder of any write lease of `directory`.
+    /// A holder counts until its revocation is complete.
     pub fn find_exclusive_holder(&self, directory: InodeId) -> Option<(SessionId, CacheId)> {
-        self.list_write_holders(directory).next()
-    }
-
-    fn list_write_holders(&self, directory: InodeId) -> impl Iterator<Item = (SessionId, CacheId)> {
-        let keys = self.state.leases.list_write_keys(directory);
-        keys.into_iter().filter_map(|key| self.find_write_holder(key))
-    }
-
-    pub(super) fn find_write_holder(&self, key: LeaseKey) -> Option<(SessionId, CacheId)> {
-        let leases = &self.state.leases;
+        let (leases, key) = (&self.state.leases, LeaseKey::Exclusive(directory));
         leases.list_holders(key).next().or_else(|| leases.list_revoked_holders(key).next())
     }
 
     /// True if another cache than `cache` can have logged operations in `directory`.
     pub fn has_other_exclusive_holder(&self, directory: InodeId, cache: CacheId) -> bool {
-        self.list_write_holders(directory).any(|(_, holder)| holder != cache)
+        self.find_exclusive_holder(directory).is_some_and(|(_, holder)| holder != cache)
     }
 
     /// The read leases that the write lease of `directory` excludes.
@@ -82,11 +73,10 @@ impl Applier<'_> {
                     || !list_excluded_keys()?.contains(&key));
             }
             LeaseKey::Exclusive(_) => {
-                reader.list_write_holders(directory).all(|holder| holder == (session, cache))
-                    && !leases
-                        .list_write_keys(directory)
-                        .into_iter()
-                        .any(|key| leases.has_revocations(key))
+                reader
+                    .find_exclusive_holder(directory)
+                    .is_none_or(|holder| holder == (session, cache))
+                    && !leases.has_revocations(key)
             }
             LeaseKey::Removal(..) => return Ok(false),
         };
@@ -133,13 +123,11 @@ impl Applier<'_> {
     }
 
     pub(super) fn recall_exclusive_lease(&mut self, directory: InodeId) {
-        for key in self.state.leases.list_write_keys(directory) {
-            self.revoke_holders(key, None);
-        }
+        self.revoke_holders(LeaseKey::Exclusive(directory), None);
         self.events.recalled_directories.push(directory);
     }
 
-    /// Recalls the write leases of `directory`, unless `exempt_cache` holds all, and then fails
+    /// Recalls the write lease of `directory`, unless `exempt_cache` holds it, and then fails
     /// with `Conflict`. Fails with `Busy` if a silent owner has the directory.
     pub(super) fn check_no_exclusive_lease(
         &mut self,
@@ -148,7 +136,7 @@ impl Applier<'_> {
     ) -> Result<()> {
         self.get_reader().check_no_silent_owner(directory, self.cache)?;
         let is_other = |(_, holder): &(SessionId, CacheId)| Some(*holder) != exempt_cache;
-        let Some((_, holder)) = self.get_reader().list_write_holders(directory).find(is_other)
+        let Some((_, holder)) = self.get_reader().find_exclusive_holder(directory).filter(is_other)
         else {
             return Ok(());
         };
@@ -168,15 +156,6 @@ impl Applier<'_> {
         match find_covering_directory(inode).filter(|_| !self.is_format_1) {
             Some(directory) => self.check_no_exclusive_lease(directory, Some(self.cache)),
             None => Ok(()),
-        }
-    }
-
-    /// The last steps of a transaction cannot fail, so they change `inode` without a recall before.
-    pub(super) fn revoke_removal_lease(&mut self, inode: &Inode) {
-        let key = LeaseKey::for_removal(inode.parent, inode.id);
-        if self.get_reader().find_write_holder(key).is_some_and(|(_, cache)| cache != self.cache) {
-            self.recall_exclusive_lease(inode.parent);
-            self.await_revocations(key);
         }
     }
 

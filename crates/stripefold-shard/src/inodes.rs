@@ -164,7 +164,6 @@ impl Applier<'_> {
 
     /// Returns true if another cache held the inode's lease.
     pub(super) fn revoke_inode_lease(&mut self, inode: &Inode) -> bool {
-        self.revoke_removal_lease(inode);
         match inode.get_lease_key() {
             Some(key) => self.revoke_lease(key),
             None => {

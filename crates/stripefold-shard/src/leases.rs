@@ -198,20 +198,6 @@ impl Leases {
         Some(self.holders.get(&(key, session))?.start_index)
     }
 
-    /// The write leases of `directory` that are held or have a pending revocation.
-    pub fn list_write_keys(&self, directory: InodeId) -> BTreeSet<LeaseKey> {
-        let exclusive_key = LeaseKey::Exclusive(directory);
-        let ranges = [exclusive_key..=exclusive_key, LeaseKey::get_removal_range(directory)];
-        let list_keys = |(first, last)| {
-            let (min, max) = (SessionId(0), SessionId(u64::MAX));
-            let held = self.holders.range((first, min)..=(last, max)).map(|(row, _)| row.0);
-            let revoked =
-                self.revocations_by_key.range((first, 0, min, first)..=(last, u64::MAX, max, last));
-            held.chain(revoked.map(|row| row.0))
-        };
-        ranges.into_iter().flat_map(|range| list_keys(range.into_inner())).collect()
-    }
-
     /// The session and cache of each holder of `key`.
     pub(super) fn list_holders(&self, key: LeaseKey) -> impl Iterator<Item = (SessionId, CacheId)> {
         let rows = self.holders.range((key, SessionId(0))..=(key, SessionId(u64::MAX)));

@@ -205,7 +205,7 @@ impl ShardState {
     fn execute_command(
         &mut self,
         index: u64,
-        TimedCommand { time, command, is_version_3_active, is_version_4_active }: TimedCommand,
+        TimedCommand { time, command }: TimedCommand,
         store: &mut GroupStore,
         is_format_1: bool,
     ) -> Result<Output> {
@@ -217,12 +217,7 @@ impl ShardState {
             });
         }
         self.header.clock = time.max(Timestamp(self.header.clock.0 + 1));
-        let mut applier = Applier {
-            is_format_1,
-            is_version_3_active,
-            is_version_4_active,
-            ..Applier::new(self, store, index)
-        };
+        let mut applier = Applier { is_format_1, ..Applier::new(self, store, index) };
         let reply = separate_fatal_error(applier.apply(command))?.unwrap_or_else(Reply::Refused);
         applier.start_splits()?;
         applier.revoke_implied_leases()?;
@@ -320,8 +315,7 @@ struct Applier<'a> {
     entry_time: Timestamp,
     /// The command is from a log of format 1, whose exclusive leases covered only absent names.
     is_format_1: bool,
-    is_version_3_active: bool,
-    is_version_4_active: bool,
+
     /// The cache on whose behalf the entry changes data.
     cache: CacheId,
     effects: Effects,
@@ -430,8 +424,7 @@ impl<'a> Applier<'a> {
             store,
             index,
             is_format_1: false,
-            is_version_3_active: false,
-            is_version_4_active: false,
+
             cache: CacheId::default(),
             effects: Effects::default(),
             lease_keys: Vec::new(),
@@ -451,9 +444,7 @@ impl<'a> Applier<'a> {
             Command::PrepareEviction(client) => self.fence_client(client),
             Command::EvictClient(client) => self.evict_client(client),
             Command::CloseSession { session } => self.close_session(session, false)?,
-            Command::ExpireSession { session, should_keep_locks } => {
-                self.expire_session(session, should_keep_locks)?
-            }
+            Command::ExpireSession { session } => self.expire_session(session)?,
             Command::RecordSilences(silences) => self.record_silences(silences),
             Command::ReplayLog { owner, request } => return self.replay_log(owner, request),
             Command::SetLapsed { session, is_lapsed } => self.set_lapsed(session, is_lapsed)?,

@@ -195,16 +195,17 @@ impl Reader<'_> {
         session: SessionId,
         operation: &LoggedOperation,
     ) -> Result<CacheId> {
-        let removal_key = matches!(operation.change, LoggedChange::Remove { .. })
-            .then(|| LeaseKey::for_removal(directory, operation.inode));
-        let cache =
-            [LeaseKey::Exclusive(directory)].into_iter().chain(removal_key).find_map(|key| {
-                // A delayed request can have acquired the lease again after its end.
-                let start_index = self.state.leases.find_start_index(key, session);
-                let (holder, cache) = self.find_write_holder(key)?;
-                (holder == session && start_index <= Some(operation.grant_index)).then_some(cache)
-            });
-        cache.ok_or(Errno::Stale.into())
+        // A delayed request can have acquired the lease again after its end.
+        let start_index =
+            self.state.leases.find_start_index(LeaseKey::Exclusive(directory), session);
+        match self.find_exclusive_holder(directory) {
+            Some((holder, cache))
+                if holder == session && start_index <= Some(operation.grant_index) =>
+            {
+                Ok(cache)
+            }
+            _ => Err(Errno::Stale.into()),
+        }
     }
 
     /// Reads instead of recording effects, because any of several requests can apply an operation.

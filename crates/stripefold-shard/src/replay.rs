@@ -42,7 +42,7 @@ impl Reader<'_> {
 }
 
 impl Applier<'_> {
-    pub(super) fn expire_session(&mut self, id: SessionId, should_keep_locks: bool) -> Result<()> {
+    pub(super) fn expire_session(&mut self, id: SessionId) -> Result<()> {
         let (record, logs) =
             (self.get_reader().describe_live_log(id), &mut self.state.expired_logs);
         record.inspect(|record| logs.insert(self.store, id, *record));
@@ -51,7 +51,7 @@ impl Applier<'_> {
         {
             logs.remove(self.store, oldest);
         }
-        self.close_session(id, should_keep_locks)
+        self.close_session(id, true)
     }
 
     pub(super) fn replay_log(&mut self, owner: u64, request: ReplayLog) -> Result<Reply> {

@@ -60,7 +60,7 @@ pub enum RewriteChange {
         sequence: u64,
     },
     Cancel,
-    /// Like `Finish`, but the shard needs a repair until `Resume`. Both need protocol version 4.
+    /// Like `Finish`, but the shard needs a repair until `Resume`.
     FinishWrites {
         sequence: u64,
     },

@@ -164,9 +164,8 @@ impl Applier<'_> {
         self.state.sessions.insert(self.store, id, session);
 
         self.cache = request.cache;
-        // From version 3 on, the leader also refuses operations whose materialization needs space.
-        let needs_space =
-            self.is_version_3_active || super::mutations::needs_space(&request.operation);
+        // Since format 1, the leader also refuses operations whose materialization needs space.
+        let needs_space = !self.is_format_1 || super::mutations::needs_space(&request.operation);
         let progress = if is_disk_full && needs_space {
             Progress::Finished(Outcome::from_effects(Err(Errno::NoSpace.into()), Vec::new()))
         } else {

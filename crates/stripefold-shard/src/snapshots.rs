@@ -59,7 +59,7 @@ impl Execution<'_, '_> {
             SnapshotWorkflow::Detach { directory, name, root } => {
                 let step = Step::ResolveEntry { directory, name, entry: None };
                 self.run_step(self.get_local_shard(), step)?;
-                (root.get_shard(), self.build_detach_step(root, vec![root]))
+                (root.get_shard(), Step::DetachTree { root, directories: vec![root] })
             }
         };
         self.run_step(shard, step).map(drop)

@@ -117,13 +117,13 @@ pub enum Step {
     /// Makes `ReadParent` and `LockParent` of this directory conflict.
     LockParent(InodeId),
     UnlockParent(InodeId),
-    /// `DetachTrees` for the directories of the tree of `root`. Needs version 4.
+    /// `DetachTrees` for the directories of the tree of `root`.
     DetachTree {
         root: InodeId,
         directories: Vec<InodeId>,
     },
     /// `ReplaceEntry` for a file of another shard that comes from another directory, and so can have
-    /// links outside `directory`. Needs version 4.
+    /// links outside `directory`.
     ReceiveEntry {
         directory: InodeId,
         name: Name,

@@ -47,10 +47,6 @@ impl Applier<'_> {
         content: TreeContent,
     ) -> Result<Workflow> {
         check_name_not_reserved(tree.directory, &tree.name)?;
-        // The client has seen the activation, which reaches this leader within a moment.
-        if !self.is_version_3_active {
-            return Err(stripefold_protocol::Error::Conflict);
-        }
         if self.state.temporary_trees.len() >= MAX_TEMPORARY_TREE_COUNT {
             return Err(Errno::NoSpace.into());
         }

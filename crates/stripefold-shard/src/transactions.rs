@@ -113,8 +113,8 @@ impl Execution<'_, '_> {
         self.applier.state.id
     }
 
-    pub fn is_version_4_active(&self) -> bool {
-        self.applier.is_version_4_active
+    pub fn is_format_1(&self) -> bool {
+        self.applier.is_format_1
     }
 
     pub fn run_step(&mut self, shard: ShardId, step: Step) -> WorkflowResult<StepValue> {

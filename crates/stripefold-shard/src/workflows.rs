@@ -306,7 +306,7 @@ impl Execution<'_, '_> {
         }
         let Location { shard, directory, name } = target.clone();
         let is_foreign = source.directory != directory && entry.inode.get_shard() != shard;
-        let step = match is_foreign && self.is_version_4_active() {
+        let step = match is_foreign && !self.is_format_1() {
             true => Step::ReceiveEntry { directory, name, entry, must_exist },
             false => Step::ReplaceEntry { directory, name, entry: Some(entry), must_exist },
         };

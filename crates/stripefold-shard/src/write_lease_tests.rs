@@ -21,29 +21,14 @@ fn create_file(cluster: &mut TestCluster, client: usize, name: &Name) -> Result<
 }
 
 #[test]
-fn stored_removal_lease_stays_in_force_and_no_new_one_is_granted() {
+fn stored_removal_lease_blocks_nothing_and_ends_with_its_session() {
     let (cluster, name) = (&mut TestCluster::new(1, 100), Name::new(b"file").unwrap());
-    let (session, cache, inode) =
-        (SESSIONS[0], CacheId(1), create_file(cluster, 0, &name).unwrap());
-    let key = LeaseKey::for_removal(InodeId::ROOT, inode);
-    let output = cluster.apply(SHARD, Command::GrantLeases { session, cache, keys: vec![key] });
-    assert!(matches!(output.reply, Reply::Grants(grants) if grants[0].is_none()));
-
-    store_row(cluster, Prefix::Leases, (key, session), (cache, output.index, output.index));
-    assert_eq!(create_file(cluster, 1, &name), Err(Error::Conflict));
-    let (change, time) = (LoggedChange::Remove { directory: InodeId::ROOT, name }, Timestamp(0));
-    let request = ApplyLog {
-        session: SessionHandle { shard: SHARD, id: session },
-        epoch: 1,
-        start: 0,
-        operations: vec![LoggedOperation { grant_index: output.index, time, inode, change }],
-        report_start: 0,
-        observed_time: time,
-        mutation: None,
-        ticket: None,
-    };
-    cluster.apply(SHARD, Command::ApplyLog { owner: OWNER, is_disk_full: false, request });
-    assert_eq!(cluster.get_inode(inode).unwrap().link_count, 0);
+    let key = LeaseKey::Removal(InodeId::ROOT, decode(&[0]).unwrap());
+    store_row(cluster, Prefix::Leases, (key, SESSIONS[0]), (CacheId(1), 1u64, 1u64));
+    create_file(cluster, 1, &name).unwrap();
+    assert_eq!(cluster.get_reader(SHARD).get_statistics().lease_count, 1);
+    cluster.apply(SHARD, Command::ExpireSession { session: SESSIONS[0] });
+    assert_eq!(cluster.get_reader(SHARD).get_statistics().lease_count, 0);
 }
 
 #[test]

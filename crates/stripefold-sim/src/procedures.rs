@@ -40,9 +40,7 @@ impl Procedure {
             });
         }
         if self == Self::Upgrade {
-            // Either of the releases that can take part in a rolling upgrade.
-            let ProtocolVersions { oldest, newest } = plan.versions;
-            plan.versions.newest = oldest + plan.mount_count as u16 % (newest - oldest);
+            plan.versions.newest = ProtocolVersions::OLDEST;
         }
         if self == Self::LostMajority {
             // The shards need different nodes to lose different changes.

@@ -90,9 +90,8 @@ impl Witness {
         let rpc = cluster.get_rpc();
         let reports = addresses.iter().map(|address| rpc.call(address, &request, REPORT_TIMEOUT));
         let announcement = AnnounceStorage { node: self.node_id, address: own_address.clone() };
-        let can_announce = map.is_version_active(4) || self.stored_map.is_version_active(4);
-        let announcements = (addresses.iter().filter(|_| can_announce))
-            .map(|address| rpc.call(address, &announcement, REPORT_TIMEOUT));
+        let announcements =
+            addresses.iter().map(|address| rpc.call(address, &announcement, REPORT_TIMEOUT));
         join(join_all(reports), join_all(announcements)).await;
     }
 

@@ -7,10 +7,10 @@ use std::sync::Arc;
 
 use anyhow::{Result, ensure};
 use rustix::fs::{major, makedev, minor, statfs};
-use stripefold_disk::{ACTIVATED_MARKER_VERSION, SystemDisk};
+use stripefold_disk::SystemDisk;
 use stripefold_platform::Disk;
-use stripefold_protocol::NodeKind;
 use stripefold_protocol::controller::Hardware;
+use stripefold_protocol::{Feature, NodeKind};
 use stripefold_rpc::ClusterClient;
 
 use crate::status::format_lowercase;
@@ -38,9 +38,9 @@ pub fn check_role(directory: &Path, kind: NodeKind) -> Result<()> {
     Ok(())
 }
 
-/// Keeps earlier releases from opening `disk` once the cluster can store records that they lack.
+/// Keeps the previous release from opening `disk` once the cluster can store records that it lacks.
 pub async fn record_activation(cluster: ClusterClient, disk: Arc<dyn Disk>) {
-    cluster.wait_for_map(|map| map.is_version_active(ACTIVATED_MARKER_VERSION)).await;
+    cluster.wait_for_map(|map| map.supports(Feature::FormatMarkers)).await;
     let job = async move { Ok(SystemDisk::record_activation(&*disk).await?) };
     if let Err(error) = cluster.get_runtime().run_on_thread("format-marker", job).await {
         tracing::warn!(%error, "cannot rename the format marker of the data directory");

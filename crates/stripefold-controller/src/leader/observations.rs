@@ -287,10 +287,8 @@ impl Observations {
     }
 
     pub fn record_downtimes(&self, state: &mut ClusterState) {
-        if state.map.is_version_active(4) {
-            let downtimes = self.0.iter().map(|(id, observation)| (*id, observation.downtime));
-            state.downtimes = downtimes.filter(|(_, downtime)| !downtime.is_zero()).collect();
-        }
+        let downtimes = self.0.iter().map(|(id, observation)| (*id, observation.downtime));
+        state.downtimes = downtimes.filter(|(_, downtime)| !downtime.is_zero()).collect();
     }
 
     /// Copies usage, completed slots and damaged slots from the heartbeats into the state.

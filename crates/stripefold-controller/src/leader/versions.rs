@@ -31,9 +31,10 @@ pub fn activate_common_version(
     observations: &Observations,
 ) {
     let versions = list_newest_versions(state, settings, observations);
-    if let Some(Some(version)) = versions.into_iter().map(|(_, version)| version).min()
-        && Some(version) > state.map.policy.active_version
-    {
+    let common_version = versions.into_iter().map(|(_, version)| version).min().flatten();
+    // This program writes the records of its oldest version, whichever nodes are down.
+    let version = common_version.unwrap_or_default().max(ProtocolVersions::OLDEST);
+    if Some(version) > state.map.policy.active_version {
         tracing::info!(version, "activating a protocol version");
         state.map.policy.active_version = Some(version);
     }
@@ -41,7 +42,7 @@ pub fn activate_common_version(
 
 /// Returns why a node with `versions` cannot take part in the cluster.
 pub fn find_version_conflict(state: &ClusterState, versions: ProtocolVersions) -> Option<String> {
-    let active_version = state.map.policy.active_version?;
+    let active_version = state.map.policy.active_version?.max(ProtocolVersions::OLDEST);
     (!versions.contains(active_version)).then(|| {
         format!(
             "the cluster uses protocol version {active_version}, but this program has {versions}"

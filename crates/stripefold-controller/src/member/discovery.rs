@@ -47,12 +47,6 @@ impl Discovery {
         let map = self.cluster.get_map();
         announced_peers.retain(|id, _| !map.nodes.contains_key(id));
         self.host.set_peers(list_peers(&map).into_iter().chain(announced_peers.clone()).collect());
-        if map.is_version_active(3) {
-            self.host.activate_version_3();
-        }
-        if map.is_version_active(4) {
-            self.host.activate_version_4();
-        }
     }
 
     /// Fails if another process answers at `address`, or runs as `node` at the address in the map.

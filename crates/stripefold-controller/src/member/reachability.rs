@@ -50,7 +50,7 @@ impl Reachability {
         let (runtime, rpc) = (cluster.get_runtime(), cluster.get_rpc());
         let request = CheckReachability(address.clone());
         let (mut peer_index, mut failed_round_count) = (0, 0);
-        cluster.wait_for_map(|map| map.is_version_active(4)).await;
+        cluster.wait_for_map(|map| map.version > 0).await;
         loop {
             let (round_end, map) = (runtime.now() + CHECK_INTERVAL, cluster.get_map());
             let peers = (map.nodes.values())

@@ -116,11 +116,12 @@ impl Leader {
     }
 
     async fn end_exclusive_lease(self: &Arc<Self>, directory: InodeId) -> Result<()> {
-        // One entry revokes all write leases of a directory, and none is granted until they have ended.
+        // No write lease is granted until the revoked one has ended.
         let list_revocations = || -> Vec<_> {
             self.read(|Reader { state, .. }| {
-                let keys = state.leases.list_write_keys(directory).into_iter();
-                keys.flat_map(|key| state.leases.list_key_revocations(key, Default::default()))
+                state
+                    .leases
+                    .list_key_revocations(LeaseKey::Exclusive(directory), Default::default())
                     .collect()
             })
         };

@@ -23,7 +23,7 @@ use crate::stripe_states::{ReadImageStates, confirm_unused};
 use stripefold_shard::{Command, GarbageItem, GarbageQueue, Prefetch};
 
 const IDLE_INTERVAL: Tunable = Tunable::from_millis(250);
-/// Each request makes a mount of release 0.2.0 pin all its open files.
+/// Each request can make a mount pin all its open files.
 const PIN_REQUESTS_PER_RETENTION: u32 = 4;
 const DELETE_TIMEOUT: Tunable = Tunable::from_secs(5);
 const SUSPICION_POLL_INTERVAL: Tunable = Tunable::from_millis(200);
@@ -145,7 +145,7 @@ impl Leader {
         address: &Address,
         request: &RelayDeletion,
     ) -> bool {
-        let (rpc, can_relay) = (self.cluster.get_rpc(), map.is_version_active(4));
+        let rpc = self.cluster.get_rpc();
         let relay_after_suspicion = async {
             self.runtime.sleep(SUSPICION_POLL_INTERVAL.get_value()).await;
             while !rpc.is_suspected(address) {
@@ -156,10 +156,10 @@ impl Leader {
         tokio::select! {
             biased;
             result = send_deletion(&self.cluster, request) => match result {
-                Err(Error::Unreachable(_)) if can_relay => self.relay_deletion(map, request).await,
+                Err(Error::Unreachable(_))  => self.relay_deletion(map, request).await,
                 result => result.is_ok(),
             },
-            true = relay_after_suspicion, if can_relay => true,
+            true = relay_after_suspicion => true,
         }
     }
 

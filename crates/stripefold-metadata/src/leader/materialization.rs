@@ -201,9 +201,7 @@ impl Leader {
         let (Some(source), is_removed) = self.read_store(read_source).await? else {
             return Ok(None);
         };
-        if !is_removed && !self.cluster.get_map().is_version_active(3) {
-            return Err(Error::LazyDirectory(directory));
-        }
+
         let (image, range) = (source.image, source.directory.range);
         let index =
             self.read_image(image, self.image_reader.read_index(image, range.clone())).await?;

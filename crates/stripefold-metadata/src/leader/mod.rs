@@ -379,9 +379,7 @@ impl Leader {
         ticket: Option<TicketRequest<ShardState>>,
     ) -> impl Future<Output = Result<Output>> + Send + use<> {
         let time = self.clock.choose_time_after(observed_time);
-        let [is_version_3_active, is_version_4_active] =
-            [3, 4].map(|version| self.cluster.get_map().is_version_active(version));
-        let command = TimedCommand { time, command, is_version_3_active, is_version_4_active };
+        let command = TimedCommand { time, command };
         let proposal = self.is_current().then(|| self.executor.execute(command, ticket));
         let leader = self.clone();
         let completion = async move {

@@ -48,8 +48,7 @@ impl Leader {
                 walk.unfenced_checks.extend(page.unfenced_checks);
                 walk.has_hard_links |= page.has_hard_links;
             } else if walk.leased_items.is_empty() {
-                // A node of release 0.2.0 cannot decode this finding.
-                if walk.has_hard_links && self.cluster.get_map().is_version_active(3) {
+                if walk.has_hard_links {
                     walk.unfenced_checks.push((self.shard, RemovalCheck::HardLinks));
                 }
                 return Ok(walk.unfenced_checks);
@@ -103,8 +102,7 @@ impl Leader {
     async fn drop_lazy_links(self: &Arc<Self>, directory: InodeId) -> Result<bool> {
         let attachment =
             self.read_store(move |reader| reader.find_removed_attachment(directory)).await?;
-        let Some(attachment) = attachment.filter(|_| self.cluster.get_map().is_version_active(4))
-        else {
+        let Some(attachment) = attachment else {
             return Ok(false);
         };
         while !self.read_store(move |reader| reader.has_dropped_lazy_links(attachment)).await? {

@@ -560,7 +560,6 @@ impl Leader {
         let now = self.runtime.now();
         let stall = timers.stall_detector.take_stall(now);
         let (mut commands, mut acknowledged, mut silences) = (Vec::new(), Vec::new(), Vec::new());
-        let is_version_4_active = self.cluster.get_map().is_version_active(4);
         timers.sessions.retain(|id, _| state.sessions.contains_key(id));
         timers.cursors.retain(|key, _| state.leases.has_revocations(*key));
         let idle_interval = compute_idle_renewal_interval(
@@ -582,9 +581,7 @@ impl Leader {
             timer.contact_time = (timer.contact_time + stall).min(now);
             let has_file_locks = lock_counts.get(&session) > Some(&0);
             timer.has_locks = has_file_locks || owners.contains(&session);
-            if is_version_4_active {
-                silences.extend(timer.update_logged_silence(now).map(|silence| (session, silence)));
-            }
+            silences.extend(timer.update_logged_silence(now).map(|silence| (session, silence)));
             let expiry_time = match (record.is_evicted, timer.has_locks) {
                 // Another shard can have missed the eviction.
                 (true, _) if has_file_locks && state.is_client_evicted(session) => {
@@ -598,12 +595,7 @@ impl Leader {
             if timer.is_expired || now > expiry_time {
                 tracing::info!(shard = %self.shard, %session, "session expired");
                 timer.is_expired = true;
-                commands.push(match self.cluster.get_map().is_version_active(3) {
-                    true => {
-                        Command::ExpireSession { session, should_keep_locks: is_version_4_active }
-                    }
-                    false => Command::CloseSession { session },
-                });
+                commands.push(Command::ExpireSession { session });
             } else if !timer.is_lapsed && now > timer.get_term_end() {
                 timer.is_lapsed = true;
                 timer.lapse_count += 1;

@@ -43,7 +43,7 @@ impl Leader {
         let mut worker = self.create_worker("charge the snapshots of shard");
         loop {
             self.runtime.sleep(CHECK_INTERVAL.get_value()).await;
-            if !self.cluster.get_map().is_version_active(3) || self.check_repaired().is_err() {
+            if self.check_repaired().is_err() {
                 continue;
             }
             for number in self.read(|reader| reader.state.list_uncharged_snapshots()) {
@@ -114,10 +114,6 @@ impl Leader {
         self: Arc<Self>,
         CountSnapshotExtents { start, root }: CountSnapshotExtents,
     ) -> Result<Option<(InodeId, u64)>> {
-        // Until then this leader materializes further extents without counting them.
-        if !self.cluster.get_map().is_version_active(3) {
-            return Err(Error::Busy);
-        }
         let page =
             self.query_in_pool(move |reader| reader.list_local_extents(start, root)).await?.value;
         if !page.extents.is_empty() {

@@ -74,7 +74,7 @@ async fn is_newer_than_all_shards(
     shards: &[ShardId],
     states: &[RecoveryState],
 ) -> Result<bool> {
-    if !backup.map.is_version_active(3)
+    if backup.map.policy.active_version < Some(3)
         || states.iter().any(|state| state.backups.contains_key(&backup.id))
     {
         return Ok(false);

@@ -47,7 +47,6 @@ async fn write_backup(
     id: u64,
     mut output: impl Write,
 ) -> Result<Manifest> {
-    let needs_confirmation = || cluster.get_map().is_version_active(3);
     let change_backup = async |shards: &[ShardId], change| {
         update_shards(cluster, shards, Some(RecoveryChange::Backup(id, change))).await
     };
@@ -55,9 +54,7 @@ async fn write_backup(
     let (shards, capture, sources) = loop {
         let (shards, capture) = (list_shards(cluster).await?, cluster.get_runtime().generate_u64());
         // This also finds the leaders, so that none is paused during another's election.
-        let begin =
-            if needs_confirmation() { BackupChange::BeginUnconfirmed } else { BackupChange::Begin };
-        change_backup(&shards, begin).await?;
+        change_backup(&shards, BackupChange::BeginUnconfirmed).await?;
         attempt_count += 1;
         match capture_shards(cluster, &shards, id, capture).await {
             Err(_) if attempt_count < MAX_CAPTURE_COUNT => {
@@ -69,9 +66,7 @@ async fn write_backup(
     let states = change_backup(&shards, BackupChange::Seal).await?;
     // The map must have each placement group and protocol version that the captures use.
     list_shards(cluster).await?;
-    if cluster.get_map().is_version_active(4) {
-        change_backup(&shards, BackupChange::SetShardCount(shards.len() as u16)).await?;
-    }
+    change_backup(&shards, BackupChange::SetShardCount(shards.len() as u16)).await?;
     let times = states.iter().filter_map(|state| Some(state.backups.get(&id)?.time));
     let manifest = Manifest {
         id,
@@ -87,7 +82,7 @@ async fn write_backup(
         start: KEY_RANGE.start.into(),
     }));
     while !requests.is_empty() {
-        if needs_confirmation() && runtime.now() - renewal_time >= RENEWAL_INTERVAL {
+        if runtime.now() - renewal_time >= RENEWAL_INTERVAL {
             renewal_time = runtime.now();
             change_backup(&shards, BackupChange::Renew).await?;
         }
@@ -104,12 +99,10 @@ async fn write_backup(
     }
     file.write_page(&None)?;
     output.flush()?;
-    if needs_confirmation() {
-        // Shard 0 is last, so a backup that it retains is retained by all.
-        let (first_shard, other_shards) = shards.split_at(shards.len().min(1));
-        for batch in [other_shards, first_shard] {
-            change_backup(batch, BackupChange::Confirm).await?;
-        }
+    // Shard 0 is last, so a backup that it retains is retained by all.
+    let (first_shard, other_shards) = shards.split_at(shards.len().min(1));
+    for batch in [other_shards, first_shard] {
+        change_backup(batch, BackupChange::Confirm).await?;
     }
     Ok(manifest)
 }
@@ -147,12 +140,9 @@ async fn capture_shards(
 /// Each backup has the most advanced status that a shard reports.
 pub async fn list_backups(cluster: &ClusterClient) -> Result<BTreeMap<u64, BackupSummary>> {
     let shards = list_shards(cluster).await?;
-    let (states, mut shard_counts) =
-        (update_shards(cluster, &shards, None).await?, BTreeMap::new());
-    if cluster.get_map().is_version_active(4) {
-        let details = fetch_details(cluster, &shards).await?.into_iter();
-        shard_counts.extend(details.flat_map(|details| details.backup_shard_counts));
-    }
+    let states = update_shards(cluster, &shards, None).await?;
+    let details = fetch_details(cluster, &shards).await?.into_iter();
+    let shard_counts = BTreeMap::from_iter(details.flat_map(|details| details.backup_shard_counts));
     let mut backups = Vec::new();
     for (shard_index, state) in states.iter().enumerate() {
         for (id, mut backup) in state.backups.clone() {

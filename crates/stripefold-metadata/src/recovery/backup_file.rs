@@ -8,16 +8,17 @@ use std::io::{ErrorKind, Read, Write};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use stripefold_protocol::{
-    ClusterId, ClusterMap, Error, Result, ShardId, Timestamp, decode, encode,
+    ClusterId, ClusterMap, Error, Feature, Result, ShardId, Timestamp, decode, encode,
 };
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use stripefold_shard::KeyPage;
 
+/// The number is the protocol version whose records the file can have. An older program would ignore them.
+const MAGICS: [&[u8; 20]; 4] = [MAGIC_2, b"stripefold-backup-3\n", MAGIC_4, MAGIC_5];
 const MAGIC_2: &[u8; 20] = b"stripefold-backup-2\n";
-/// By the active protocol version, whose records an older program would ignore.
-const LATER_MAGICS: [(u16, &[u8; 20]); 2] =
-    [(4, b"stripefold-backup-4\n"), (3, b"stripefold-backup-3\n")];
+const MAGIC_4: &[u8; 20] = b"stripefold-backup-4\n";
+const MAGIC_5: &[u8; 20] = b"stripefold-backup-5\n";
 const MAX_VALUE_LENGTH: u64 = 256 << 20;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -46,14 +47,14 @@ pub struct BackupFile<F> {
 
 impl<F: Write> BackupFile<F> {
     pub fn create(mut file: F, cluster_id: ClusterId, manifest: &Manifest) -> Result<Self> {
-        let later_magic =
-            LATER_MAGICS.into_iter().find(|(version, _)| manifest.map.is_version_active(*version));
-        file.write_all(later_magic.map_or(MAGIC_2, |(_, magic)| magic))?;
+        file.write_all(if manifest.map.supports(Feature::FormatMarkers) {
+            MAGIC_5
+        } else {
+            MAGIC_4
+        })?;
         let mut writer = Self { file, checksum: 0 };
         writer.write_value(manifest)?;
-        if later_magic.is_some() {
-            writer.write_value(&cluster_id)?;
-        }
+        writer.write_value(&cluster_id)?;
         Ok(writer)
     }
 
@@ -74,15 +75,14 @@ impl<F: Read> BackupFile<F> {
     pub fn open(file: F, cluster_id: ClusterId) -> Result<(Self, Manifest)> {
         let (mut reader, mut magic) = (Self { file, checksum: 0 }, Vec::new());
         reader.file.by_ref().take(MAGIC_2.len() as u64).read_to_end(&mut magic)?;
-        let has_cluster_id = LATER_MAGICS.iter().any(|(_, later_magic)| magic == *later_magic);
-        if magic != MAGIC_2 && !has_cluster_id {
-            let [actual, expected] = [&magic[..], LATER_MAGICS[0].1].map(<[u8]>::escape_ascii);
+        if !MAGICS.iter().any(|known_magic| magic == *known_magic) {
+            let [actual, expected] = [&magic[..], MAGIC_5].map(<[u8]>::escape_ascii);
             return Err(Error::Invalid(format!(
                 "the file starts with \"{actual}\", expected \"{expected}\""
             )));
         }
         let manifest = reader.read_value()?;
-        let file_cluster_id = if has_cluster_id { reader.read_value()? } else { cluster_id };
+        let file_cluster_id = if magic == MAGIC_2 { cluster_id } else { reader.read_value()? };
         if file_cluster_id != cluster_id {
             return Err(Error::Invalid(format!(
                 "the backup belongs to cluster {file_cluster_id}, not to cluster {cluster_id}"
@@ -133,8 +133,8 @@ mod tests {
 
     #[test]
     fn format_is_that_of_the_active_version() {
-        for version in [2, 3, 4] {
-            let file = write_file(version);
+        for (active_version, version) in [(2, 4), (4, 4), (5, 5)] {
+            let file = write_file(active_version);
             assert!(file.starts_with(format!("stripefold-backup-{version}\n").as_bytes()));
             let (mut reader, manifest) = BackupFile::open(&file[..], ClusterId(1)).unwrap();
             assert_eq!((manifest.id, reader.read_page()), (7, Ok(None)));
@@ -142,8 +142,17 @@ mod tests {
     }
 
     #[test]
+    fn file_of_format_2_is_read_without_a_cluster_id() {
+        let manifest = Manifest::read_from(&write_file(4)[..], ClusterId(1)).unwrap();
+        let mut writer = BackupFile { file: MAGIC_2.to_vec(), checksum: 0 };
+        writer.write_value(&manifest).and_then(|()| writer.write_page(&None)).unwrap();
+        let (mut reader, manifest) = BackupFile::open(&writer.file[..], ClusterId(2)).unwrap();
+        assert_eq!((manifest.id, reader.read_page()), (7, Ok(None)));
+    }
+
+    #[test]
     fn backup_of_another_cluster_is_refused() {
-        let error = Manifest::read_from(&write_file(3)[..], ClusterId(2)).unwrap_err();
+        let error = Manifest::read_from(&write_file(4)[..], ClusterId(2)).unwrap_err();
         assert!(error.to_string().contains("belongs to cluster"), "{error}");
     }
 }

@@ -65,7 +65,6 @@ async fn list_shards(cluster: &ClusterClient) -> Result<Vec<ShardId>> {
         .collect())
 }
 
-/// Needs protocol version 4.
 async fn fetch_details(
     cluster: &ClusterClient,
     shards: &[ShardId],

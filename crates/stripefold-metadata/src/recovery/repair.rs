@@ -57,12 +57,7 @@ pub async fn repair_shards(
     }
     repair.compute_changes()?;
     repair.report_findings(report_finding)?;
-    let is_version_4_active = cluster.get_map().is_version_active(4);
-    write_changes(&mut rewriters, &repair, is_version_4_active).await?;
-    if !is_version_4_active {
-        let finish = |sequence| RewriteChange::Finish { sequence };
-        return Rewriter::finish_all(&mut rewriters, 0, finish).await;
-    }
+    write_changes(&mut rewriters, &repair).await?;
     commit_staged_changes(&mut rewriters).await?;
     let finish = |sequence| RewriteChange::FinishWrites { sequence };
     Rewriter::finish_all(&mut rewriters, 0, finish).await?;
@@ -99,17 +94,12 @@ async fn wait_for_snapshot_charges(cluster: &ClusterClient, shards: &[ShardId]) 
     }
 }
 
-async fn write_changes(
-    rewriters: &mut [Rewriter<'_>],
-    repair: &Repair,
-    should_stage: bool,
-) -> Result<()> {
-    let create_change =
-        |key: Bytes, value, is_independent: bool| match should_stage && !is_independent {
-            true => stage_change(&key, value),
-            false => (key, value),
-        };
-    // Even without staging, an entry that moves to another shard exists at all times.
+async fn write_changes(rewriters: &mut [Rewriter<'_>], repair: &Repair) -> Result<()> {
+    let create_change = |key: Bytes, value, is_independent: bool| match is_independent {
+        true => (key, value),
+        false => stage_change(&key, value),
+    };
+
     let writes = rewriters.iter_mut().map(async |rewriter| {
         let writes = repair.list_writes(rewriter.shard)?;
         let changes = writes.map_ok(|KeyWrite { key, value, is_independent }| {
@@ -205,12 +195,10 @@ async fn wait_for_operations(
             return Ok(states);
         }
         // The deletion of a large tree takes longer than any fixed timeout.
-        if cluster.get_map().is_version_active(4) {
-            let details = fetch_details(cluster, shards).await?;
-            let garbage_count = details.iter().map(|details| details.garbage_count).sum();
-            if garbage_count > max_garbage_count {
-                (deadline, max_garbage_count) = (runtime.now() + OPERATION_TIMEOUT, garbage_count);
-            }
+        let details = fetch_details(cluster, shards).await?;
+        let garbage_count = details.iter().map(|details| details.garbage_count).sum();
+        if garbage_count > max_garbage_count {
+            (deadline, max_garbage_count) = (runtime.now() + OPERATION_TIMEOUT, garbage_count);
         }
         runtime.sleep(POLL_INTERVAL).await;
     }

@@ -85,7 +85,6 @@ pub struct GetBackupWatermark {
 }
 define_request!(1002, GetBackupWatermark => Option<Timestamp>, Role::ADMIN);
 
-/// Needs protocol version 4.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct GetRecoveryDetails {
     pub shard: ShardId,
@@ -104,7 +103,7 @@ pub struct RecoveryDetails {
     pub backup_shard_counts: BTreeMap<u64, u16>,
 }
 
-/// Counts the snapshots whose data does not count towards the quotas yet. Needs protocol version 4.
+/// Counts the snapshots whose data does not count towards the quotas yet.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct CountUnchargedSnapshots {
     pub shard: ShardId,

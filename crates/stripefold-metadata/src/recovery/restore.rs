@@ -126,10 +126,8 @@ pub async fn restore_backup(
         run_for_shards(writes).await?;
     }
     // Empty disks know of no accepted loss and no release, so the slots would wait for these stripes.
-    if cluster.get_map().is_version_active(4) {
-        run_for_shards(rewriters.iter_mut().map(|rewriter| abandon_stripes(rewriter, &lost_ids)))
-            .await?;
-    }
+    run_for_shards(rewriters.iter_mut().map(|rewriter| abandon_stripes(rewriter, &lost_ids)))
+        .await?;
     let timelines = manifest.indexes.iter().map(|index| get_timeline(*index) + 1);
     let min_timeline = timelines.fold(unused_timeline, u64::max);
     let finish = |sequence| RewriteChange::Finish { sequence };

@@ -11,7 +11,7 @@ use stripefold_shard::repair::STAGING_PREFIX;
 /// Exists in shard 0 while the staged changes of all shards are complete.
 const COMMIT_KEY: Bytes = Bytes::from_static(STAGING_PREFIX);
 
-/// Returns the change that stages this one. Needs protocol version 4.
+/// Returns the change that stages this one.
 pub fn stage_change(key: &[u8], value: Option<Bytes>) -> (Bytes, Option<Bytes>) {
     ([STAGING_PREFIX, key].concat().into(), Some(encode(&value).into()))
 }

@@ -146,7 +146,7 @@ pub struct ReturnLocks {
 define_request!(170, ReturnLocks => LockGrant, Role::ANY);
 
 /// Gives `session` the grant that its client had when its previous session expired. Fails with
-/// `Stale` if a conflicting lock can have been granted since. Needs version 4.
+/// `Stale` if a conflicting lock can have been granted since.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct ReclaimLocks {
     pub session: SessionHandle,

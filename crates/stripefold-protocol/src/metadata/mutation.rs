@@ -157,14 +157,14 @@ pub enum Operation {
     /// Fails with `Exists` if the name is present.
     CreateTemporaryTree(super::TemporaryTree, Box<super::TreeContent>),
     /// Like `Unlink`, or `RemoveDirectory` for a directory. Fails with `Stale` if the name refers to
-    /// another inode than `entry`. Needs version 4.
+    /// another inode than `entry`.
     RemoveExpected {
         directory: InodeId,
         name: Name,
         entry: Entry,
     },
     /// Like `Rename`. Fails with `Stale` if the source or the target refers to another inode than the
-    /// one that is given for it, or if an expected target directory is absent. Needs version 4.
+    /// one that is given for it, or if an expected target directory is absent.
     RenameExpected(Rename, [Option<InodeId>; 2]),
 }
 
@@ -174,7 +174,7 @@ pub enum OwnershipChange {
     Release,
     /// Replaces any owner of the directory. The write leases of that owner can then time out.
     TakeOver,
-    /// Mounts of release 0.2.0 send it after their session has expired. It is refused.
+    /// Refused. It remains for the encoding of stored transactions.
     Reclaim(SessionId),
 }
 
@@ -325,10 +325,10 @@ pub enum FileChange {
         offset: u64,
         length: u64,
     },
-    /// Removes `security.capability`, as `Write` and `Append` do. Changes no data. Requires version 3.
+    /// Removes `security.capability`, as `Write` and `Append` do. Changes no data.
     RemoveCapability,
     /// Refuses the commit if one after `data_version` can have changed the range: with `WouldBlock` if
-    /// `can_merge`, and otherwise with `Io`. Requires version 3.
+    /// `can_merge`, and otherwise with `Io`.
     RequireUnchanged {
         offset: u64,
         length: u64,

@@ -86,7 +86,7 @@ pub struct GetPartitionReport {
     pub directory: InodeId,
     /// The request recalls the write lease of any other cache.
     pub cache: CacheId,
-    /// Only shards of release 0.2.0 read it.
+    /// Unused, but part of the encoding.
     pub is_prefetch: bool,
 }
 define_request!(191, GetPartitionReport => Versioned<PartitionReport>, Role::ANY);
@@ -184,7 +184,7 @@ pub struct GetXattrs {
 }
 define_request!(114, GetXattrs => Versioned<Vec<(Bytes, Bytes)>>, Role::ANY);
 
-/// Like [`GetXattrs`] without the values, so it needs no read permission. Needs version 4.
+/// Like [`GetXattrs`] without the values, so it needs no read permission.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct ListXattrNames {
     pub inode: InodeId,
@@ -192,7 +192,7 @@ pub struct ListXattrNames {
 define_request!(3203, ListXattrNames => Versioned<Vec<Bytes>>, Role::ANY);
 
 /// Deletes names of the removed tree of `root` ahead of other trees. Returns true once `shard` has
-/// none left, and has dropped their links. Fails at an unreadable image. Needs version 4.
+/// none left, and has dropped their links. Fails at an unreadable image.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct DeleteRemovedTree {
     pub shard: ShardId,
@@ -229,7 +229,7 @@ impl StripeState {
 }
 
 /// Returns those of `stripes` that are *abandoned*: the operator has removed nodes without which they
-/// cannot be rebuilt, so a slot is complete without them. Needs protocol version 4.
+/// cannot be rebuilt, so a slot is complete without them.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct FindAbandonedStripes {
     pub shard: ShardId,
@@ -281,23 +281,6 @@ pub struct ShardStatistics {
     pub is_disk_full: bool,
     /// The shard was rolled back or restored, and deletes nothing until `admin repair` has run.
     pub needs_repair: bool,
-}
-
-/// A prefetch of release 0.2.0 under [`super::LeaseKey::Removal`]. The response is empty.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct ReadFileBlock {
-    pub shard: ShardId,
-    pub directory: InodeId,
-    pub block: super::InodeBlock,
-    pub after: Option<Name>,
-}
-define_request!(760, ReadFileBlock => Versioned<FileBlockPage>, Role::ANY);
-
-#[derive(Clone, Debug, Default, Serialize, Deserialize)]
-pub struct FileBlockPage {
-    pub entries: Vec<(Name, FoundEntry)>,
-    /// The `after` of the next request, or `None` at the end of the partition.
-    pub last_name: Option<Name>,
 }
 
 /// A directory is hot if at least so many clients have made at least so many recent changes.

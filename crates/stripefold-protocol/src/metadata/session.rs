@@ -5,7 +5,7 @@
 //! reply's revocations before it extends the term. A session and its read leases outlast the term,
 //! because the shard reports their revocations until they are acknowledged.
 
-use std::ops::{Range, RangeInclusive};
+use std::ops::Range;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
@@ -138,13 +138,6 @@ pub struct PollLeaders {
 }
 define_request!(1221, PollLeaders => Vec<(ShardId, NodeId)>, Role::ANY);
 
-/// The [`PollLeaders`] of version 2. Returns those of `shards` that the node leads itself.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct PollLeadership {
-    pub shards: Vec<ShardId>,
-}
-define_request!(108, PollLeadership => Vec<ShardId>, Role::ANY);
-
 /// Sent once no cache of the client, the kernel's included, answers from the revoked leases.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct AcknowledgeRevocations {
@@ -187,7 +180,7 @@ pub enum LeaseKey {
     /// non-directory inodes whose `parent` it is, unless they are volatile. For a directory that
     /// is not split, also its times and link count.
     ///
-    /// From version 3 on, the id can be that of a regular file. The lease then covers its data, and
+    /// The id can be that of a regular file. The lease then covers its data, and
     /// validates only what is read after the grant.
     Contents(InodeId),
     /// The directory's own inode, in its home shard, except for changes of times and link count
@@ -197,12 +190,11 @@ pub enum LeaseKey {
     /// unless the directory is split, before the shard knows of it. The holder sends its
     /// [log](super::ApplyLog) before it acknowledges a revocation.
     Exclusive(InodeId),
-    /// Permits logging the removal of the directory's files in one block. Only release 0.2.0 grants
-    /// it. A stored one is recalled like `Exclusive`.
+    /// Has no effect and is never granted. Data of release 0.2.0 has such rows until their sessions expire.
     Removal(InodeId, InodeBlock),
     /// The directory's name with this hash, while it refers to a subdirectory. It is a part of
     /// `Contents` that survives changes of other names, and validates only what is read after the
-    /// grant. From version 3 on.
+    /// grant.
     Subdirectory(InodeId, u64),
 }
 
@@ -214,27 +206,13 @@ impl InodeBlock {
     pub const LENGTH: u64 = 4096;
 }
 
-impl From<InodeId> for InodeBlock {
-    fn from(inode: InodeId) -> Self {
-        Self((inode.get_number() / Self::LENGTH) as u32)
-    }
-}
-
 impl LeaseKey {
     pub fn for_subdirectory(directory: InodeId, name: &crate::Name) -> Self {
         Self::Subdirectory(directory, name.compute_hash(directory))
     }
 
-    pub fn for_removal(directory: InodeId, file: InodeId) -> Self {
-        Self::Removal(directory, file.into())
-    }
-
-    pub fn get_removal_range(directory: InodeId) -> RangeInclusive<Self> {
-        Self::Removal(directory, InodeBlock(0))..=Self::Removal(directory, InodeBlock(u32::MAX))
-    }
-
     pub fn is_write_lease(self) -> bool {
-        matches!(self, Self::Exclusive(_) | Self::Removal(..))
+        matches!(self, Self::Exclusive(_))
     }
 
     pub fn get_directory(self) -> InodeId {

@@ -30,7 +30,6 @@ pub struct RenewTemporaryTree {
 define_request!(1260, RenewTemporaryTree => Versioned<()>, Role::ANY);
 
 /// Drops the record of a tree that has lost its name, so that it stays even if it gets that name back.
-/// Needs version 4.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct ForgetTemporaryTree(pub RenewTemporaryTree);
 define_request!(3200, ForgetTemporaryTree => Versioned<()>, Role::ANY);

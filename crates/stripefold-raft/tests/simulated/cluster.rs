@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
+use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
 use parking_lot::Mutex;
@@ -32,8 +32,6 @@ pub struct Cluster {
     pub group_ids: Vec<RaftGroupId>,
     /// For the nodes that start from now on.
     pub settings: Mutex<Settings>,
-    /// Likewise.
-    pub is_version_4_active: AtomicBool,
     processes: Vec<Mutex<Process>>,
     histories: Mutex<BTreeMap<RaftGroupId, History>>,
     next_command_id: AtomicU64,
@@ -66,7 +64,6 @@ impl Cluster {
             world,
             group_ids: (0..group_count).map(RaftGroupId).collect(),
             settings: Mutex::new(settings),
-            is_version_4_active: false.into(),
             processes: (0..node_count).map(|_| Mutex::default()).collect(),
             histories: Mutex::default(),
             next_command_id: AtomicU64::new(1),
@@ -112,10 +109,6 @@ impl Cluster {
             self.processes[index].lock().groups.insert(id, group);
         }
         let indexes = 0..self.machines.len();
-        host.activate_version_3();
-        if self.is_version_4_active.load(Ordering::Relaxed) {
-            host.activate_version_4();
-        }
         host.set_peers(indexes.map(|index| (get_node_id(index), format_address(index))).collect());
         let _server =
             Server::start(runtime, network, CLUSTER_ID, &format_address(index), router).await?;

@@ -239,10 +239,15 @@ fn the_leader_is_preferred_once_after_a_migration() {
 
 #[test]
 fn values_from_before_version_4_get_checksums() {
+    const TRAILER_LENGTH: usize = 12;
     Simulation::new(6).run(|world| async move {
         let cluster = start_cluster(world, Settings::default(), LARGE_PAYLOAD_LENGTH).await;
         let (last_key, _) = read_state(&cluster, 0).pop_last().unwrap();
-        cluster.is_version_4_active.store(true, std::sync::atomic::Ordering::Relaxed);
+        cluster.machines[0].kill();
+        cluster.machines[0].get_disk().edit_stores(|entries| {
+            let (_, value) = entries.iter_mut().find(|(key, _)| key.ends_with(&last_key)).unwrap();
+            value.truncate(value.len() - TRAILER_LENGTH);
+        });
         restart_nodes(&cluster, &[0, 1, 2]).await;
         for _ in 0..20 {
             cluster.write_many(GROUP, 1, 8).await;

@@ -2,7 +2,6 @@
 
 use std::collections::BTreeSet;
 use std::ops::ControlFlow;
-use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use futures::future::join_all;
@@ -247,9 +246,7 @@ fn replica_catches_up_although_each_transfer_outlasts_the_log() {
         let raft_log_retention = bytesize::ByteSize::mib(2);
         let settings = Settings { raft_log_retention, ..Settings::default() };
         let cluster = Cluster::start(world.clone(), 3, 1, settings).await;
-        cluster.is_version_4_active.store(true, Ordering::Relaxed);
         cluster.machines[2].kill();
-        (0..2).for_each(|index| cluster.start_node(index));
         cluster.write_many(GROUP, 40, PAYLOAD_LENGTH).await;
         world.get_network().set_link_rate(&cluster.machines[2], 8 << 20);
         cluster.start_node(2);

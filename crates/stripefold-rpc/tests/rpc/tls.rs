@@ -4,9 +4,9 @@ use std::net::TcpListener;
 
 use bytes::{BufMut, Bytes};
 use futures::future::join_all;
-use stripefold_protocol::{Address, Error, Request};
+use stripefold_protocol::{Address, ClusterConfig, ClusterMap, Error, Request};
 use stripefold_rpc::pki::{CertificateAuthority, Credentials};
-use stripefold_rpc::{MAX_FRAME_LENGTH, RpcClient, Server, TlsNetwork};
+use stripefold_rpc::{ClusterClient, MAX_FRAME_LENGTH, RpcClient, Server, TlsNetwork};
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWriteExt};
 
 use super::*;
@@ -215,7 +215,36 @@ async fn peer_with_further_protocol_versions_is_served() {
     connection.writer.flush().await.unwrap();
     let mut response = vec![0; 18];
     connection.reader.read_exact(&mut response).await.unwrap();
-    assert_eq!(response, [greeting(&[2, 0, 2, 0]), pong_kind].concat());
+    assert_eq!(response, [greeting(&[4, 0, 1, 0]), pong_kind].concat());
+}
+
+#[tokio::test]
+async fn previous_release_is_refused_until_its_version_is_active() {
+    let fixture = Fixture::start(Role::Node).await;
+    let create_network = || TlsNetwork::create(&fixture.issue_credentials(Role::Node)).unwrap();
+    for (active_version, is_served) in [(None, false), (Some(3), false), (Some(4), true)] {
+        let (network, address) = (create_network(), choose_address());
+        let config = ClusterConfig {
+            cluster_id: CLUSTER_ID,
+            metadata_addresses: Vec::new(),
+            settings: Default::default(),
+        };
+        let cluster = ClusterClient::new(fixture.runtime.clone(), network.clone(), config);
+        let mut map = ClusterMap { version: 2, ..ClusterMap::default() };
+        map.policy.active_version = active_version;
+        cluster.install_map(map);
+        assert_eq!(fixture.call_echo(cluster.get_rpc()).await, Ok(5));
+
+        let router = create_router(&fixture.runtime);
+        let server = Server::start_in_cluster(&cluster, &*network, &address, router, 0);
+        let _server = server.await.unwrap();
+        let mut connection = create_network().connect(&address).await.unwrap();
+        let greeting = [b"SFRP", &[2, 0, 2, 0][..], &CLUSTER_ID.0.to_le_bytes(), &[0]].concat();
+        connection.writer.write_all(&[greeting, encode_header(3, 0, 0, 0)].concat()).await.unwrap();
+        connection.writer.flush().await.unwrap();
+        let result = connection.reader.read_exact(&mut [0; 18]).await;
+        assert_eq!(result.is_ok(), is_served, "active version {active_version:?}");
+    }
 }
 
 #[tokio::test]

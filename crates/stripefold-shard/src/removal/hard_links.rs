@@ -30,9 +30,9 @@ impl Reader<'_> {
 }
 
 impl Applier<'_> {
-    /// Only the first call with version 3 has an effect.
+    /// Only the first call after format 1 has an effect.
     pub(crate) fn record_mark_start(&mut self) -> Result<()> {
-        if self.is_version_3_active && self.store.get(&build_start_key())?.is_none() {
+        if !self.is_format_1 && self.store.get(&build_start_key())?.is_none() {
             self.store.put_new(build_start_key(), encode(&self.state.header.last_inode_number));
         }
         Ok(())
@@ -41,7 +41,7 @@ impl Applier<'_> {
     /// Ignores a directory without a partition in this shard.
     pub(crate) fn mark_hard_links(&mut self, directory: InodeId) -> Result<()> {
         let reader = self.get_reader();
-        if self.is_version_3_active
+        if !self.is_format_1
             && !reader.can_have_hard_links(directory)?
             && reader.find_partition(directory)?.is_some()
         {

@@ -31,7 +31,7 @@ pub enum Fence {
     Frozen,
     /// The entries before `next_hash` are deleted.
     Detached { next_hash: u64 },
-    /// Like `Detached`, in the tree of `root`. Needs version 4.
+    /// Like `Detached`, in the tree of `root`.
     DetachedInTree { next_hash: u64, root: InodeId },
 }
 
@@ -46,13 +46,6 @@ impl Fence {
 }
 
 impl Execution<'_, '_> {
-    pub(super) fn build_detach_step(&self, root: InodeId, directories: Vec<InodeId>) -> Step {
-        match self.is_version_4_active() {
-            true => Step::DetachTree { root, directories },
-            false => Step::DetachTrees(directories),
-        }
-    }
-
     /// Freezes and checks the tree of `root`, whose entry is locked. Returns the steps that detach it.
     /// They change the inode of `root` if the tree can have hard links, which tells the client.
     pub(super) fn freeze_tree(
@@ -87,7 +80,7 @@ impl Execution<'_, '_> {
             let is_finding = |(_, check): &mut (_, _)| matches!(check, RemovalCheck::HardLinks);
             has_hard_links |= checks.extract_if(.., is_finding).count() > 0;
         }
-        let mut steps = build_steps(&fences, &|ids| self.build_detach_step(root, ids));
+        let mut steps = build_steps(&fences, &|directories| Step::DetachTree { root, directories });
         let touch_step = Step::TouchInode { inode: root, new_parent: None };
         steps.extend(has_hard_links.then_some((root.get_shard(), touch_step)));
         Ok(steps)

@@ -77,7 +77,7 @@ impl Applier<'_> {
     pub(crate) fn add_snapshot_extent(&mut self, inode: InodeId, extent: &Extent) -> Result<()> {
         match extent.data {
             ExtentData::Stripe { stripe, length, .. }
-                if stripe.id.shard == self.state.id && self.is_version_3_active =>
+                if stripe.id.shard == self.state.id && !self.is_format_1 =>
             {
                 let key = build_encoded_key(Prefix::SnapshotExtents, (inode, extent.offset));
                 self.store.put_new(key, encode(&(stripe.id, length)));

@@ -5,7 +5,7 @@ use std::task::{Context, Wake, Waker};
 
 use futures::future::BoxFuture;
 use parking_lot::Mutex;
-use stripefold_protocol::metadata::PollLeadership;
+use stripefold_protocol::metadata::PollLeaders;
 use stripefold_rpc::ClusterClient;
 use stripefold_sim::counters::CounterTotals;
 
@@ -91,7 +91,7 @@ fn mutation_succeeds_although_other_calls_clear_the_leader_hint() {
             let cluster = a.client.get_cluster().clone();
             let deadline = cluster.get_runtime().now() + 100 * LEASE_TERM;
             let mut call = Box::pin(async move {
-                let request = PollLeadership { shards: Vec::new() };
+                let request = PollLeaders { leaders: Vec::new() };
                 drop(cluster.call_leader(ROOT.get_shard(), &request, deadline).await);
                 std::future::pending().await
             });

@@ -1,7 +1,7 @@
 //! `tree remove` returns once the link counts are exact, and waits for nothing else.
 
 use stripefold_protocol::metadata::{OwnershipChange, RenameMode, ShardStatistics};
-use stripefold_protocol::{NodeKind, ProtocolVersions, UserCredentials};
+use stripefold_protocol::{NodeKind, UserCredentials};
 
 use crate::*;
 
@@ -134,21 +134,6 @@ fn link_count_is_exact_if_a_moved_name_is_counted_between_the_checks_of_two_part
                 _ = a.remove_directory(&create_location(ROOT, format!("split-{index}"))).await;
             }
         }
-    });
-}
-
-#[test]
-fn link_count_is_exact_for_a_link_from_before_version_3() {
-    Simulation::new(1).run(|world| async move {
-        let (options, versions) =
-            (ClusterOptions::default(), ProtocolVersions { oldest: 2, newest: 2 });
-        let cluster = SimulatedCluster::start_with_versions(&world, options, versions).await;
-        let mount = cluster.add_mount("mount").await;
-        let file =
-            create_outer_link(&mount, mount.make_directory(ROOT, "tree").await.unwrap()).await;
-        stripefold_sim::upgrade_nodes(&cluster).await;
-        mount.remove_tree(&create_location(ROOT, "tree"), USER).await.unwrap();
-        assert_eq!(mount.get_attributes(file).await.unwrap().link_count, 1);
     });
 }
 

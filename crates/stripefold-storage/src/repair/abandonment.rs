@@ -54,9 +54,7 @@ async fn call_shards(
     scope: AbandonmentScope,
 ) -> BTreeSet<StripeId> {
     let mut abandoned_ids = BTreeSet::new();
-    if !node.cluster.get_map().is_version_active(4) {
-        return abandoned_ids;
-    }
+
     let ids = Vec::from_iter(ids.iter().copied());
     let shards = ids.chunk_by(|left, right| left.shard == right.shard);
     for stripes in Vec::from_iter(shards.flat_map(|stripes| stripes.chunks(MAX_PAGE_LENGTH))) {

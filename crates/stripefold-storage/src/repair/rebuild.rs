@@ -104,11 +104,9 @@ fn report_failures(node: &Node, jobs: &BTreeMap<SlotId, Job>, deadline: Instant)
         reason: errors.first()?.to_string(),
     };
     let cluster = node.cluster.clone();
-    cluster.get_map().is_version_active(4).then(|| {
-        node.runtime.spawn_scoped(async move {
-            drop(cluster.call_leader(RaftGroupId::CONTROLLER, &report, deadline).await);
-        })
-    })
+    Some(node.runtime.spawn_scoped(async move {
+        drop(cluster.call_leader(RaftGroupId::CONTROLLER, &report, deadline).await);
+    }))
 }
 
 /// A new epoch starts a job again, because only a listing behind its fence completes the slot.

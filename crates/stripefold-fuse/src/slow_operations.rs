@@ -215,7 +215,6 @@ fn is_background_method(method: &str) -> bool {
         || matches!(
             method,
             "GetClusterMap"
-                | "KeepAlive"
                 | "RenewSessions"
                 | "RecordAccesses"
                 | "ForwardAccesses"

@@ -20,20 +20,6 @@ pub fn add_renewal_routes(routes: &mut Routes<'_>) {
     routes.router.route(move |peer, request| poll_revocations(shards.clone(), peer, request));
     let shards = routes.shards.clone();
     routes.router.route(move |_, request| poll_leaders(shards.clone(), request));
-    let shards = routes.shards.clone();
-    routes.router.route(move |peer, request| keep_sessions_alive(shards.clone(), peer, request));
-}
-
-async fn keep_sessions_alive(
-    shards: Arc<Shards>,
-    peer: Peer,
-    KeepAlive { sessions, traffic }: KeepAlive,
-) -> Result<Vec<Result<Renewal>>> {
-    let sessions = (sessions.into_iter())
-        .map(|(session, pin_request)| RenewalRequest { session, pin_request, needs_term: true })
-        .collect();
-    let results = renew_sessions(shards, peer, RenewSessions { sessions, traffic }).await?;
-    Ok(results.into_iter().map(|result| Ok(result?.renewal)).collect())
 }
 
 async fn renew_sessions(

@@ -64,7 +64,7 @@ pub struct CountSnapshotExtents {
 }
 define_request!(1046, CountSnapshotExtents => Option<(InodeId, u64)>, Role::NODE);
 
-/// Like [`stripefold_protocol::metadata::KeepAlive`] for one session, so that it can follow the leader.
+/// Like [`stripefold_protocol::metadata::RenewSessions`] for one session, so that it can follow the leader.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct RenewNodeSession {
     pub session: SessionHandle,

@@ -10,8 +10,8 @@ use stripefold_protocol::image::{
 use stripefold_protocol::metadata::*;
 use stripefold_protocol::space::{CollectGarbage, RenewSpaceGrant, RequestStagingCredit};
 use stripefold_protocol::usage::{
-    CheckUsageDelivery, CheckUsagePropagation, GetNameCounts, GetQuotaUsage, GetRetainedBytes,
-    GetUsage, ListUsage, RequestQuotaCredit,
+    CheckUsageDelivery, GetNameCounts, GetQuotaUsage, GetRetainedBytes, GetUsage, ListUsage,
+    RequestQuotaCredit,
 };
 use stripefold_protocol::{
     Entry, Errno, Error, Inode, InodeId, Peer, Request, Result, Role, ShardId,
@@ -205,10 +205,6 @@ fn add_usage_routes(routes: &mut Routes<'_>) {
         |leader, _, GetRetainedBytes { image, directory, .. }| async move {
             leader.query_in_pool(move |reader| reader.sum_retained_bytes(image, directory)).await
         },
-    );
-    routes.add(
-        |request: &CheckUsagePropagation| request.directory.get_shard(),
-        |leader, _, _| async move { Ok(leader.check_usage_propagation().await == Some(true)) },
     );
     routes.add(
         |request: &CheckUsageDelivery| request.directory.get_shard(),

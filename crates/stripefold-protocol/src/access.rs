@@ -14,8 +14,8 @@ use crate::metadata::*;
 use crate::space::{GetStorageSpace, RenewSpaceGrant, RequestStagingCredit};
 use crate::storage::*;
 use crate::usage::{
-    CheckUsageDelivery, CheckUsagePropagation, GetNameCounts, GetQuotaUsage, GetRetainedBytes,
-    GetUsage, ListUsage, RequestQuotaCredit, UsagePage,
+    CheckUsageDelivery, GetNameCounts, GetQuotaUsage, GetRetainedBytes, GetUsage, ListUsage,
+    RequestQuotaCredit, UsagePage,
 };
 use crate::{
     Entry, Extent, ExtentData, FileKind, Inode, InodeId, Name, Permission, Request, Role, Scope,
@@ -130,7 +130,7 @@ pub fn list_accesses(request: &impl Request) -> Option<Vec<Access>> {
         // It only advances work that is due.
         DeleteRemovedTree => vec![],
         // These affect only a session, which belongs to one certificate.
-        CloseSession | KeepAlive | PollRevocations | AcknowledgeRevocations | ReleaseLeases
+        CloseSession  | PollRevocations | AcknowledgeRevocations | ReleaseLeases
         | ReserveInodeNumbers | RenewSpaceGrant | RequestStagingCredit | RenewSessions
         | PollLockRecalls | AcknowledgeLockRecall | ListAccessTimes => vec![],
         // Their handlers authorize each directory, so that one refusal does not fail the batch.
@@ -149,7 +149,7 @@ pub fn list_accesses(request: &impl Request) -> Option<Vec<Access>> {
         ListUsage => vec![Inode(request.directory.id, Read), Inode(request.directory.id, Search)],
         GetNameCounts | ListXattrNames => vec![Inode(request.inode, Inspect)],
         GetQuotaUsage | GetRetainedBytes => vec![Inode(request.directory, ReadUsage)],
-        CheckUsagePropagation | CheckUsageDelivery => vec![Inode(request.directory, FindQuota)],
+         CheckUsageDelivery => vec![Inode(request.directory, FindQuota)],
         RequestQuotaCredit => vec![Inode(request.directory, FindQuota)],
         RecordAccesses => {
             let reads = request.accesses.iter().map(|item| Inode(item.inode, Read));

@@ -134,11 +134,6 @@ pub struct ClusterMap {
 }
 
 impl ClusterMap {
-    /// Whether every node understands the requests and records that `version` has added.
-    pub fn is_version_active(&self, version: u16) -> bool {
-        self.policy.active_version >= Some(version)
-    }
-
     /// Whether programs that follow this map may still lack [`crate::ProtocolVersions::OLDEST`].
     pub fn has_obsolete_version(&self) -> bool {
         self.version > 0 && self.policy.active_version < Some(crate::ProtocolVersions::OLDEST)

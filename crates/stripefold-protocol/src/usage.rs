@@ -287,14 +287,7 @@ define_request!(3201, GetRetainedBytes => Versioned<u64>, Role::ANY);
 
 /// Returns true if each decrease of usage that any shard committed before the call has reached all
 /// ancestors. The leader of the quota's `directory` asks the shards.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct CheckUsagePropagation {
-    pub directory: InodeId,
-}
-define_request!(1041, CheckUsagePropagation => bool, Role::ANY);
-
-/// Like [`CheckUsagePropagation`], but returns `None` if an outage delays a decrease or hides whether
-/// there is one.
+/// Returns `None` if an outage delays a decrease or hides whether there is one.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct CheckUsageDelivery {
     pub directory: InodeId,

@@ -131,9 +131,7 @@ impl Metadata {
         if request > requests.latest_request {
             (requests.latest_request, requests.arrival_time) = (request, self.get_runtime().now());
         }
-        if request > requests.fulfilled_request
-            && is_pin_request_urgent(&self.get_cluster().get_map(), request)
-        {
+        if request > requests.fulfilled_request && is_pin_request_urgent(request) {
             self.pins_outdated.notify_one();
         }
     }
@@ -192,13 +190,12 @@ pub(super) async fn maintain_pins(metadata: Arc<Metadata>, open_inodes: Arc<Open
         let mut requests = list_pin_requests(&metadata);
         let mut required: BTreeMap<_, RequiredPins> =
             shards.keys().chain(requests.keys()).map(|shard| (*shard, BTreeMap::new())).collect();
-        let map = metadata.get_cluster().get_map();
         for inode in open_inodes.list_all() {
             let (shard, pin) = (inode.id.get_shard(), &inode.pin);
             let request = requests.get(&shard).map(|(_, request)| request);
             let request = request.filter(|request| pin.open_time <= request.arrival_time);
             let is_due = runtime.now() - pin.open_time >= compute_pin_age(retention)
-                || request.is_some_and(|request| is_pin_request_urgent(&map, request.latest_request))
+                || request.is_some_and(|request| is_pin_request_urgent(request.latest_request))
                 // No shard waits for an expired session.
                 || pin.session.iter().all(|session| session.is_expired());
             if pin.is_required.fetch_or(is_due, Ordering::Relaxed) || is_due {
@@ -211,7 +208,7 @@ pub(super) async fn maintain_pins(metadata: Arc<Metadata>, open_inodes: Arc<Open
             let shard = id.get_shard();
             let request = requests.get(&shard).map(|(_, request)| request);
             let is_urgent =
-                request.is_some_and(|request| is_pin_request_urgent(&map, request.latest_request));
+                request.is_some_and(|request| is_pin_request_urgent(request.latest_request));
             let session = metadata.find_shard_session(shard);
             let is_pinned =
                 session.is_some_and(|session| session.pinned_inodes.lock().contains_key(&id));

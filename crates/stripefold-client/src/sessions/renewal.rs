@@ -293,8 +293,7 @@ impl Metadata {
         let Some(session) = self.find_session(handle) else { return };
         session.access_index.fetch_max(access_index, Ordering::Relaxed);
         self.record_pin_request(&session, pin_request);
-        let is_awaited =
-            pin_request > 0 && is_pin_request_urgent(&self.cluster.get_map(), pin_request);
+        let is_awaited = pin_request > 0 && is_pin_request_urgent(pin_request);
         let is_resumed = self.access_cache(handle.shard, |cache| {
             if reply.has_locks || is_awaited {
                 cache.require_term();

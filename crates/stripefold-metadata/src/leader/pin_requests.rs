@@ -44,7 +44,7 @@ impl Leader {
     /// Returns the request that `session` has yet to fulfil, or 0.
     pub(super) fn record_pins(&self, session: SessionId, fulfilled_request: u64) -> u64 {
         let Some(request) = &mut self.pin_requests.0.lock().request else { return 0 };
-        let number = encode_pin_request(&self.cluster.get_map(), request.index, request.is_urgent);
+        let number = encode_pin_request(request.index, request.is_urgent);
         if fulfilled_request == number {
             request.pending_sessions.remove(&session);
         }

@@ -12,8 +12,8 @@ use serde::{Deserialize, Serialize};
 
 use crate::clients::{ClientIdentity, Traffic};
 use crate::{
-    CacheId, ClusterMap, FileKind, Inode, InodeId, NodeId, Result, Role, SessionId, ShardId,
-    Timestamp, define_request,
+    CacheId, FileKind, Inode, InodeId, NodeId, Result, Role, SessionId, ShardId, Timestamp,
+    define_request,
 };
 
 /// Grants beyond this count are refused until the session releases leases.
@@ -91,15 +91,6 @@ pub struct RenewalReply {
     pub has_locks: bool,
 }
 
-/// The [`RenewSessions`] of version 2, where each session needs a term.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct KeepAlive {
-    /// Each session is paired with the last `pin_request` that its client has fulfilled.
-    pub sessions: Vec<(SessionHandle, u64)>,
-    pub traffic: Traffic,
-}
-define_request!(102, KeepAlive => Vec<Result<Renewal>>, Role::ANY);
-
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Renewal {
     /// Every revocation that is not acknowledged.
@@ -112,17 +103,17 @@ pub struct Renewal {
 }
 
 /// The request for the inodes that were unlinked up to the log index `index`. If `is_urgent` is set,
-/// and always before version 3, the client pins at once instead of waiting for closes.
-pub fn encode_pin_request(map: &ClusterMap, index: u64, is_urgent: bool) -> u64 {
-    if map.is_version_active(3) { index << 1 | u64::from(is_urgent) } else { index }
+/// the client pins at once instead of waiting for closes.
+pub fn encode_pin_request(index: u64, is_urgent: bool) -> u64 {
+    index << 1 | u64::from(is_urgent)
 }
 
-pub fn is_pin_request_urgent(map: &ClusterMap, pin_request: u64) -> bool {
-    !map.is_version_active(3) || pin_request & 1 != 0
+pub fn is_pin_request_urgent(pin_request: u64) -> bool {
+    pin_request & 1 != 0
 }
 
 /// Long poll. Returns when one of the sessions has an error or a revocation with a larger index
-/// than its cursor. The results are the revocations of [`KeepAlive`], without a renewal. A client resets
+/// than its cursor. The results are the revocations of [`RenewSessions`], without a renewal. A client resets
 /// a cursor to 0 after an error, since a new leader can have missed acknowledgements.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct PollRevocations {

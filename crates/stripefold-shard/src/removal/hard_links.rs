@@ -57,3 +57,38 @@ impl Applier<'_> {
         Ok(())
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use stripefold_protocol::metadata::{NewInode, Operation};
+    use stripefold_protocol::{CacheId, FileKind, InodeId, Name, ShardId, UserCredentials};
+
+    use crate::test_cluster::TestCluster;
+    use crate::{Command, RemovalCheck, WalkPage};
+
+    #[test]
+    fn directory_from_before_the_marks_counts_as_linked() {
+        let (mut cluster, shard) = (TestCluster::new(1, 100), ShardId(0));
+        let make_directory = |cluster: &mut TestCluster, directory| {
+            let (name, inode) =
+                (Name::new(b"child").unwrap(), NewInode::new(FileKind::Directory, 0o755, 0, 0));
+            let operation = Operation::MakeDirectory {
+                directory,
+                name,
+                inode,
+                is_write_lease_requested: false,
+            };
+            let inodes = cluster.mutate(shard, 0, operation).unwrap().inodes;
+            inodes.iter().map(|inode| inode.id).max().unwrap()
+        };
+        let old_directory = make_directory(&mut cluster, InodeId::ROOT);
+        cluster.apply(shard, Command::SkipInodeNumbers);
+        let new_directory = make_directory(&mut cluster, old_directory);
+        for (directory, expected) in [(old_directory, true), (new_directory, false)] {
+            let (item, mut page) = (RemovalCheck::Directory(directory).into(), WalkPage::default());
+            let caller = (&UserCredentials::ROOT, CacheId(1));
+            cluster.get_reader(shard).check_removal(&item, caller, &mut page).unwrap();
+            assert_eq!(page.has_hard_links, expected);
+        }
+    }
+}

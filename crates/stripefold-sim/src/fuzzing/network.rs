@@ -102,7 +102,7 @@ pub fn decode_response(mut input: &[u8]) -> bool {
             }
         )*};
     }
-    decode_as!(GetClusterMap, GetClusterStatus, OpenSession, KeepAlive, PollRevocations);
+    decode_as!(GetClusterMap, GetClusterStatus, OpenSession, RenewSessions, PollRevocations);
     decode_as!(LookupAndLease, GetInodesAndLease);
     decode_as!(RenewSessions, PollLeaders, GetCompactClusterMap, GetCapacity);
     decode_as!(AcquireLeases, Lookup, GetInodes, GetExtents, ReadDirectory, GetXattrs, Mutate);

@@ -18,6 +18,8 @@ use crate::cluster::{
 
 /// The length of a key space's prefix.
 const PREFIX_LENGTH: usize = 8;
+/// The tag of the key space and the checksum, which differ between replicas.
+const TRAILER_LENGTH: usize = 12;
 const SETTLING_TIME: Duration = Duration::from_secs(5);
 /// With 40 payloads of this length, the state has three ranges.
 const LARGE_PAYLOAD_LENGTH: usize = 128 << 10;
@@ -36,10 +38,19 @@ fn drop_last_key(entries: &mut Entries) {
     entries.pop_last();
 }
 
+fn remove_trailer(key: &[u8], stored: &Bytes) -> Bytes {
+    let key_space = u64::from_be_bytes(*key.first_chunk().unwrap());
+    let tag = xxhash_rust::xxh3::xxh3_64(&key_space.to_le_bytes()).to_le_bytes();
+    let length = stored.len().saturating_sub(TRAILER_LENGTH);
+    if stored[length..].starts_with(&tag) { stored.slice(..length) } else { stored.clone() }
+}
+
+/// Leaves the value without a checksum, so that only the comparison can find the change.
 fn set_last_byte(cluster: &Cluster, index: usize, byte: u8) {
     cluster.machines[index].get_disk().edit_stores(|entries| {
-        let value = entries.values_mut().next_back().unwrap();
-        *value = [&value[..value.len() - 1], &[byte]].concat().into();
+        let (key, stored) = entries.iter_mut().next_back().unwrap();
+        let value = remove_trailer(key, stored);
+        *stored = [&value[..value.len() - 1], &[byte]].concat().into();
     });
 }
 
@@ -48,7 +59,9 @@ fn read_state(cluster: &Cluster, index: usize) -> Entries {
     let mut state = Entries::new();
     cluster.machines[index].get_disk().edit_stores(|entries| {
         let pairs = entries.iter().filter(|(key, _)| key[..4] != [0; 4]);
-        state.extend(pairs.map(|(key, value)| (key.slice(PREFIX_LENGTH..), value.clone())));
+        state.extend(
+            pairs.map(|(key, value)| (key.slice(PREFIX_LENGTH..), remove_trailer(key, value))),
+        );
     });
     state
 }
@@ -239,7 +252,6 @@ fn the_leader_is_preferred_once_after_a_migration() {
 
 #[test]
 fn values_from_before_version_4_get_checksums() {
-    const TRAILER_LENGTH: usize = 12;
     Simulation::new(6).run(|world| async move {
         let cluster = start_cluster(world, Settings::default(), LARGE_PAYLOAD_LENGTH).await;
         let (last_key, _) = read_state(&cluster, 0).pop_last().unwrap();

@@ -5,7 +5,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use stripefold_platform::{BoxFuture, Instant};
-use stripefold_protocol::{InodeId, Name};
+use stripefold_protocol::{InodeId, Name, Result};
 
 /// Takes back what replies have let the kernel cache. No method may wait or call the client.
 pub trait KernelCache: Send + Sync + 'static {
@@ -67,4 +67,21 @@ impl Validity {
         self.leases.extend(other.leases);
         self
     }
+}
+
+/// What locks and pins need from the layer above the client, which is the kernel in a mount.
+pub trait KernelFiles: Send + Sync + 'static {
+    /// Completes once the client has received the earlier stores to all shared mappings.
+    fn write_back_pages(&self) -> BoxFuture<'static, Result<()>>;
+
+    /// True until the kernel has forgotten `inode`.
+    fn has_inode(&self, inode: InodeId) -> bool;
+
+    /// Completes once the client has received the release of each handle of `inode` whose last
+    /// descriptor is closed by now.
+    fn wait_for_releases(&self, inode: InodeId) -> BoxFuture<'static, ()>;
+
+    /// Begins an abandoned change for each running call whose thread is killed by now. The owner of a
+    /// lock can die together with a child that works under it, and exit before that child is answered.
+    fn abandon_killed_calls(&self);
 }

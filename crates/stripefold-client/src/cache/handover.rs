@@ -7,7 +7,7 @@ use stripefold_protocol::metadata::LeaseKey;
 use stripefold_protocol::{InodeId, SessionId};
 
 use super::ShardCache;
-use super::log::OperationLog;
+use super::log::LogQueue;
 
 #[derive(Serialize, Deserialize)]
 pub(crate) struct SavedCache {
@@ -43,7 +43,7 @@ impl ShardCache {
 
     /// Call it after [`Self::set_session`].
     pub fn restore_state(&mut self, saved: SavedCache) {
-        self.log = OperationLog::from_position(saved.log_epoch, saved.log_end);
+        self.log = LogQueue::from_position(saved.log_epoch, saved.log_end);
         for (root, ownership) in saved.owned_trees {
             self.set_owner(root, Some(ownership.session));
         }

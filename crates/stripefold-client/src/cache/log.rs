@@ -50,7 +50,7 @@ struct LogEntry {
 }
 
 #[derive(Default)]
-pub(super) struct OperationLog {
+pub(super) struct LogQueue {
     entries: VecDeque<LogEntry>,
     /// The session of the entries, which can have ended.
     session: Option<SessionId>,
@@ -80,7 +80,7 @@ pub(super) struct OperationLog {
     changed: Arc<Notify>,
 }
 
-impl OperationLog {
+impl LogQueue {
     /// An empty log that continues at `end`.
     pub fn from_position(epoch: u64, end: u64) -> Self {
         Self { replay_count: epoch - 1, start: end, sent_end: end, ..Self::default() }

@@ -1,10 +1,12 @@
-//! The lease cache of one shard (I7). It sends no message: it queues [`CacheRequest`]s.
+//! The lease cache (I7): a [`MetadataCache`] with one [`ShardCache`] per shard. It sends no
+//! message: it queues [`CacheRequest`]s.
 //!
 //! Every item carries the log index at which it was current. It answers a call only while its lease
 //! is granted, the term is running, and that index is at least [`Grant::unchanged_since`].
 
 mod attached_trees;
 mod directory_attributes;
+mod effects;
 mod file_leases;
 mod handover;
 mod inodes;
@@ -15,6 +17,7 @@ mod names;
 mod overlay;
 mod ownership;
 mod refusals;
+mod shards;
 mod sweep;
 mod term;
 #[cfg(test)]
@@ -37,12 +40,13 @@ pub(crate) use self::handover::SavedCache;
 use self::inodes::CachedInode;
 pub(crate) use self::inodes::Xattrs;
 pub(crate) use self::leases::LeaseBatch;
-use self::log::OperationLog;
+use self::log::LogQueue;
 pub(crate) use self::log::{DEFERRAL_PERIOD, LogMark, RequestMarks};
 use self::names::Names;
 pub(crate) use self::names::{MAX_LISTING_LENGTH, Partition};
 use self::refusals::Refusals;
-pub(crate) use self::sweep::EvictionCandidate;
+pub(crate) use self::shards::{CacheRequestHandler, LEASE_WAIT_TIMEOUT, MetadataCache};
+use self::sweep::EvictionCandidate;
 pub(crate) use self::term::TermDemand;
 use self::write_leases::WriteLeases;
 use crate::KernelCache;
@@ -51,8 +55,8 @@ use crate::kernel::KernelLease;
 /// State that the caches of all shards share.
 pub(crate) struct CacheContext {
     runtime: Runtime,
-    pub kernel: OnceLock<Arc<dyn KernelCache>>,
-    pub refusals: Refusals,
+    kernel: OnceLock<Arc<dyn KernelCache>>,
+    refusals: Refusals,
     /// See [`stripefold_protocol::Settings::unowned_write_back`].
     has_unowned_write_back: bool,
     byte_count: Arc<AtomicUsize>,
@@ -115,7 +119,7 @@ pub(crate) struct ShardCache {
     changing_names: FxHashMap<(InodeId, Name), u32>,
     /// Counts the own mutations in flight per inode, whose next state is therefore unknown.
     changing_inodes: FxHashMap<InodeId, u32>,
-    log: OperationLog,
+    log: LogQueue,
     write_leases: WriteLeases,
     /// Includes those whose request has had no answer. Only a grant proves the ownership.
     owned_trees: BTreeSet<InodeId>,
@@ -197,7 +201,7 @@ impl ShardCache {
             inodes: FxHashMap::default(),
             changing_names: FxHashMap::default(),
             changing_inodes: FxHashMap::default(),
-            log: OperationLog::default(),
+            log: LogQueue::default(),
             write_leases: WriteLeases::default(),
             owned_trees: Default::default(),
             attached_trees: Default::default(),

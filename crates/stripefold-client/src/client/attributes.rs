@@ -28,7 +28,7 @@ impl Client {
         needs_times: impl Future<Output = bool>,
     ) -> Result<AttributeReply> {
         let metadata = &self.0.metadata;
-        if let Some(inode) = metadata.fetch_directory_if_fenced(inode).await? {
+        if let Some(inode) = metadata.sessions.fetch_directory_if_fenced(inode).await? {
             return Ok(AttributeReply { inode, validity: Validity::default() });
         }
         if self.find_kind(inode) != Some(FileKind::Directory) {
@@ -53,7 +53,7 @@ impl Client {
 
     /// The kind of `inode`, if it is cached.
     pub fn find_kind(&self, inode: InodeId) -> Option<FileKind> {
-        self.0.metadata.access_cache(inode.get_shard(), |cache| cache.find_kind(inode))
+        self.0.metadata.cache.access_shard(inode.get_shard(), |cache| cache.find_kind(inode))
     }
 
     /// The last known permissions of the regular file `inode`. Sends no message.
@@ -62,7 +62,8 @@ impl Client {
             let cached = self
                 .0
                 .metadata
-                .access_cache(inode.get_shard(), |cache| cache.find_stale_inode(inode))?;
+                .cache
+                .access_shard(inode.get_shard(), |cache| cache.find_stale_inode(inode))?;
             (cached.kind == FileKind::Regular).then(|| get_permissions(&cached))
         })
     }
@@ -82,7 +83,7 @@ impl Client {
     ) -> Result<AttributeReply> {
         let attempt = || self.try_set_attributes(inode, size, changes);
         match size {
-            Some(_) => Box::pin(self.0.metadata.wait_for_silent_owner(attempt)).await,
+            Some(_) => Box::pin(self.0.metadata.context.wait_for_silent_owner(attempt)).await,
             None => attempt().await,
         }
     }
@@ -98,11 +99,11 @@ impl Client {
         }
         self.check_attribute_scope(inode, size.is_some(), &changes).await?;
         if let Some(atime) = changes.atime {
-            self.0.metadata.discard_access(inode, atime).await;
+            self.0.metadata.access_times.discard_access(inode, atime).await;
         }
         if size.is_none()
             && !self.0.files.is_dirty(inode)
-            && let Some(inode) = self.0.metadata.log_attributes(inode, changes).await
+            && let Some(inode) = self.0.metadata.log.log_attributes(inode, changes).await
         {
             return Ok(self.create_attribute_reply(inode));
         }
@@ -123,11 +124,11 @@ impl Client {
             let (inode, is_dirty) = file.get_overlaid_inode();
             return Ok(self.complete_attribute_reply(inode, is_dirty));
         }
-        size.inspect(|_| self.0.metadata.record_usage_release());
+        size.inspect(|_| self.0.quotas.record_usage_release());
         let size_changes = size.map(|size| FileChange::SetSize { size }).into_iter().collect();
-        let attributes = self.0.metadata.clock.date_changes(changes, size.is_some());
+        let attributes = self.0.metadata.context.clock.date_changes(changes, size.is_some());
         let operation = Operation::Commit { inode, changes: size_changes, attributes };
-        let effects = self.0.metadata.mutate(inode.get_shard(), operation).await?;
+        let effects = self.0.metadata.mutations.mutate(inode.get_shard(), operation).await?;
         size.inspect(|size| self.0.metadata.page_cache.record_min_size(inode, *size));
         Ok(self.create_attribute_reply(take_changed_inode(effects, inode)?))
     }
@@ -172,7 +173,7 @@ impl Client {
     ) -> AttributeReply {
         let metadata = &self.0.metadata;
         let mut validity = Validity::default();
-        if metadata.get_kernel_cache().is_some() {
+        if metadata.cache.get_kernel_cache().is_some() {
             let mut has_outdated_pages = false;
             if inode.kind == FileKind::Regular {
                 metadata.page_cache.record_size(&inode);
@@ -188,7 +189,8 @@ impl Client {
             // a timeout, the next read would use the pages without a request.
             if !is_dirty && !has_outdated_pages {
                 validity = metadata
-                    .access_cache(inode.id.get_shard(), |cache| cache.allow_kernel_inode(&inode));
+                    .cache
+                    .access_shard(inode.id.get_shard(), |cache| cache.allow_kernel_inode(&inode));
             }
         }
         AttributeReply { inode, validity }

@@ -61,7 +61,7 @@ impl CaptureContext for Client {
     }
 
     fn choose_time(&self) -> Timestamp {
-        self.0.metadata.clock.choose_time()
+        self.0.metadata.context.clock.choose_time()
     }
 
     async fn query_shard<T: Send, R: Request<Response = Versioned<T>>>(
@@ -69,12 +69,12 @@ impl CaptureContext for Client {
         shard: ShardId,
         request: R,
     ) -> Result<T> {
-        Ok(self.0.metadata.query_shard(shard, &request).await?.value)
+        Ok(self.0.metadata.sessions.query_shard(shard, &request).await?.value)
     }
 
     async fn mutate_shard(&self, shard: ShardId, operation: Operation) -> Result<Effects> {
-        let effects = self.0.metadata.mutate(shard, operation).await?;
-        self.0.metadata.invalidate_unreported_effects(&effects);
+        let effects = self.0.metadata.mutations.mutate(shard, operation).await?;
+        self.0.metadata.mutations.invalidate_unreported_effects(&effects);
         Ok(effects)
     }
 

@@ -106,7 +106,7 @@ impl DirectoryStream {
 impl Client {
     pub fn open_directory(&self, directory: InodeId) -> DirectoryHandle {
         let handle = self.0.directory_handles.insert(OpenDirectory::new(directory));
-        self.0.metadata.pin_open_directory(handle, directory);
+        self.0.metadata.kernel_pins.pin_open_directory(handle, directory);
         DirectoryHandle(handle)
     }
 
@@ -126,7 +126,7 @@ impl Client {
     async fn read_next_page(&self, stream: &mut DirectoryStream) -> Result<bool> {
         let Some(position) = &stream.next_position else { return Ok(false) };
         let attempt = || self.read_page(stream.directory, position);
-        let (page, next_partition) = self.0.metadata.follow_splits(attempt).await?;
+        let (page, next_partition) = self.0.metadata.context.follow_splits(attempt).await?;
         stream.replace_page(page, next_partition);
         Ok(true)
     }
@@ -181,7 +181,7 @@ impl Client {
 
     /// `fsync`. Saves all changes that this client has made under write leases.
     pub async fn sync_directory(&self, _directory: InodeId) -> Result<()> {
-        self.0.metadata.sync_logs().await
+        self.0.metadata.log.sync_logs().await
     }
 
     /// In a tree that this client owns, the calls that exclude others return before their commit too.
@@ -190,7 +190,7 @@ impl Client {
         directory: InodeId,
         change: OwnershipChange,
     ) -> Result<()> {
-        self.0.metadata.change_ownership(directory, change).await
+        self.0.metadata.mutations.change_ownership(directory, change).await
     }
 
     /// True if the calls in `directory` wait for an owner whose term has ended.
@@ -211,7 +211,7 @@ impl Client {
     ) -> Result<(PartitionPage, Option<DirectoryPosition>)> {
         let metadata = &self.0.metadata;
         let is_walk = metadata.begin_listing(directory).await;
-        let partitions = metadata.get_partitions(directory);
+        let partitions = metadata.cache.get_partitions(directory);
         let home_shard = [directory.get_shard()];
         let shards = partitions.as_deref().unwrap_or(&home_shard);
         let hash = match position {
@@ -235,10 +235,10 @@ impl Client {
             self.0.files.prefetch_directories([directory].into_iter().chain(subdirectories));
         }
         if page.is_leased {
-            metadata.access_cache(partition.shard, |cache| cache.record_listing(directory));
+            metadata.cache.access_shard(partition.shard, |cache| cache.record_listing(directory));
             if let Some(&shard) = shards.get(index + 1).filter(|_| page.is_last) {
                 let key = LeaseKey::Contents(directory);
-                metadata.access_cache(shard, |cache| cache.request_urgent_lease(key));
+                metadata.cache.access_shard(shard, |cache| cache.request_urgent_lease(key));
             }
             metadata
                 .prefetch_inodes(page.entries.iter().map(|(_, entry)| entry.inode).collect())

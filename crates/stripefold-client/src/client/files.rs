@@ -103,8 +103,8 @@ impl OpenInodes {
 impl Client {
     pub async fn open(&self, inode: InodeId, options: OpenOptions) -> Result<OpenReply> {
         // The shard asks only sessions for their pins.
-        let _session = self.0.metadata.get_session(inode.get_shard()).await?;
-        let link_time = self.0.metadata.get_link_time();
+        let _session = self.0.metadata.sessions.get_session(inode.get_shard()).await?;
+        let link_time = self.0.metadata.mutations.get_link_time();
         let mut inode = self.0.metadata.get_inode(inode).await?;
         if inode.is_unstored()
             && !inode.is_read_only
@@ -130,7 +130,7 @@ impl Client {
                 self.commit_before_erasure(id).await?;
                 file.set_attributes(Some(0), AttributeChanges::default()).await
             };
-            Box::pin(self.0.metadata.wait_for_silent_owner(truncate)).await?;
+            Box::pin(self.0.metadata.context.wait_for_silent_owner(truncate)).await?;
         }
         self.verify_open(self.add_handle(file, options), link_time).await
     }
@@ -156,7 +156,7 @@ impl Client {
     pub(super) fn add_handle(&self, file: OpenFile, options: OpenOptions) -> OpenReply {
         let (inode, is_dirty) = file.get_overlaid_inode();
         let (page_cache, has_kernel) =
-            (&self.0.metadata.page_cache, self.0.metadata.get_kernel_cache().is_some());
+            (&self.0.metadata.page_cache, self.0.metadata.cache.get_kernel_cache().is_some());
         if file.has_lost_writes() {
             page_cache.discard_version(inode.id);
         }
@@ -208,7 +208,7 @@ impl Client {
 
     /// Commits all changes so far.
     pub async fn save_all(&self) -> Result<()> {
-        self.0.files.flush_all().await.and(self.0.metadata.sync_logs().await)
+        self.0.files.flush_all().await.and(self.0.metadata.log.sync_logs().await)
     }
 
     /// The cause of the last loss of acknowledged writes since the previous call.
@@ -228,7 +228,7 @@ impl Client {
     pub fn record_access(&self, handle: FileHandle) -> Result<()> {
         // Not `get_handle`, since the kernel may not have the reply to the open yet.
         let (inode, _) = self.0.file_handles.get(handle.0)?.file.get_overlaid_inode();
-        self.0.metadata.record_access(&inode);
+        self.0.metadata.access_times.record_access(&inode);
         Ok(())
     }
 
@@ -293,7 +293,7 @@ impl Client {
             }
             handle.file.allocate(offset, length, mode).await
         };
-        self.0.metadata.wait_for_silent_owner(allocate).await?;
+        self.0.metadata.context.wait_for_silent_owner(allocate).await?;
         if matches!(mode, AllocateMode::ZeroRange) {
             handle.inode.padding.record_min_size(offset + length);
         }
@@ -318,13 +318,13 @@ impl Client {
         save: impl Future<Output = Result<()>>,
     ) -> Result<()> {
         let (metadata, inode) = (&self.0.metadata, &handle.inode);
-        let marks = metadata.list_end_marks();
+        let marks = metadata.log.list_end_marks();
         // The commit carries the log of its own shard.
         let other_marks = marks.iter().filter(|mark| mark.shard != inode.id.get_shard());
-        other_marks.for_each(|mark| metadata.start_sending(*mark));
+        other_marks.for_each(|mark| metadata.log.start_sending(*mark));
         let result = save.await;
         inode.has_reported_failure.store(result.is_err(), Ordering::SeqCst);
-        result.and(metadata.wait_for_marks(&marks).await)
+        result.and(metadata.log.wait_for_marks(&marks).await)
     }
 
     /// The `close` of one descriptor: releases the POSIX locks of `lock_owner`, and commits.
@@ -363,7 +363,7 @@ impl Client {
         let (inode, page_cache) = (&handle.inode, &self.0.metadata.page_cache);
         if handle.file.has_lost_writes() {
             page_cache.discard_version(inode.id);
-        } else if self.0.metadata.get_kernel_cache().is_some() {
+        } else if self.0.metadata.cache.get_kernel_cache().is_some() {
             page_cache.record_min_size(inode.id, inode.padding.get_start());
         }
         inode.writable_handle_count.fetch_sub(handle.is_writable.into(), Ordering::SeqCst);

@@ -16,7 +16,7 @@ use super::{Client, Permissions};
 use crate::FileHandle;
 use crate::data::SavedFile;
 use crate::locks::SavedLocks;
-use crate::metadata::SavedMetadata;
+use crate::sessions::SavedMetadata;
 
 #[derive(Serialize, Deserialize)]
 pub struct SavedClient {
@@ -59,7 +59,7 @@ impl Client {
     }
 
     pub async fn flush_accesses(&self) {
-        self.0.metadata.flush_accesses().await;
+        self.0.metadata.access_times.flush_accesses().await;
     }
 
     pub async fn flush_disk_cache(&self) {
@@ -69,15 +69,15 @@ impl Client {
     /// Waits for the running returns of lock grants, and delays others until the result is dropped.
     pub async fn pause_lock_returns(&self) -> impl Send + use<> {
         // The next process would not know them.
-        if self.0.metadata.find_lock_session(|_| true).is_some() {
-            self.0.metadata.wait_for_abandoned_changes(..).await;
+        if self.0.metadata.sessions.find_lock_session(|_| true).is_some() {
+            self.0.metadata.sessions.wait_for_abandoned_changes(..).await;
         }
         self.0.locks.return_gate.clone().write_owned().await
     }
 
     /// Delays all mutations and new sessions until the result is dropped.
     pub async fn pause_mutations(&self) -> Result<impl Send + use<>> {
-        self.0.metadata.pause_mutations().await
+        self.0.metadata.sessions.pause_mutations().await
     }
 
     /// The result can be restored only if no call is running, all changes are committed, and lock
@@ -113,7 +113,11 @@ impl Client {
             last_file_handle: files.last_id.load(SeqCst),
             last_directory_handle: directories.last_id.load(SeqCst),
             last_failure: self.0.files.get_failure(),
-            metadata: self.0.metadata.save_state(should_end_fence),
+            metadata: self
+                .0
+                .metadata
+                .sessions
+                .save_state(&self.0.metadata.page_cache, should_end_fence),
             capabilities: self
                 .get_cluster()
                 .get_rpc()
@@ -129,13 +133,13 @@ impl Client {
             table.restore_state(capabilities);
         }
         let _restoration = self.0.metadata.restoration.lock();
-        self.0.metadata.restore_state(saved.metadata);
+        self.0.metadata.sessions.restore_state(saved.metadata, &self.0.metadata.page_cache);
         self.0.files.set_failure(saved.last_failure);
         self.0.file_handles.last_id.store(saved.last_file_handle, SeqCst);
         self.0.directory_handles.last_id.store(saved.last_directory_handle, SeqCst);
-        saved.kernel_pins.into_iter().for_each(|id| self.0.metadata.add_kernel_pin(id));
+        saved.kernel_pins.into_iter().for_each(|id| self.0.metadata.kernel_pins.add_kernel_pin(id));
         for (id, directory) in saved.directories {
-            self.0.metadata.pin_open_directory(id, directory);
+            self.0.metadata.kernel_pins.pin_open_directory(id, directory);
             let open = OpenDirectory::new(directory);
             if saved.pinned_directories.contains(&id) {
                 let inode = &open.pin.get_or_init(|| self.create_directory_pin(directory)).1;
@@ -146,12 +150,12 @@ impl Client {
         saved.files.into_iter().for_each(|handle| self.restore_handle(handle));
         self.0.page_bases.restore_state(saved.page_bases);
         self.0.locks.restore_state(saved.locks);
-        self.0.metadata.pins_outdated.notify_one();
+        self.0.metadata.sessions.request_pin_update();
     }
 
     /// Call it after [`Self::restore_state`] to keep the fence of the previous process.
     pub fn restore_fence(&self) {
-        self.0.metadata.fence_client(FenceReason::LostChanges);
+        self.0.metadata.sessions.fence_client(FenceReason::LostChanges);
     }
 
     fn restore_handle(&self, saved: SavedHandle) {

@@ -89,7 +89,8 @@ impl Client {
         let shard = ShardId(self.get_runtime().generate_index(shard_count.into()) as u16);
         let inode = NewInode::new(FileKind::Directory, PERMISSION_BITS, user.uid, user.gid);
         let inode = NewInode { umask, ..inode }.inherit_from(&parent);
-        let inode = inode.into_inode(directory, directory, 0, self.0.metadata.clock.choose_time());
+        let inode =
+            inode.into_inode(directory, directory, 0, self.0.metadata.context.clock.choose_time());
         let writer = Arc::new(self.begin_image(shard).await?);
         let mut import = TreeImport {
             client: self.clone(),

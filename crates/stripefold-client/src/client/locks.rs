@@ -15,7 +15,7 @@ const WOULD_BLOCK: Result<()> = Err(Error::Posix(Errno::WouldBlock));
 impl Client {
     /// Only the first call has an effect.
     pub fn set_kernel_files(&self, kernel: Arc<dyn KernelFiles>) {
-        self.0.metadata.kernel_pins.kernel.get_or_init(|| kernel.clone());
+        self.0.metadata.kernel_pins.set_kernel(kernel.clone());
         self.0.locks.kernel.get_or_init(|| kernel);
     }
 
@@ -37,7 +37,7 @@ impl Client {
 
     /// Like [`Self::begin_abandoned_change`], for the locks that were held at `start_time`.
     pub fn begin_abandoned_command(&self, start_time: Instant) -> AbandonedChange {
-        self.0.metadata.begin_abandoned_change(Some(start_time))
+        self.0.metadata.sessions.begin_abandoned_change(Some(start_time))
     }
 
     /// Fails with `WouldBlock` on a conflict.

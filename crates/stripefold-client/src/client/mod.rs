@@ -58,6 +58,7 @@ use crate::KernelCache;
 use crate::data::Files;
 use crate::locks::Locks;
 use crate::metadata::Metadata;
+use crate::quota::Quotas;
 use crate::striped::Striped;
 
 /// A file system client. The caller checks permissions. Every future can be dropped at any time; a
@@ -67,6 +68,7 @@ pub struct Client(Arc<ClientState>);
 
 struct ClientState {
     metadata: Arc<Metadata>,
+    quotas: Arc<Quotas>,
     files: Files,
     locks: Arc<Locks>,
     file_handles: HandleTable<OpenHandle>,
@@ -78,7 +80,7 @@ struct ClientState {
 
 impl Drop for ClientState {
     fn drop(&mut self) {
-        self.metadata.stop();
+        self.metadata.context.stop();
     }
 }
 
@@ -91,26 +93,30 @@ impl Client {
     ) -> Result<Self> {
         let metadata = Metadata::start(ClusterClient::new(runtime, network, config));
         let open_inodes = Arc::<OpenInodes>::default();
-        metadata.spawn_background(pins::maintain_pins(metadata.clone(), open_inodes.clone()));
+        metadata
+            .context
+            .spawn_background(pins::maintain_pins(metadata.clone(), open_inodes.clone()));
         if metadata.get_cluster().get_rpc().get_scope().needs_capabilities() {
-            metadata.spawn_background(scope::retain_capabilities(
+            metadata.context.spawn_background(scope::retain_capabilities(
                 metadata.clone(),
                 open_inodes.clone(),
             ));
         }
-        metadata.spawn_background(metadata.clone().exchange_access_times());
-        let files = Files::new(metadata.clone());
+        metadata.context.spawn_background(metadata.access_times.clone().exchange_access_times());
+        let quotas = Quotas::new(metadata.clone());
+        let files = Files::new(metadata.clone(), quotas.clone());
         let client = Self(Arc::new(ClientState {
             locks: Locks::new(metadata.clone(), files.clone()),
             files,
             metadata,
+            quotas,
             file_handles: HandleTable::default(),
             directory_handles: HandleTable::default(),
             open_inodes,
             page_bases: PageBases::default(),
             statistics: tokio::sync::Mutex::default(),
         }));
-        client.0.metadata.clock.cluster_clock.synchronize_time().await?;
+        client.0.metadata.context.clock.cluster_clock.synchronize_time().await?;
         Ok(client)
     }
 
@@ -120,17 +126,17 @@ impl Client {
     }
 
     pub fn get_id(&self) -> ClientId {
-        self.0.metadata.identity.lock().id
+        self.0.metadata.sessions.lock_identity().id
     }
 
     /// Why all calls fail until the mount restarts.
     pub fn find_fence(&self) -> Option<FenceReason> {
-        self.0.metadata.find_fence()
+        self.0.metadata.sessions.find_fence()
     }
 
     /// How often a write lease has ended before the shard had confirmed the changes under it.
     pub fn count_replays(&self) -> u64 {
-        self.0.metadata.count_replays()
+        self.0.metadata.log.count_replays()
     }
 
     /// Describes this process to operators. Call it before the first operation.
@@ -139,18 +145,21 @@ impl Client {
             let text = crate::escape_text(bytes);
             text[..text.floor_char_boundary(MAX_IDENTITY_TEXT_LENGTH)].to_owned()
         });
-        let identity = &mut *self.0.metadata.identity.lock();
+        let identity = &mut *self.0.metadata.sessions.lock_identity();
         (identity.host, identity.process_id, identity.mountpoint) = (host, process_id, mountpoint);
     }
 
     /// Opens sessions in all shards in the background. It suits a process that stays connected, and
     /// must follow [`Self::set_identity`] and the restoration of a previous process's state.
     pub fn keep_sessions_open(&self) {
-        self.0.metadata.spawn_background(self.0.metadata.clone().keep_sessions_open());
+        self.0
+            .metadata
+            .context
+            .spawn_background(self.0.metadata.sessions.clone().keep_sessions_open());
     }
 
     pub fn find_session(&self, shard: ShardId) -> Option<SessionHandle> {
-        Some(self.0.metadata.find_shard_session(shard)?.get_handle())
+        Some(self.0.metadata.sessions.find_shard_session(shard)?.get_handle())
     }
 
     pub fn get_cluster(&self) -> &ClusterClient {
@@ -164,24 +173,24 @@ impl Client {
     /// Until this is called, every [`crate::Validity`] has a timeout of zero. Only the first call
     /// has an effect.
     pub fn set_kernel_cache(&self, kernel: Arc<dyn KernelCache>) {
-        self.0.metadata.set_kernel_cache(kernel);
+        self.0.metadata.cache.set_kernel_cache(kernel);
     }
 
     /// Returns once the kernel has no lease whose shard may have stopped waiting for it. A background
     /// task does that in time, unless the process was stopped.
     pub fn revoke_lapsed_leases(&self) {
-        self.0.metadata.revoke_lapsed_leases();
+        self.0.metadata.cache.revoke_lapsed_leases();
     }
 
     /// Ends all leases, in the kernel too, and uses none before a renewal that is sent `duration` from
     /// now. Call it before and after a pause of the machine, which its clocks can miss.
     pub fn suspend_leases(&self, duration: Duration) {
-        self.0.metadata.suspend_leases(duration);
+        self.0.metadata.cache.suspend_leases(duration);
     }
 
     /// The estimated memory of the cache that `metadata_cache_size` limits.
     pub fn get_cache_bytes(&self) -> usize {
-        self.0.metadata.get_cache_bytes()
+        self.0.metadata.cache.get_cache_bytes()
     }
 
     /// Commits all changes so far. Reports once that earlier ones were lost.
@@ -198,7 +207,7 @@ impl Client {
         if result.is_ok() {
             self.flush_accesses().await;
         }
-        self.0.metadata.close_sessions().await;
+        self.0.metadata.sessions.close_sessions().await;
         self.0.files.flush_disk_cache().await;
         result
     }

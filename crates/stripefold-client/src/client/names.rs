@@ -21,7 +21,7 @@ impl Client {
             Some(reply) => reply,
             None => {
                 let attempt = || self.fetch_name(directory, name, true);
-                Box::pin(self.0.metadata.follow_splits(attempt)).await?
+                Box::pin(self.0.metadata.context.follow_splits(attempt)).await?
             }
         };
         if let LookupReply::Found(EntryReply { attributes, .. }) = &reply
@@ -34,7 +34,7 @@ impl Client {
 
     /// Asks the shard even if a lease covers `name`.
     pub async fn lookup_uncached(&self, directory: InodeId, name: &Name) -> Result<LookupReply> {
-        self.0.metadata.follow_splits(|| self.fetch_name(directory, name, false)).await
+        self.0.metadata.context.follow_splits(|| self.fetch_name(directory, name, false)).await
     }
 
     /// The result of `lookup`, if the name is present and no message is needed.
@@ -47,16 +47,21 @@ impl Client {
 
     /// How long the kernel may cache that `name` refers to `entry`. Sends no message.
     pub fn find_name_validity(&self, directory: InodeId, name: &Name, entry: Entry) -> Validity {
-        self.allow_kernel_name(self.0.metadata.locate_name(directory, name), name, Some(entry))
+        self.allow_kernel_name(
+            self.0.metadata.cache.locate_name(directory, name),
+            name,
+            Some(entry),
+        )
     }
 
     fn find_cached_name(&self, directory: InodeId, name: &Name) -> Option<LookupReply> {
         let metadata = &self.0.metadata;
-        let partition = metadata.locate_name(directory, name);
+        let partition = metadata.cache.locate_name(directory, name);
         let inode = match metadata
-            .access_cache(partition.shard, |cache| cache.find_name(partition, name))?
+            .cache
+            .access_shard(partition.shard, |cache| cache.find_name(partition, name))?
         {
-            Some(entry) => Some(metadata.find_inode(entry.inode)?),
+            Some(entry) => Some(metadata.cache.find_inode(entry.inode)?),
             None => None,
         };
         Some(self.create_lookup_reply(partition, name, inode))
@@ -69,9 +74,10 @@ impl Client {
         should_use_cache: bool,
     ) -> Result<LookupReply> {
         let metadata = &self.0.metadata;
-        let partition = metadata.locate_name(directory, name);
+        let partition = metadata.cache.locate_name(directory, name);
         let mut cached = metadata
-            .access_cache(partition.shard, |cache| cache.find_name(partition, name))
+            .cache
+            .access_shard(partition.shard, |cache| cache.find_name(partition, name))
             .filter(|_| should_use_cache);
         if let Some(Some(Entry { inode, kind: FileKind::Directory })) = cached {
             metadata.begin_directory_lookup(directory, inode).await;
@@ -112,7 +118,7 @@ impl Client {
         name: &Name,
         inode: Arc<Inode>,
     ) -> EntryReply {
-        self.0.metadata.pin_named_inode(&inode);
+        self.0.metadata.kernel_pins.pin_named_inode(&inode);
         let entry = Entry { inode: inode.id, kind: inode.kind };
         let validity = self.allow_kernel_name(partition, name, Some(entry));
         EntryReply { attributes: self.create_attribute_reply(inode), validity }
@@ -126,11 +132,11 @@ impl Client {
     ) -> Validity {
         let metadata = &self.0.metadata;
         let allow = |_| {
-            metadata.access_cache(partition.shard, |cache| {
+            metadata.cache.access_shard(partition.shard, |cache| {
                 cache.allow_kernel_name(partition, name, entry)
             })
         };
-        metadata.get_kernel_cache().map(allow).unwrap_or_default()
+        metadata.cache.get_kernel_cache().map(allow).unwrap_or_default()
     }
 
     /// Sends an operation to the shard that holds `name`.
@@ -141,9 +147,12 @@ impl Client {
         create_operation: impl Fn() -> Operation,
     ) -> Result<Effects> {
         let metadata = &self.0.metadata;
-        let attempt =
-            || metadata.mutate(metadata.locate_name(directory, name).shard, create_operation());
-        metadata.follow_splits(attempt).await
+        let attempt = || {
+            metadata
+                .mutations
+                .mutate(metadata.cache.locate_name(directory, name).shard, create_operation())
+        };
+        metadata.context.follow_splits(attempt).await
     }
 
     /// mkdir, symlink and mknod. Applies [`NewInode::inherit_from`].
@@ -157,7 +166,7 @@ impl Client {
         let inode = self.create_inode(directory, name, inode, true).await?;
         if inode.kind == FileKind::Directory {
             let (id, shard) = (inode.id, inode.id.get_shard());
-            self.0.metadata.access_cache(shard, |cache| {
+            self.0.metadata.cache.access_shard(shard, |cache| {
                 cache.insert_listing(
                     Partition { directory: id, shard, is_split: false },
                     &[],
@@ -166,7 +175,7 @@ impl Client {
                 cache.request_inode_leases(&inode);
             });
         }
-        Ok(self.create_entry_reply(self.0.metadata.locate_name(directory, name), name, inode))
+        Ok(self.create_entry_reply(self.0.metadata.cache.locate_name(directory, name), name, inode))
     }
 
     /// Creates and opens a regular file. Fails with `Exists` if the name is present. The
@@ -201,13 +210,17 @@ impl Client {
         inode: NewInode,
     ) -> Result<(Arc<Inode>, OpenReply)> {
         let inode = self.restrict_new_inode(self.apply_inheritance(directory, inode).await?)?;
-        let shard = match self.0.metadata.get_partitions(directory) {
+        let shard = match self.0.metadata.cache.get_partitions(directory) {
             Some(shards) => shards[self.get_runtime().generate_index(shards.len())],
             None => directory.get_shard(),
         };
         let start_time = self.get_runtime().now();
-        let mut effects =
-            self.0.metadata.mutate(shard, Operation::CreateUnlinked { directory, inode }).await?;
+        let mut effects = self
+            .0
+            .metadata
+            .mutations
+            .mutate(shard, Operation::CreateUnlinked { directory, inode })
+            .await?;
         let inode = effects.inodes.pop().map(Arc::new).ok_or_else(|| {
             Error::Corrupt(format!("the result of creating a file in {directory} lacks its inode"))
         })?;
@@ -230,8 +243,11 @@ impl Client {
         let inode = self.apply_inheritance(directory, inode).await?;
         let start_time = self.get_runtime().now();
         let inode = self.create_inode(directory, name, inode, is_excluding).await?;
-        let entry =
-            self.create_entry_reply(metadata.locate_name(directory, name), name, inode.clone());
+        let entry = self.create_entry_reply(
+            metadata.cache.locate_name(directory, name),
+            name,
+            inode.clone(),
+        );
         let file = self.0.files.open(inode);
         let options = OpenOptions { is_writable: true, should_truncate: false };
         Ok((entry, self.verify_open(self.add_handle(file, options), Some(start_time)).await?))
@@ -259,11 +275,11 @@ impl Client {
         let metadata = &self.0.metadata;
         let inode = self.restrict_new_inode(inode)?;
         let _quota_charge = self.reserve_name_quota(directory, name, Usage::ONE_INODE).await?;
-        if let Some(logged) = metadata.log_create(directory, name, &inode, is_excluding) {
+        if let Some(logged) = metadata.log.log_create(directory, name, &inode, is_excluding) {
             return Ok(logged);
         }
         let is_write_lease_requested =
-            inode.kind == FileKind::Directory && metadata.can_use_write_lease(directory);
+            inode.kind == FileKind::Directory && metadata.log.can_use_write_lease(directory);
         let create_operation = || match (name.clone(), inode.clone()) {
             (name, inode) if inode.kind == FileKind::Directory => {
                 Operation::MakeDirectory { directory, name, inode, is_write_lease_requested }
@@ -271,10 +287,10 @@ impl Client {
             (name, inode) => Operation::Create { directory, name, inode },
         };
         let effects = self.mutate_name(directory, name, create_operation).await?;
-        let shard = metadata.locate_name(directory, name).shard;
+        let shard = metadata.cache.locate_name(directory, name).shard;
         match is_excluding {
-            true => metadata.request_owned_lease(shard, directory),
-            false => metadata.record_unlogged_change(shard, directory),
+            true => metadata.log.request_owned_lease(shard, directory),
+            false => metadata.log.record_unlogged_change(shard, directory),
         }
         take_created_inode(effects, directory, name)
     }
@@ -300,13 +316,13 @@ impl Client {
         let create_operation = || Operation::Link { directory, name: name.clone(), target };
         let effects = self.mutate_name(directory, name, create_operation).await?;
         if !quota_charge.is_empty() {
-            self.0.metadata.record_moved_names([MovedName {
+            self.0.quotas.record_moved_names([MovedName {
                 inode,
                 source: None,
                 target: directory,
             }]);
         }
-        let partition = self.0.metadata.locate_name(directory, name);
+        let partition = self.0.metadata.cache.locate_name(directory, name);
         Ok(self.create_entry_reply(partition, name, take_changed_inode(effects, inode)?))
     }
 
@@ -329,10 +345,10 @@ impl Client {
         let metadata = &self.0.metadata;
         self.commit_linked_file(directory, name).await;
         self.load_fallback_quotas((directory, name)).await;
-        metadata.record_usage_release();
+        self.0.quotas.record_usage_release();
         let guess = self.guess_named_inode((directory, name));
-        if let Some(inode) = metadata.log_removal(directory, name, is_directory).await {
-            metadata.forget_moved_name(inode.id, directory);
+        if let Some(inode) = metadata.log.log_removal(directory, name, is_directory).await {
+            self.0.quotas.forget_moved_name(inode.id, directory);
             self.0.files.record_removed_name(
                 directory,
                 (inode.link_count == 0).then_some(inode.id).or(guess),
@@ -348,7 +364,7 @@ impl Client {
             (name, _) => Operation::Unlink { directory, name },
         };
         let inodes = self.mutate_name(directory, name, create_operation).await?.inodes;
-        inodes.iter().for_each(|inode| metadata.forget_moved_name(inode.id, directory));
+        inodes.iter().for_each(|inode| self.0.quotas.forget_moved_name(inode.id, directory));
         let unnamed_ids = inodes.iter().filter(|inode| inode.link_count == 0).map(|inode| inode.id);
         self.0.files.record_removed_name(directory, unnamed_ids.chain(guess));
         Ok(inodes)
@@ -357,11 +373,12 @@ impl Client {
     /// Call before `name` is removed. If its file keeps a name, a later commit of earlier writes would
     /// change the ctime again. The writer gets any error.
     pub(super) async fn commit_linked_file(&self, directory: InodeId, name: &Name) {
-        let shard = self.0.metadata.locate_name(directory, name).shard;
+        let shard = self.0.metadata.cache.locate_name(directory, name).shard;
         let entry = self
             .0
             .metadata
-            .access_cache(shard, |cache| cache.get_last_known_entry(directory, name));
+            .cache
+            .access_shard(shard, |cache| cache.get_last_known_entry(directory, name));
         if let Some(Entry { inode, .. }) = entry
             && self.0.files.is_dirty(inode)
             && self.get_open_attributes(inode).is_some_and(|reply| reply.inode.link_count > 1)

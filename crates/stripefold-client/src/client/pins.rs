@@ -15,7 +15,8 @@ use tokio::sync::{Mutex, SetOnce};
 use super::Client;
 use super::files::{OpenInode, OpenInodes};
 use crate::DirectoryHandle;
-use crate::metadata::{Metadata, PinRequests, Session};
+use crate::metadata::Metadata;
+use crate::sessions::{PinRequests, Session};
 
 /// Combines the closes of a burst into one log entry.
 const MIN_CHECK_INTERVAL: Tunable = Tunable::from_millis(5);
@@ -42,7 +43,7 @@ impl Pin {
     pub fn new(metadata: &Arc<Metadata>, inode: InodeId) -> Self {
         Self {
             metadata: metadata.clone(),
-            session: metadata.find_shard_session(inode.get_shard()),
+            session: metadata.sessions.find_shard_session(inode.get_shard()),
             open_time: metadata.get_runtime().now(),
             is_required: AtomicBool::new(false),
             logged: Arc::default(),
@@ -56,7 +57,8 @@ impl Pin {
         let is_covered =
             |session: &Arc<Session>| link_time > session.pin_requests.lock().listed_arrival_time;
         if !self.is_verified.load(Ordering::Relaxed) && !self.session.iter().any(is_covered) {
-            Box::pin(self.metadata.run_with_deadline(|_| self.pin_immediately(inode))).await?;
+            Box::pin(self.metadata.context.run_with_deadline(|_| self.pin_immediately(inode)))
+                .await?;
         }
         self.is_verified.store(true, Ordering::Relaxed);
         Ok(())
@@ -67,7 +69,7 @@ impl Pin {
         self.is_required.store(true, Ordering::SeqCst);
         let wait_until_logged = async {
             while !self.logged.initialized() {
-                metadata.pins_outdated.notify_one();
+                metadata.sessions.request_pin_update();
                 drop(
                     runtime
                         .run_with_timeout(PIN_RETRY_INTERVAL.get_value(), self.logged.wait())
@@ -75,7 +77,7 @@ impl Pin {
                 );
             }
         };
-        runtime.run_until(metadata.create_deadline(), wait_until_logged).await?;
+        runtime.run_until(metadata.context.create_deadline(), wait_until_logged).await?;
         // The shard ignores the pin of a purged inode.
         metadata.fetch_inode(inode).await.map(drop)
     }
@@ -85,7 +87,7 @@ impl Drop for Pin {
     /// The space of an unlinked file returns only after the unpin.
     fn drop(&mut self) {
         if *self.is_required.get_mut() {
-            self.metadata.pins_outdated.notify_one();
+            self.metadata.sessions.request_pin_update();
         }
     }
 }
@@ -103,8 +105,8 @@ impl Client {
     /// Keeps the directory's inode until `handle` is released, and so the image that it is from.
     pub async fn pin_directory(&self, handle: DirectoryHandle) -> Result<()> {
         let (directory, metadata) = (self.0.directory_handles.get(handle.0)?, &self.0.metadata);
-        let _session = metadata.get_session(directory.id.get_shard()).await?;
-        let link_time = metadata.get_link_time();
+        let _session = metadata.sessions.get_session(directory.id.get_shard()).await?;
+        let link_time = metadata.mutations.get_link_time();
         let is_linked = metadata.get_inode(directory.id).await?.link_count > 0;
         let inode = &directory.pin.get_or_init(|| self.create_directory_pin(directory.id)).1;
         inode.pin.verify_open(inode.id, is_linked.then_some(link_time)).await
@@ -121,40 +123,6 @@ impl Client {
     }
 }
 
-impl Metadata {
-    pub fn record_pin_request(self: &Arc<Self>, session: &Session, request: u64) {
-        if request > session.pin_requests.lock().latest_request {
-            // They can hide an unlink that the request covers.
-            self.access_cache(session.get_handle().shard, |cache| cache.end_file_leases());
-        }
-        let mut requests = session.pin_requests.lock();
-        if request > requests.latest_request {
-            (requests.latest_request, requests.arrival_time) = (request, self.get_runtime().now());
-        }
-        if request > requests.fulfilled_request && is_pin_request_urgent(request) {
-            self.pins_outdated.notify_one();
-        }
-    }
-
-    /// Keep the result until the cache shows the removal of a name. The shard revokes no lease of
-    /// this client for it.
-    pub fn begin_removal(&self) -> impl Drop {
-        let mut times = self.removal_times.lock();
-        let start_time = self.get_runtime().now();
-        times.push(start_time);
-        scopeguard::guard((), move |()| {
-            let mut times = self.removal_times.lock();
-            let index = times.partition_point(|time| *time < start_time);
-            times.remove(index);
-        })
-    }
-
-    /// The `link_time` of an inode that a later read finds linked. See [`Pin::verify_open`].
-    pub fn get_link_time(&self) -> Instant {
-        self.removal_times.lock().first().copied().unwrap_or_else(|| self.get_runtime().now())
-    }
-}
-
 /// Each inode with its [`Pin::logged`].
 type RequiredPins = BTreeMap<InodeId, Arc<SetOnce<()>>>;
 
@@ -168,21 +136,23 @@ pub(super) async fn maintain_pins(metadata: Arc<Metadata>, open_inodes: Arc<Open
     let mut shards = BTreeMap::<ShardId, Arc<Mutex<ShardPins>>>::new();
     let mut should_repeat = false;
     loop {
-        let retention = metadata.get_garbage_retention();
+        let retention = metadata.sessions.get_garbage_retention();
         runtime.sleep(MIN_CHECK_INTERVAL.get_value()).await;
         let mut interval = compute_pin_check_interval(retention);
         if std::mem::take(&mut should_repeat) {
             interval = interval.min(FORGET_DELAY.get_value());
         }
-        let is_woken =
-            runtime.run_with_timeout(interval, metadata.pins_outdated.notified()).await.is_ok();
+        let is_woken = runtime
+            .run_with_timeout(interval, metadata.sessions.wait_for_pin_update())
+            .await
+            .is_ok();
         let _restoration = metadata.restoration.lock();
         let has_pins = |session: &Arc<Session>| !session.pinned_inodes.lock().is_empty();
         shards.retain(|_, pins| {
             pins.try_lock().map_or(true, |pins| pins.session.iter().any(has_pins))
         });
         // A session can have pins from the previous process of the mount.
-        for session in metadata.iterate_sessions().filter(has_pins) {
+        for session in metadata.sessions.iterate_sessions().filter(has_pins) {
             let entry = shards.entry(session.get_handle().shard);
             entry.or_insert_with(|| Arc::new(ShardPins { session: Some(session) }.into()));
         }
@@ -209,7 +179,7 @@ pub(super) async fn maintain_pins(metadata: Arc<Metadata>, open_inodes: Arc<Open
             let request = requests.get(&shard).map(|(_, request)| request);
             let is_urgent =
                 request.is_some_and(|request| is_pin_request_urgent(request.latest_request));
-            let session = metadata.find_shard_session(shard);
+            let session = metadata.sessions.find_shard_session(shard);
             let is_pinned =
                 session.is_some_and(|session| session.pinned_inodes.lock().contains_key(&id));
             // The kernel forgets most of these within milliseconds, and frees a file after its release.
@@ -230,7 +200,7 @@ pub(super) async fn maintain_pins(metadata: Arc<Metadata>, open_inodes: Arc<Open
                 continue;
             };
             let (task_metadata, request) = (metadata.clone(), requests.remove(&shard));
-            metadata.spawn_background(async move {
+            metadata.context.spawn_background(async move {
                 match pins.reconcile_pins(&task_metadata, shard, inodes).await {
                     Ok(()) => request.into_iter().for_each(|(session, request)| {
                         session.pin_requests.lock().fulfilled_request = request.latest_request;
@@ -246,7 +216,7 @@ pub(super) async fn maintain_pins(metadata: Arc<Metadata>, open_inodes: Arc<Open
 
 /// The requests that are not fulfilled yet.
 fn list_pin_requests(metadata: &Metadata) -> BTreeMap<ShardId, (Arc<Session>, PinRequests)> {
-    let requests = metadata.iterate_sessions().filter_map(|session| {
+    let requests = metadata.sessions.iterate_sessions().filter_map(|session| {
         let mut requests = session.pin_requests.lock();
         (requests.latest_request > requests.fulfilled_request).then(|| {
             requests.listed_arrival_time = Some(requests.arrival_time);
@@ -274,11 +244,11 @@ impl ShardPins {
             for batch in inodes.chunks(MAX_BATCH_LENGTH) {
                 let session = match &self.session {
                     Some(session) => session,
-                    None => self.session.insert(metadata.get_session(shard).await?),
+                    None => self.session.insert(metadata.sessions.get_session(shard).await?),
                 };
                 session.pinned_inodes.lock().extend(batch.iter().map(|inode| (*inode, false)));
                 let operation = Operation::SetPinned { inodes: batch.to_vec(), is_pinned };
-                metadata.mutate_in_session(session, operation, Vec::new()).await?;
+                metadata.mutations.mutate_in_session(session, operation, Vec::new()).await?;
                 for &inode in batch {
                     match is_pinned {
                         true => session.pinned_inodes.lock().insert(inode, true),

@@ -15,13 +15,14 @@ impl Client {
     /// [`Usage::UNLIMITED`] removes the quota.
     pub async fn set_quota(&self, directory: InodeId, limit: Usage) -> Result<()> {
         let operation = Operation::SetQuota { directory, limit };
-        self.0.metadata.mutate(directory.get_shard(), operation).await.map(drop)
+        self.0.metadata.mutations.mutate(directory.get_shard(), operation).await.map(drop)
     }
 
     pub async fn get_quota_usage(&self, directory: InodeId) -> Result<QuotaUsage> {
         Ok(self
             .0
             .metadata
+            .sessions
             .query_shard(directory.get_shard(), &GetQuotaUsage { directory })
             .await?
             .value)
@@ -29,7 +30,7 @@ impl Client {
 
     /// Fails with `QuotaExceeded` unless `amount` fits below `directory`. Commit it right afterwards.
     pub async fn reserve_quota(&self, directory: InodeId, amount: Usage) -> Result<QuotaCharge> {
-        self.charge_quotas(&self.0.metadata.list_directory_quotas(directory).await?, amount).await
+        self.charge_quotas(&self.0.quotas.list_directory_quotas(directory).await?, amount).await
     }
 
     /// Like [`Self::reserve_quota`], but `Exists` takes precedence, as `mkdir -p` needs. Every new
@@ -66,12 +67,12 @@ impl Client {
             return Ok((charge, None));
         }
         // Only the first clone ends the charge for what snapshots retain. A refusal waits for that.
-        let (metadata, mut charge) = (&self.0.metadata, QuotaCharge::default());
-        let guard = metadata.lock_retention_discount().await?;
+        let mut charge = QuotaCharge::default();
+        let guard = self.0.quotas.lock_retention_discount().await?;
         if let Some(charge) = reserve_usage().await? {
             return Ok((charge, None));
         }
-        for (id, quota) in metadata.list_directory_quotas(directory).await? {
+        for (id, quota) in self.0.quotas.list_directory_quotas(directory).await? {
             let amount = usage - Usage::from_bytes(self.sum_retained_bytes(tree.image, id).await?);
             match self.charge_quotas(&QuotaList::from([(id, quota)]), amount).await {
                 Ok(share) => charge.merge_charge(share),
@@ -91,14 +92,14 @@ impl Client {
         }
         let queries = (0..self.get_cluster().get_map().shard_count).map(ShardId).map(|shard| {
             let request = GetRetainedBytes { shard, image, directory };
-            async move { self.0.metadata.query_shard(shard, &request).await }
+            async move { self.0.metadata.sessions.query_shard(shard, &request).await }
         });
         Ok(try_join_all(queries).await?.iter().map(|reply| reply.value).sum())
     }
 
     async fn charge_quotas(&self, quotas: &QuotaList, amount: Usage) -> Result<QuotaCharge> {
         let start_commits = || self.0.files.start_commits();
-        self.0.metadata.charge_quotas(quotas, amount, UnnamedData::NONE, Some(&start_commits)).await
+        self.0.quotas.charge_quotas(quotas, amount, UnnamedData::NONE, Some(&start_commits)).await
     }
 
     /// Charges what a rename moves into a quota, and its whiteout. `names` are the source and the target.
@@ -108,8 +109,8 @@ impl Client {
         names: [(InodeId, &Name); 2],
         mode: RenameMode,
     ) -> Result<(QuotaCharge, Vec<MovedName>)> {
-        let source_quotas = self.0.metadata.list_directory_quotas(names[0].0).await?;
-        let mut target_quotas = self.0.metadata.list_directory_quotas(names[1].0).await?;
+        let source_quotas = self.0.quotas.list_directory_quotas(names[0].0).await?;
+        let mut target_quotas = self.0.quotas.list_directory_quotas(names[1].0).await?;
         let (source_quotas, common_quotas): (QuotaList, QuotaList) =
             source_quotas.into_iter().partition(|(id, _)| target_quotas.remove(id).is_none());
         let mut moves = Vec::new();
@@ -162,11 +163,12 @@ impl Client {
     }
 
     fn find_last_known_target(&self, (directory, name): (InodeId, &Name)) -> Option<InodeId> {
-        let shard = self.0.metadata.locate_name(directory, name).shard;
+        let shard = self.0.metadata.cache.locate_name(directory, name).shard;
         let entry = self
             .0
             .metadata
-            .access_cache(shard, |cache| cache.get_last_known_entry(directory, name));
+            .cache
+            .access_shard(shard, |cache| cache.get_last_known_entry(directory, name));
         entry.map(|entry| entry.inode)
     }
 
@@ -187,7 +189,7 @@ impl Client {
         if self.find_fence().is_some() {
             return Ok(statistics);
         }
-        let quotas = metadata.list_inode_quotas(&*metadata.get_inode(inode).await?).await?;
+        let quotas = self.0.quotas.list_inode_quotas(&*metadata.get_inode(inode).await?).await?;
         let mut min_available = Usage::UNLIMITED;
         for (directory, (limit, _)) in quotas.unwrap_or_default() {
             let available = match self.get_quota_usage(directory).await {

@@ -48,7 +48,7 @@ impl Client {
             root: inode.id,
             user: user.clone(),
         };
-        self.0.metadata.record_usage_release();
+        self.0.quotas.record_usage_release();
         let effects = self.mutate_name(directory, name, create_operation).await?;
         // A change of the root tells that the tree can have hard links.
         if effects.inodes.iter().any(|changed| changed.id == inode.id)

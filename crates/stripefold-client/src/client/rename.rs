@@ -35,9 +35,9 @@ impl Client {
             (*uid, *gid) = (whiteout.uid, whiteout.gid);
         }
         let metadata = &self.0.metadata;
-        let source_shard = metadata.locate_name(source_directory, source_name).shard;
+        let source_shard = metadata.cache.locate_name(source_directory, source_name).shard;
         // A file that is renamed before it is closed appears under its new name with its data.
-        let guess = metadata.access_cache(source_shard, |cache| {
+        let guess = metadata.cache.access_shard(source_shard, |cache| {
             cache.get_last_known_entry(source_directory, source_name)
         });
         OptionFuture::from(guess.map(|entry| self.0.files.commit(entry.inode)))
@@ -51,11 +51,11 @@ impl Client {
         let reservation = can_raise_usage.then(|| Box::pin(self.reserve_rename_quota(names, mode)));
         let (_quota_charge, moves) =
             OptionFuture::from(reservation).await.transpose()?.unwrap_or_default();
-        metadata.record_usage_release();
+        self.0.quotas.record_usage_release();
         let replaced_id = self.guess_named_inode(names[1]).filter(|_| mode != RenameMode::Exchange);
         let is_conditional = expected != [None; 2];
-        if !is_conditional && metadata.log_rename(names, mode).is_some() {
-            metadata.record_moved_names(moves);
+        if !is_conditional && metadata.log.log_rename(names, mode).is_some() {
+            self.0.quotas.record_moved_names(moves);
             self.0.files.record_removed_name(target_directory, replaced_id);
             return Ok(None);
         }
@@ -65,7 +65,7 @@ impl Client {
                 source_name: source_name.clone(),
                 target_directory,
                 target_name: target_name.clone(),
-                target_shard: metadata.locate_name(target_directory, target_name).shard,
+                target_shard: metadata.cache.locate_name(target_directory, target_name).shard,
                 mode,
             };
             match is_conditional {
@@ -74,10 +74,10 @@ impl Client {
             }
         };
         let effects = self.mutate_name(source_directory, source_name, create_operation).await?;
-        metadata.record_moved_names(moves);
+        self.0.quotas.record_moved_names(moves);
         for change in effects.entries.iter().filter(|_| source_directory != target_directory) {
             if let Some(entry) = change.entry.filter(|entry| entry.kind == FileKind::Directory) {
-                metadata.access_cache(entry.inode.get_shard(), |cache| {
+                metadata.cache.access_shard(entry.inode.get_shard(), |cache| {
                     cache.abandon_moved_leases(change.directory)
                 });
             }

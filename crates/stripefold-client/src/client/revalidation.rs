@@ -73,11 +73,12 @@ impl Client {
             return Ok(());
         };
         let (metadata, key) = (&self.0.metadata, LeaseKey::Contents(id));
-        if let Some(inode) = metadata.find_inode(id) {
+        if let Some(inode) = metadata.cache.find_inode(id) {
             file.revalidate(inode);
             return Ok(());
         }
-        let grant = metadata.access_cache(id.get_shard(), |cache| cache.find_grant_index(key));
+        let grant =
+            metadata.cache.access_shard(id.get_shard(), |cache| cache.find_grant_index(key));
         let now = self.get_runtime().now();
         let is_covered = |lease: &DataLease| {
             grant.is_some()
@@ -104,7 +105,7 @@ impl Client {
         };
         if lease.unchanged_query_count >= MIN_UNCHANGED_QUERY_COUNT {
             lease.is_requested = true;
-            metadata.access_cache(id.get_shard(), |cache| cache.request_grant(key));
+            metadata.cache.access_shard(id.get_shard(), |cache| cache.request_grant(key));
         }
         Ok(())
     }
@@ -132,7 +133,7 @@ impl Client {
         if !self.can_lease_pages() {
             return Ok(());
         }
-        let find_grant = || metadata.access_cache(shard, |cache| cache.find_grant_index(key));
+        let find_grant = || metadata.cache.access_shard(shard, |cache| cache.find_grant_index(key));
         for attempt in 0..MAX_GRANT_ATTEMPTS {
             if find_grant().is_some() {
                 break;
@@ -140,15 +141,17 @@ impl Client {
             // Only a pin shows the shard that a file without a name was in the scope. Its check also
             // waits for a new name in the scope to reach that shard.
             if attempt > 0 && self.get_scope().needs_capabilities() {
-                Box::pin(metadata.run_with_deadline(|_| open.pin.pin_immediately(id))).await?;
+                Box::pin(metadata.context.run_with_deadline(|_| open.pin.pin_immediately(id)))
+                    .await?;
             }
-            let session = metadata.get_session(shard).await?;
+            let session = metadata.sessions.get_session(shard).await?;
             metadata
-                .run_with_deadline(|deadline| metadata.verify_session(&session, deadline))
+                .context
+                .run_with_deadline(|deadline| metadata.sessions.verify_session(&session, deadline))
                 .await?;
             open.revalidation.lease.lock().is_requested = true;
-            metadata.access_cache(shard, |cache| cache.request_urgent_grant(key));
-            metadata.wait_for_lease_answers(shard, &[key]).await;
+            metadata.cache.access_shard(shard, |cache| cache.request_urgent_grant(key));
+            metadata.cache.wait_for_lease_answers(shard, &[key]).await;
         }
         let grant = find_grant();
         if grant.is_none() || grant != open.revalidation.lease.lock().confirmed_grant {
@@ -167,14 +170,20 @@ impl Client {
         let (metadata, key) = (&self.0.metadata, LeaseKey::Contents(id));
         self.has_mapped_pages(id)
             && self.can_lease_pages()
-            && metadata.access_cache(id.get_shard(), |cache| cache.find_grant_index(key)).is_none()
+            && metadata
+                .cache
+                .access_shard(id.get_shard(), |cache| cache.find_grant_index(key))
+                .is_none()
     }
 
     /// Call it when the last handle of `inode` is freed.
     pub(super) fn release_data_lease(&self, inode: &OpenInode) {
         if inode.revalidation.lease.lock().is_requested {
             let key = LeaseKey::Contents(inode.id);
-            self.0.metadata.access_cache(inode.id.get_shard(), |cache| cache.evict_scope(key));
+            self.0
+                .metadata
+                .cache
+                .access_shard(inode.id.get_shard(), |cache| cache.evict_scope(key));
         }
     }
 
@@ -192,7 +201,7 @@ impl Client {
         let metadata = &self.0.metadata;
         let mut inodes = self.list_files_with_readers(Duration::ZERO);
         inodes.retain(|id| {
-            (metadata.find_inode(*id))
+            (metadata.cache.find_inode(*id))
                 .is_none_or(|inode| !metadata.page_cache.has_current_pages(*id, inode.data_version))
         });
         inodes

@@ -57,6 +57,6 @@ pub(super) async fn retain_capabilities(metadata: Arc<Metadata>, open_inodes: Ar
         for id in ids.chain(metadata.kernel_pins.list_inodes()) {
             table.find_capability(&Access::Inode(id, Permission::Inspect));
         }
-        metadata.evict_all_scopes();
+        metadata.cache.evict_all_scopes();
     }
 }

@@ -74,6 +74,7 @@ impl Client {
         Ok(self
             .0
             .metadata
+            .sessions
             .query_shard(InodeId::ROOT.get_shard(), &FindSnapshot(query))
             .await?
             .value)
@@ -82,7 +83,7 @@ impl Client {
     /// See [`FindSnapshotTree`].
     pub async fn find_snapshot_tree(&self, query: SnapshotQuery) -> Result<Option<ImageTree>> {
         let request = FindSnapshotTree(query);
-        Ok(self.0.metadata.query_shard(InodeId::ROOT.get_shard(), &request).await?.value)
+        Ok(self.0.metadata.sessions.query_shard(InodeId::ROOT.get_shard(), &request).await?.value)
     }
 
     /// Those of all users, oldest first.
@@ -105,7 +106,8 @@ impl Client {
         let (metadata, mut rows) = (&self.0.metadata, Vec::<(u64, T)>::new());
         loop {
             let request = create_request(rows.last().map(|(number, _)| *number));
-            let page = metadata.query_shard(InodeId::ROOT.get_shard(), &request).await?.value;
+            let page =
+                metadata.sessions.query_shard(InodeId::ROOT.get_shard(), &request).await?.value;
             if page.is_empty() {
                 return Ok(rows.into_iter().map(|(_, row)| row).collect());
             }

@@ -74,7 +74,7 @@ impl Client {
         let (request, mut result) = (GetNameCounts { inode: inode.id }, Ok(()));
         if !user.is_owner(inode.uid) {
             for (directory, _) in
-                self.0.metadata.query_shard(inode.id.get_shard(), &request).await?.value
+                self.0.metadata.sessions.query_shard(inode.id.get_shard(), &request).await?.value
             {
                 result = self.check_search(user, directory).await;
                 if result.is_ok() {

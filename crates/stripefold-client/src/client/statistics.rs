@@ -23,7 +23,11 @@ pub(super) struct RecentStatistics {
 impl Client {
     /// About a second old at most, or older while the controller is unavailable.
     pub async fn get_statistics(&self) -> Result<FileSystemStatistics> {
-        self.0.metadata.run_with_deadline(|deadline| self.refresh_statistics(deadline)).await
+        self.0
+            .metadata
+            .context
+            .run_with_deadline(|deadline| self.refresh_statistics(deadline))
+            .await
     }
 
     async fn refresh_statistics(&self, deadline: Instant) -> Result<FileSystemStatistics> {
@@ -48,7 +52,7 @@ impl Client {
         let cluster = self.get_cluster();
         let timeout = (deadline - self.get_runtime().now()).min(REFRESH_TIMEOUT.get_value()) / 2;
         let Capacity { capacity_bytes, available_bytes, inode_count } =
-            match self.0.metadata.call_any_node(&GetCapacity, timeout).await {
+            match self.0.metadata.context.call_any_node(&GetCapacity, timeout).await {
                 Some(capacity) => capacity,
                 None => cluster.measure_capacity(deadline).await?,
             };

@@ -44,10 +44,10 @@ impl Client {
         is_directory: bool,
         remover: &Remover<'_>,
     ) -> Result<Vec<Inode>> {
-        let (deadline, mut is_retry) = (self.0.metadata.create_mutation_deadline(), false);
+        let (deadline, mut is_retry) = (self.0.metadata.context.create_mutation_deadline(), false);
         // Only after its own removal does the kernel forget an inode that nothing uses.
         let pin_inodes = |inodes: Vec<Inode>| {
-            inodes.iter().for_each(|inode| self.0.metadata.pin_removed_inode(inode));
+            inodes.iter().for_each(|inode| self.0.metadata.kernel_pins.pin_removed_inode(inode));
             inodes
         };
         loop {
@@ -82,7 +82,7 @@ impl Client {
         mode: RenameMode,
         remover: &Remover<'_>,
     ) -> Result<Option<Inode>> {
-        let (deadline, mut is_retry) = (self.0.metadata.create_mutation_deadline(), false);
+        let (deadline, mut is_retry) = (self.0.metadata.context.create_mutation_deadline(), false);
         let non_replacing_mode = match mode {
             RenameMode::Whiteout { uid, gid, .. } => {
                 RenameMode::Whiteout { uid, gid, can_replace: false }
@@ -129,7 +129,7 @@ impl Client {
         entry: Entry,
     ) -> Result<Vec<Inode>> {
         self.load_fallback_quotas((directory, name)).await;
-        self.0.metadata.record_usage_release();
+        self.0.quotas.record_usage_release();
         let create_operation =
             || Operation::RemoveExpected { directory, name: name.clone(), entry };
         let is_last_name = !self.0.metadata.has_several_links(entry.inode);

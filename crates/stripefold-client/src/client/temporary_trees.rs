@@ -45,16 +45,16 @@ impl Client {
         };
         let operation = Operation::CreateTemporaryTree(tree.clone(), Box::new(content));
         let attempt = || async {
-            let shard = metadata.locate_name(tree.directory, &tree.name).shard;
-            Ok((shard, metadata.mutate(shard, operation.clone()).await?))
+            let shard = metadata.cache.locate_name(tree.directory, &tree.name).shard;
+            Ok((shard, metadata.mutations.mutate(shard, operation.clone()).await?))
         };
-        let (shard, effects) = metadata.follow_splits(attempt).await?;
+        let (shard, effects) = metadata.context.follow_splits(attempt).await?;
         let root = take_created_inode(effects, tree.directory, &tree.name)?.id;
         Ok(TemporaryTreeHandle { tree, renewal: RenewTemporaryTree { shard, root } })
     }
 
     pub async fn renew_temporary_tree(&self, handle: &TemporaryTreeHandle) -> Result<()> {
-        self.0.metadata.query_shard(handle.renewal.shard, &handle.renewal).await.map(drop)
+        self.0.metadata.sessions.query_shard(handle.renewal.shard, &handle.renewal).await.map(drop)
     }
 
     /// Returns once `is_in_use` is false.
@@ -82,13 +82,13 @@ impl Client {
     /// If the name no longer refers to this tree, the tree stays for good.
     pub async fn remove_temporary_tree(&self, handle: &TemporaryTreeHandle) -> Result<()> {
         let (tree, root) = (&handle.tree, handle.get_root());
-        self.0.metadata.record_usage_release();
+        self.0.quotas.record_usage_release();
         match self.mutate_name(tree.directory, &tree.name, || tree.build_removal(root)).await {
             Err(Error::Posix(Errno::NotFound | Errno::Stale)) => {}
             result => return result.map(drop),
         }
         let request = ForgetTemporaryTree(handle.renewal);
-        match self.0.metadata.query_shard(handle.renewal.shard, &request).await {
+        match self.0.metadata.sessions.query_shard(handle.renewal.shard, &request).await {
             // A restricted client has no access to a tree that has been removed.
             Ok(_) | Err(Error::Posix(_)) => Ok(()),
             Err(error) => Err(error),

@@ -54,8 +54,8 @@ impl Client {
             Ok(())
         };
         join_all(inodes.into_iter().map(commit_file)).await.into_iter().collect::<Result<()>>()?;
-        self.0.metadata.sync_logs().await?;
-        self.0.metadata.check_not_fenced()?;
+        self.0.metadata.log.sync_logs().await?;
+        self.0.metadata.sessions.check_not_fenced()?;
         watch.check_no_loss().await
     }
 }

@@ -38,7 +38,8 @@ impl Client {
     /// The usage of `inode` with everything below it.
     pub async fn get_usage(&self, inode: InodeId) -> Result<Usage> {
         let request = GetUsage { shard: inode.get_shard(), inodes: vec![inode] };
-        let usage = self.0.metadata.query_shard(request.shard, &request).await?.value.pop();
+        let usage =
+            self.0.metadata.sessions.query_shard(request.shard, &request).await?.value.pop();
         Ok(usage.flatten().ok_or(Errno::Stale)?.to_usage())
     }
 
@@ -115,7 +116,7 @@ impl Client {
     async fn list_usage(&self, directory: &Inode, max_entry_count: usize) -> Result<Listing> {
         let metadata = &self.0.metadata;
         let attempt = || async {
-            let partitions = metadata.get_partitions(directory.id);
+            let partitions = metadata.cache.get_partitions(directory.id);
             let is_split = partitions.is_some();
             let shards =
                 partitions.map_or(vec![directory.id.get_shard()], |shards| shards.to_vec());
@@ -142,14 +143,14 @@ impl Client {
             }
             Ok(listing)
         };
-        metadata.follow_splits(attempt).await
+        metadata.context.follow_splits(attempt).await
     }
 
     async fn list_range_usage(&self, mut request: ListUsage) -> Result<Listing> {
         let (mut listing, mut next_hash) = (Listing::default(), Some(request.hashes.start));
         while let Some(start_hash) = next_hash {
             request.hashes.start = start_hash;
-            let page = self.0.metadata.query_shard(request.shard, &request).await?.value;
+            let page = self.0.metadata.sessions.query_shard(request.shard, &request).await?.value;
             let report = &mut listing.report;
             next_hash = page.next_hash;
             report.total += page.total;
@@ -176,7 +177,7 @@ impl Client {
         entries.sort_unstable_by_key(|(_, entry)| entry.inode);
         let inodes: Vec<_> = entries.iter().map(|(_, entry)| entry.inode).collect();
         let fetches = GetUsage::build_requests(inodes).into_iter().map(|request| async move {
-            self.0.metadata.query_shard(request.shard, &request).await
+            self.0.metadata.sessions.query_shard(request.shard, &request).await
         });
         let usages = try_join_all(fetches).await?.into_iter().flat_map(|reply| reply.value);
         Ok(entries

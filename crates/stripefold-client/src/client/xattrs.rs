@@ -30,7 +30,7 @@ impl Client {
         // The kernel asks for capabilities before each write. Close-to-open lets an open file answer,
         // and the commit removes those that the kernel has missed.
         let can_use_open_file =
-            xattr == SecurityXattr::Capability && self.0.metadata.find_inode(id).is_none();
+            xattr == SecurityXattr::Capability && self.0.metadata.cache.find_inode(id).is_none();
         let inode = match can_use_open_file.then(|| self.0.files.reopen(id)).flatten() {
             Some(file) => file.get_overlaid_inode().0,
             None => self.get_overlaid_inode(id).await?,
@@ -47,7 +47,8 @@ impl Client {
         let AttributeReply { inode, validity } = self
             .0
             .metadata
-            .access_cache(id.get_shard(), |cache| cache.find_leased_permissions(id))?;
+            .cache
+            .access_shard(id.get_shard(), |cache| cache.find_leased_permissions(id))?;
         let inode = self.overlay_inode(inode);
         Some((inode.security.get_value(xattr, inode.mode), validity))
     }
@@ -67,7 +68,7 @@ impl Client {
             return Ok(None);
         }
         let request = ListXattrNames { inode: inode.id };
-        Ok(Some(self.0.metadata.query_shard(inode.id.get_shard(), &request).await?.value))
+        Ok(Some(self.0.metadata.sessions.query_shard(inode.id.get_shard(), &request).await?.value))
     }
 
     /// A `value` of `None` removes the attribute.
@@ -100,7 +101,7 @@ impl Client {
             value.is_none() && SecurityXattr::from_name(name) == Some(SecurityXattr::Capability);
         let (name, value) = (Bytes::copy_from_slice(name), value.map(Bytes::copy_from_slice));
         let operation = Operation::SetXattr { inode, name, value, condition };
-        let effects = self.0.metadata.mutate(inode.get_shard(), operation).await?;
+        let effects = self.0.metadata.mutations.mutate(inode.get_shard(), operation).await?;
         let inode = self.overlay_inode(take_changed_inode(effects, inode)?);
         if let Some(open) = self.0.open_inodes.find(inode.id).filter(|_| is_capability_removal) {
             open.capability_removal_version.store(inode.version, SeqCst);

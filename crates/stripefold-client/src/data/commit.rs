@@ -16,7 +16,7 @@ use stripefold_stripes::RewriteDeadline;
 use super::batch::{Change, convert_changes};
 use super::file::{File, FileState};
 use super::stored_data::{StoredData, is_committable};
-use crate::metadata::Session;
+use crate::sessions::Session;
 
 const RETRY_DELAY: Tunable = Tunable::from_secs(1);
 pub(super) const MAX_COMMIT_CHANGE_COUNT: usize = 1024;
@@ -116,7 +116,7 @@ impl File {
     }
 
     pub(super) async fn get_session(&self) -> Result<Arc<Session>> {
-        self.context.metadata.get_session(self.id.get_shard()).await
+        self.context.metadata.sessions.get_session(self.id.get_shard()).await
     }
 
     /// Returns the time at which the first batch is due if it is still open.
@@ -261,7 +261,12 @@ impl File {
             }
             let operation =
                 Operation::Commit { inode: self.id, changes, attributes: commit.attributes };
-            match context.metadata.mutate_in_session(&session, operation, reservations).await {
+            match context
+                .metadata
+                .mutations
+                .mutate_in_session(&session, operation, reservations)
+                .await
+            {
                 Err(Error::SessionExpired) if context.runtime.now() < deadline => {}
                 result => return result,
             }

@@ -130,7 +130,7 @@ impl Context {
         let &Inode { id: inode, data_version, .. } = view.get_inode();
         let deadline = self.compute_deadline();
         let data = concatenate(self.read_extents(view, run.clone(), false, deadline).await?);
-        let session = self.metadata.get_session(inode.get_shard()).await?;
+        let session = self.metadata.sessions.get_session(inode.get_shard()).await?;
         let stored = store_data(self, &session, &data, deadline, SpaceClass::Unreserved).await?;
         if !is_committable(&stored, &self.nodes, &session) {
             return Err(Error::Conflict);
@@ -139,7 +139,7 @@ impl Context {
         let write = Change::Write { offset: run.start, bytes: 0..data.len(), base: None };
         convert_changes(&[write], &data, Some(&stored), &mut changes);
         let operation = Operation::Compact { inode, data_version, changes };
-        self.metadata.mutate_in_session(&session, operation, stored.reservations).await?;
+        self.metadata.mutations.mutate_in_session(&session, operation, stored.reservations).await?;
         metrics::counter!("stripefold_client_compacted_bytes_total").increment(data.len() as u64);
         Ok(())
     }

@@ -68,10 +68,10 @@ impl OpenFile {
         self.check_failure(&file.state.lock())?;
         let length = extents.iter().map(|extent| extent.data.get_length()).sum();
         let _quota_charge = file.charge_quotas(Some(range.start), length).await?;
-        let attributes = metadata.clock.date_changes(file.get_write_attributes(), true);
+        let attributes = metadata.context.clock.date_changes(file.get_write_attributes(), true);
         let request = SharedExtents { inode: file.id, range, extents, attributes };
         let operation = Operation::ShareExtents(Box::new(request));
-        let effects = metadata.mutate(file.id.get_shard(), operation).await?;
+        let effects = metadata.mutations.mutate(file.id.get_shard(), operation).await?;
         for inode in effects.inodes.into_iter().filter(|inode| inode.id == file.id) {
             file.revalidate(&Arc::new(inode));
         }

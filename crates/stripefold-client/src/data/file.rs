@@ -110,7 +110,9 @@ impl File {
     /// Raises [`FileState::verified_version`] if that needs no request.
     pub fn record_verified_version(&self, state: &mut FileState) {
         let data_version = state.inode.data_version;
-        if state.verified_version < data_version && self.context.metadata.has_verified_locks() {
+        if state.verified_version < data_version
+            && self.context.metadata.sessions.has_verified_locks()
+        {
             state.verified_version = data_version;
         }
     }
@@ -150,7 +152,8 @@ impl File {
             state.batches.push_back(Batch::new(runtime.now()));
         }
         let batch = state.batches.back_mut().expect("an open batch exists");
-        let attributes = self.context.metadata.clock.date_changes(attributes, has_data_changes);
+        let attributes =
+            self.context.metadata.context.clock.date_changes(attributes, has_data_changes);
         batch.attributes.merge_later(attributes);
         batch
     }
@@ -196,7 +199,7 @@ impl File {
     /// Like `commit`, and also saves a deferred create that no commit has included.
     pub async fn save_changes(self: &Arc<Self>) -> Result<()> {
         self.commit().await?;
-        self.context.metadata.drain_inode_log(self.id.get_shard(), &[self.id]).await
+        self.context.metadata.log.drain_inode_log(self.id.get_shard(), &[self.id]).await
     }
 }
 

@@ -13,8 +13,9 @@ use stripefold_stripes::{SpaceClass, choose_placement};
 use super::Context;
 use super::file::{File, FileState};
 use super::stored_data::{StoredData, store_data};
-use crate::metadata::Session;
-use crate::space::{compute_reclamation_deadline, list_sample_nodes, query_nodes};
+use crate::reclamation::compute_reclamation_deadline;
+use crate::sessions::Session;
+use crate::space::{list_sample_nodes, query_nodes};
 
 /// The groups whose nodes a waiting write asks to reclaim space. Garbage is deleted on all nodes.
 const RECLAIMING_GROUP_COUNT: usize = 4;
@@ -70,7 +71,7 @@ impl Context {
         let mut reply_deadline = self.compute_deadline();
         while self.runtime.now() < deadline {
             // The nodes can sweep the fragments of refused stripes only once those are fenced.
-            self.metadata.advance_watermarks(self.runtime.now());
+            self.metadata.mutations.advance_watermarks(self.runtime.now());
             let (nodes, parity_count) =
                 list_sample_nodes(cluster, &cluster.get_map(), RECLAIMING_GROUP_COUNT);
             let mut replies = std::pin::pin!(query_nodes(cluster, nodes, required_bytes));

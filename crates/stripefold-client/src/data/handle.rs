@@ -111,7 +111,7 @@ impl OpenFile {
             let mut state = self.file.state.lock();
             let is_deferred = size.is_none() && state.batches.back().is_some_and(Batch::is_open);
             if size.is_some_and(|size| size < state.inode.size) {
-                self.file.context.metadata.record_usage_release();
+                self.file.context.quotas.record_usage_release();
             }
             // The kernel has decided about the capabilities that this client knows: a copy-up of
             // overlayfs keeps them. Another client can have set others.
@@ -145,7 +145,7 @@ impl OpenFile {
             self.file.context.space.check_allocation(length.saturating_sub(present_bytes)).await?;
             self.file.charge_quotas(Some(offset), length).await?.cancel_charge();
         } else {
-            self.file.context.metadata.record_usage_release();
+            self.file.context.quotas.record_usage_release();
         }
         let changes = match mode {
             AllocateMode::KeepSize => {
@@ -190,7 +190,7 @@ impl OpenFile {
     pub(super) fn check_failure(&self, state: &FileState) -> Result<()> {
         let is_unseen = state.failure_count != self.seen_failure_count.load(Ordering::Relaxed);
         let failure = state.last_failure.as_ref().filter(|_| is_unseen).cloned();
-        failure.map_or_else(|| self.file.context.metadata.check_not_fenced(), Err)
+        failure.map_or_else(|| self.file.context.metadata.sessions.check_not_fenced(), Err)
     }
 
     async fn buffer_data(

@@ -24,7 +24,7 @@ impl OpenFile {
     pub fn save_state(&self) -> SavedFile {
         let state = self.file.state.lock();
         // The file can have lost changes that only the operation log had.
-        let fence_error = self.file.context.metadata.check_not_fenced().err();
+        let fence_error = self.file.context.metadata.sessions.check_not_fenced().err();
         SavedFile {
             inode: state.inode.clone(),
             validation_time: state.validation_time,

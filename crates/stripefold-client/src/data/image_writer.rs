@@ -15,7 +15,7 @@ use tokio::sync::OwnedSemaphorePermit;
 use super::image_memory::{MEMORY_WAIT_TIMEOUT, MemoryCharge};
 use super::stored_data::is_committable;
 use super::{Context, Files};
-use crate::metadata::{Session, StripeReservation};
+use crate::sessions::{Session, StripeReservation};
 
 /// Pins its image until it is dropped or its session ends.
 pub struct ImageWriter {
@@ -29,7 +29,7 @@ pub struct ImageWriter {
 impl Files {
     pub async fn begin_image(&self, shard: ShardId) -> Result<ImageWriter> {
         let context = self.0.clone();
-        let session = context.metadata.get_session(shard).await?;
+        let session = context.metadata.sessions.get_session(shard).await?;
         let number = context.runtime.generate_u64();
         let image = ImageId { shard, session: session.get_handle().id, number };
         let (held_stripes, memory) =
@@ -103,7 +103,7 @@ impl ImageWriter {
     ) -> Result<()> {
         let operation = Operation::ChangeImage { image: self.image, change };
         let metadata = &self.context.metadata;
-        metadata.mutate_in_session(&self.session, operation, reservations).await.map(drop)
+        metadata.mutations.mutate_in_session(&self.session, operation, reservations).await.map(drop)
     }
 }
 
@@ -134,12 +134,12 @@ impl Drop for ImageWriter {
     fn drop(&mut self) {
         let (metadata, session) = (self.context.metadata.clone(), self.session.clone());
         let operation = Operation::ChangeImage { image: self.image, change: ImageChange::Release };
-        self.context.metadata.spawn_background(async move {
+        self.context.metadata.context.spawn_background(async move {
             let mut backoff = Backoff::FOREGROUND;
             let release_image = || async {
                 // An abandoned `Begin` must not follow the release.
-                metadata.fence_abandoned_mutations(&session).await?;
-                metadata.mutate_in_session(&session, operation.clone(), Vec::new()).await
+                metadata.mutations.fence_abandoned_mutations(&session).await?;
+                metadata.mutations.mutate_in_session(&session, operation.clone(), Vec::new()).await
             };
             // After a final error, the end of the session releases the image.
             while !session.is_expired()

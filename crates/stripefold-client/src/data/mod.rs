@@ -52,6 +52,7 @@ use self::sibling_files::SiblingFiles;
 pub use self::write_watches::WriteWatch;
 use self::write_watches::WriteWatches;
 use crate::metadata::Metadata;
+use crate::quota::Quotas;
 use crate::space::Space;
 use crate::striped::Striped;
 
@@ -63,6 +64,7 @@ pub(crate) struct Files(Arc<Context>);
 struct Context {
     runtime: Runtime,
     metadata: Arc<Metadata>,
+    quotas: Arc<Quotas>,
     nodes: Arc<StorageNodes>,
     files: Striped<FxHashMap<InodeId, Weak<File>>>,
     write_budget: WriteBudget,
@@ -84,7 +86,7 @@ struct Context {
 }
 
 impl Files {
-    pub fn new(metadata: Arc<Metadata>) -> Self {
+    pub fn new(metadata: Arc<Metadata>, quotas: Arc<Quotas>) -> Self {
         let cluster = metadata.get_cluster().clone();
         let write_buffer_size = cluster.get_settings().write_buffer_size.as_u64() as usize;
         let written_cache_size = cluster.get_settings().written_cache_size.as_u64() as usize;
@@ -94,11 +96,12 @@ impl Files {
         let nodes = StorageNodes::new(cluster);
         let store = Arc::new(PackStore::from_nodes(nodes.clone()));
         let image_reader = Arc::new(ImageReader::new(nodes.cluster.clone(), store));
-        metadata.image_reader.get_or_init(|| Arc::downgrade(&image_reader));
+        metadata.set_image_reader(&image_reader);
         Self(Arc::new(Context {
             runtime: nodes.runtime.clone(),
             space: Space::new(metadata.clone()),
             metadata,
+            quotas,
             writer: StripeWriter::new(nodes.clone(), batch_capacity),
             nodes,
             files: Striped::default(),

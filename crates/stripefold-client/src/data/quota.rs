@@ -70,7 +70,7 @@ impl Files {
             return;
         };
         let inode = file.state.lock().inode.clone();
-        let query = self.0.metadata.list_name_quotas(&inode, Some(directory));
+        let query = self.0.quotas.list_name_quotas(&inode, Some(directory));
         if let Ok(Ok(Some(list))) = self.0.runtime.run_with_timeout(MAX_USAGE_DELAY, query).await {
             file.state.lock().fallback_quotas = list;
         }
@@ -83,7 +83,7 @@ impl OpenFile {
     pub async fn load_quotas(&self) {
         let inode = self.file.state.lock().inode.clone();
         // No lease covers the names of such a file, and a warm open sends no request.
-        if self.file.context.metadata.needs_name_counts(&inode) {
+        if self.file.context.quotas.needs_name_counts(&inode) {
             return;
         }
         let (runtime, list) = (&self.file.context.runtime, Box::pin(self.file.list_quotas()));
@@ -126,14 +126,20 @@ impl File {
         let mut hole_bytes = overlap.min(inode.size.saturating_sub(allocated_bytes));
         if hole_bytes > 0 {
             // The exact number can need a request, so this upper bound is charged while it fits.
-            match metadata.charge_quotas(&quotas, compute_growth(hole_bytes), unnamed, None).await {
+            match self
+                .context
+                .quotas
+                .charge_quotas(&quotas, compute_growth(hole_bytes), unnamed, None)
+                .await
+            {
                 Err(Error::Posix(Errno::QuotaExceeded)) => {}
                 result => return result,
             }
             hole_bytes = Box::pin(self.count_hole_bytes(start..start + overlap)).await?;
         }
         let start_commits = || self.context.seal_open_batches();
-        metadata
+        self.context
+            .quotas
             .charge_quotas(&quotas, compute_growth(hole_bytes), unnamed, Some(&start_commits))
             .await
     }
@@ -169,17 +175,18 @@ impl File {
             .unwrap_or(inode);
         let mut directories = self.state.lock().former_ancestors.clone();
         let is_removed = inode.link_count == 0 && !directories.is_empty();
-        if metadata.needs_name_counts(&inode) {
-            if !is_removed && let Some(list) = metadata.list_inode_quotas(&inode).await? {
+        if self.context.quotas.needs_name_counts(&inode) {
+            if !is_removed && let Some(list) = self.context.quotas.list_inode_quotas(&inode).await?
+            {
                 return Ok(Some(list));
             }
         } else if directories.is_empty() {
             if inode.link_count > 0 {
-                return metadata.list_inode_quotas(&inode).await;
+                return self.context.quotas.list_inode_quotas(&inode).await;
             }
             directories.push(inode.parent);
         }
-        metadata.find_remaining_quotas(&directories).await
+        self.context.quotas.find_remaining_quotas(&directories).await
     }
 
     /// Call after a commit below a quota. Its reply can be the first sign of another client's removal.
@@ -191,7 +198,7 @@ impl File {
 
     async fn list_quotas(&self) -> Result<QuotaList> {
         let (runtime, now) = (&self.context.runtime, self.context.runtime.now());
-        let move_count = self.context.metadata.get_move_count();
+        let move_count = self.context.quotas.get_move_count();
         let (inode, previous_list) = {
             let state = self.state.lock();
             match &state.quotas {
@@ -204,7 +211,7 @@ impl File {
         let refresh = Box::pin(self.fetch_quotas(inode));
         let list = match previous_list {
             Some(list) => {
-                let is_moved = !self.context.metadata.list_new_directories(self.id).is_empty()
+                let is_moved = !self.context.quotas.list_new_directories(self.id).is_empty()
                     || !self.state.lock().former_ancestors.is_empty();
                 let timeout = if is_moved { MAX_USAGE_DELAY } else { REFRESH_TIMEOUT.get_value() };
                 let result = runtime.run_until(now + timeout, refresh).await;

@@ -71,7 +71,10 @@ impl File {
             state => state.inode.data_version,
         };
         let metadata = &self.context.metadata;
-        Box::pin(metadata.run_with_deadline(|deadline| metadata.verify_locks(deadline))).await?;
+        Box::pin(
+            metadata.context.run_with_deadline(|deadline| metadata.sessions.verify_locks(deadline)),
+        )
+        .await?;
         let mut state = self.state.lock();
         state.verified_version = state.verified_version.max(data_version);
         Ok(())
@@ -79,7 +82,7 @@ impl File {
 
     async fn refresh_inode(&self) -> Result<()> {
         // A fenced client still loads pages, since a failure would be a SIGBUS.
-        if self.context.metadata.find_fence() != Some(FenceReason::LostChanges) {
+        if self.context.metadata.sessions.find_fence() != Some(FenceReason::LostChanges) {
             self.revalidate(&self.context.metadata.get_inode(self.id).await?);
         }
         Ok(())

@@ -22,8 +22,8 @@ impl File {
         let mode = mode.map(|mode| mode & !(SETUID_BIT | SETGID_BIT));
         let attributes = AttributeChanges { mode, uid, gid, minimal_acl, ..Default::default() };
         let metadata = &self.context.metadata;
-        let is_final = metadata.is_stopped()
-            || metadata.find_fence().is_some()
+        let is_final = metadata.context.is_stopped()
+            || metadata.sessions.find_fence().is_some()
             || matches!(error, Error::Posix(_))
                 && failed_batches.iter().all(|batch| batch.changes.is_empty());
         if attributes != AttributeChanges::default() && !is_final {
@@ -61,7 +61,7 @@ impl File {
         if restricted.mode != current.mode {
             let attributes = AttributeChanges { mode: Some(restricted.mode), ..Default::default() };
             let operation = Operation::Commit { inode: self.id, changes: Vec::new(), attributes };
-            metadata.mutate(self.id.get_shard(), operation).await?;
+            metadata.mutations.mutate(self.id.get_shard(), operation).await?;
         }
         Err(Errno::Io.into())
     }

@@ -188,7 +188,7 @@ impl Context {
         for (rank, (file, file_pieces)) in (1..).zip(files) {
             pieces.extend(file_pieces.into_iter().map(|piece| (rank, piece)));
             if file.extents.is_none() {
-                self.metadata.spawn_background(self.clone().prefetch_extents(file.id));
+                self.metadata.context.spawn_background(self.clone().prefetch_extents(file.id));
             }
         }
         self.prefetch_pieces(pieces);
@@ -282,7 +282,8 @@ impl Context {
         let mut ids = match &directory.image_files {
             Some(files) => files.keys().copied().collect(),
             None => (self.metadata)
-                .access_cache(shard, |cache| cache.list_cached_files(id, MAX_CANDIDATE_COUNT)),
+                .cache
+                .access_shard(shard, |cache| cache.list_cached_files(id, MAX_CANDIDATE_COUNT)),
         };
         ids.sort_unstable_by_key(|id| start.0.wrapping_sub(id.0));
         ids
@@ -303,7 +304,7 @@ impl Context {
             if !directory.seen_files.contains_key(&id)
                 && let Some(file) = match &directory.image_files {
                     Some(files) => files.get(&id).cloned(),
-                    None => self.metadata.find_inode(id),
+                    None => self.metadata.cache.find_inode(id),
                 }
                 && (directory.writers.is_empty() || directory.find_other_writer(&file).is_none())
                 && let Some(pieces) = self.list_remote_pieces(&file)

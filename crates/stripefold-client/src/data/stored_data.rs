@@ -8,8 +8,8 @@ use stripefold_protocol::Result;
 use stripefold_stripes::{SpaceClass, StorageNodes, store_stripes};
 
 use super::Context;
-use crate::metadata::{Session, StripeReservation};
 use crate::pauses::retry_after_pauses;
+use crate::sessions::{Session, StripeReservation};
 
 pub(super) type StoredData = stripefold_stripes::StoredData<StripeReservation>;
 

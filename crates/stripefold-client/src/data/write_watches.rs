@@ -31,7 +31,7 @@ impl WriteWatch {
     pub fn find_possible_loss(&self) -> Option<Error> {
         let state = self.state.borrow();
         let loss = state.first_loss.as_ref().or(state.pending_losses.first());
-        loss.cloned().or(self.metadata.check_not_fenced().err())
+        loss.cloned().or(self.metadata.sessions.check_not_fenced().err())
     }
 
     pub(crate) async fn check_no_loss(&self) -> Result<()> {

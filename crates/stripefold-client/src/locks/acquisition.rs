@@ -17,7 +17,7 @@ use super::state::{Request, Stage};
 use crate::FileHandle;
 use crate::continuation::Continuation;
 use crate::data::OpenFile;
-use crate::metadata::Session;
+use crate::sessions::Session;
 
 /// Bounds the wait of a non-blocking request for a full write buffer on a slow link.
 const MAX_TIMEOUT_COUNT: u32 = 8;
@@ -103,7 +103,7 @@ impl InodeLocks {
                 state.dependency.is_some().then_some(state.hold_start..=state.hold_time)
             });
             if let Some(period) = hold_period {
-                self.locks.metadata.wait_for_abandoned_changes(period).await;
+                self.locks.metadata.sessions.wait_for_abandoned_changes(period).await;
             }
             let session = self.revalidate_file(file).await?;
             self.update(|state| {
@@ -116,7 +116,9 @@ impl InodeLocks {
                     return Err(Errno::BadFileHandle.into());
                 }
                 let metadata = &self.locks.metadata;
-                state.dependency.get_or_insert_with(|| metadata.add_lock_dependency(session));
+                state
+                    .dependency
+                    .get_or_insert_with(|| metadata.sessions.add_lock_dependency(session));
                 if state.held.is_empty() {
                     state.hold_start = metadata.get_runtime().now();
                 }
@@ -160,7 +162,11 @@ impl InodeLocks {
         kind: LockRequestKind,
         attempt: impl Fn() -> F,
     ) -> Result<T> {
-        self.locks.metadata.run_with_deadline(|_| self.run_in_live_session(kind, &attempt)).await
+        self.locks
+            .metadata
+            .context
+            .run_with_deadline(|_| self.run_in_live_session(kind, &attempt))
+            .await
     }
 
     /// Repeats `attempt` after its session has expired, unless the client has lost a lock with it.
@@ -174,7 +180,8 @@ impl InodeLocks {
             loop {
                 match attempt().await {
                     Err(Error::SessionExpired) => {
-                        Box::pin(metadata.verify_locks(metadata.create_deadline())).await?
+                        Box::pin(metadata.sessions.verify_locks(metadata.context.create_deadline()))
+                            .await?
                     }
                     result => return result,
                 }
@@ -184,7 +191,7 @@ impl InodeLocks {
             return attempts.await;
         }
         let (runtime, mut attempts) = (metadata.get_runtime(), pin!(attempts));
-        let (start, mut deadline) = (runtime.now(), metadata.create_mutation_deadline());
+        let (start, mut deadline) = (runtime.now(), metadata.context.create_mutation_deadline());
         let max_deadline = start + (deadline - start) * MAX_TIMEOUT_COUNT;
         loop {
             if let Ok(result) = runtime.run_until(deadline, &mut attempts).await {
@@ -229,7 +236,11 @@ impl InodeLocks {
 
     /// After a pause, the grant can have ended with its session.
     async fn verify_session(&self, session: &Session) -> Result<()> {
-        self.locks.metadata.verify_session(session, self.locks.metadata.create_deadline()).await
+        self.locks
+            .metadata
+            .sessions
+            .verify_session(session, self.locks.metadata.context.create_deadline())
+            .await
     }
 
     /// A grant is adopted even if the future is dropped, so that it is returned when it is idle.
@@ -246,8 +257,8 @@ impl InodeLocks {
                 // Earlier buffered writes must not hide or replace those of the lock's previous holder.
                 locks.files.commit(inode).await?;
             }
-            locks.metadata.drain_inode_log(inode.get_shard(), &[inode]).await?;
-            let new_session = locks.metadata.get_session(inode.get_shard()).await?;
+            locks.metadata.log.drain_inode_log(inode.get_shard(), &[inode]).await?;
+            let new_session = locks.metadata.sessions.get_session(inode.get_shard()).await?;
             let session = this.update(|state| state.join_session(new_session));
             // The shard grants no lock to a session without a term.
             this.verify_session(&session).await?;

@@ -38,16 +38,18 @@ impl Locks {
 
     pub fn restore_state(self: &Arc<Self>, inodes: Vec<SavedLocks>) {
         for saved in inodes {
-            let session = saved.session.map(|terms| self.metadata.resolve_saved_session(terms));
+            let session =
+                saved.session.map(|terms| self.metadata.sessions.resolve_saved_session(terms));
             self.get_inode(saved.inode).update(|state| {
                 state.dependency = (session.clone().filter(|_| saved.is_fenced))
-                    .map(|session| self.metadata.add_lock_dependency(session));
+                    .map(|session| self.metadata.sessions.add_lock_dependency(session));
                 (state.session, state.grant, state.held) = (session, saved.grant, saved.held);
                 state.claims = saved.claims;
             });
         }
         // A waiter of the previous process can have received a grant in any session.
         self.metadata
+            .sessions
             .iterate_sessions()
             .for_each(|session| self.start_polling(session.get_handle()));
     }

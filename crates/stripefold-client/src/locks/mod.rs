@@ -14,7 +14,6 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
-use stripefold_platform::BoxFuture;
 use stripefold_protocol::metadata::{
     ClaimMappedRange, FileLock, LockMode, MAX_HELD_LOCK_COUNT, SessionHandle,
 };
@@ -25,27 +24,11 @@ pub(crate) use self::held::HeldLock;
 use self::held::{has_same_owner, replace_range};
 use self::state::LockState;
 use crate::FileHandle;
+use crate::KernelFiles;
 use crate::data::Files;
 use crate::metadata::Metadata;
 use crate::pauses::retry_after_pauses;
 use crate::striped::Striped;
-
-/// What locks and pins need from the layer above the client, which is the kernel in a mount.
-pub trait KernelFiles: Send + Sync + 'static {
-    /// Completes once the client has received the earlier stores to all shared mappings.
-    fn write_back_pages(&self) -> BoxFuture<'static, Result<()>>;
-
-    /// True until the kernel has forgotten `inode`.
-    fn has_inode(&self, inode: InodeId) -> bool;
-
-    /// Completes once the client has received the release of each handle of `inode` whose last
-    /// descriptor is closed by now.
-    fn wait_for_releases(&self, inode: InodeId) -> BoxFuture<'static, ()>;
-
-    /// Begins an abandoned change for each running call whose thread is killed by now. The owner of a
-    /// lock can die together with a child that works under it, and exit before that child is answered.
-    fn abandon_killed_calls(&self);
-}
 
 pub(crate) struct Locks {
     metadata: Arc<Metadata>,
@@ -89,7 +72,7 @@ impl Locks {
             write_back_count,
             return_gate,
         });
-        locks.metadata.spawn_background(locks.clone().reclaim_expired_locks());
+        locks.metadata.context.spawn_background(locks.clone().reclaim_expired_locks());
         locks
     }
 
@@ -116,7 +99,7 @@ impl Locks {
         let inode = Arc::new(InodeLocks { id, locks: self.clone(), state, returning });
         *entry = Arc::downgrade(&inode);
         drop(inodes);
-        self.metadata.spawn_background(inode.clone().return_idle_grants());
+        self.metadata.context.spawn_background(inode.clone().return_idle_grants());
         inode
     }
 
@@ -127,12 +110,12 @@ impl Locks {
         request: &R,
         poll_duration: Duration,
     ) -> Result<R::Response> {
-        let mut deadline = self.metadata.create_deadline() + poll_duration;
+        let mut deadline = self.metadata.context.create_deadline() + poll_duration;
         let call =
             |deadline| self.metadata.get_cluster().call_leader(session.shard, request, deadline);
         let result = retry_after_pauses(self.metadata.get_runtime(), &mut deadline, call).await;
         if let Err(Error::SessionExpired) = result {
-            self.metadata.record_session_expiry(session);
+            self.metadata.sessions.record_session_expiry(session);
         }
         result
     }
@@ -147,11 +130,11 @@ impl InodeLocks {
             state.hold_time = now;
         }
         let result = change(&mut state);
-        if state.is_unused() || state.held.is_empty() && metadata.find_fence().is_some() {
+        if state.is_unused() || state.held.is_empty() && metadata.sessions.find_fence().is_some() {
             state.dependency = None;
         }
         if state.advance(now) {
-            metadata.spawn_background(self.clone().run_return(None));
+            metadata.context.spawn_background(self.clone().run_return(None));
         }
         result
     }

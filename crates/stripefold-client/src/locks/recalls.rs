@@ -13,7 +13,7 @@ use stripefold_protocol::timing::Tunable;
 use stripefold_protocol::{Error, Result};
 
 use super::{InodeLocks, Locks};
-use crate::metadata::Session;
+use crate::sessions::Session;
 
 /// A grant is returned after one to two of these without a request. If this client dies, others
 /// cannot tell an unused grant from a held lock, and wait for `session_timeout`.
@@ -26,7 +26,7 @@ impl Locks {
     /// Polls until the session ends, since a lost reply leaves a grant that only a recall reveals.
     pub(super) fn start_polling(self: &Arc<Self>, session: SessionHandle) {
         if self.polled_sessions.lock().insert(session) {
-            self.metadata.spawn_background(self.clone().poll_recalls(session));
+            self.metadata.context.spawn_background(self.clone().poll_recalls(session));
         }
     }
 
@@ -35,13 +35,13 @@ impl Locks {
         let mut worker = Worker::new(self.metadata.get_runtime(), "poll the lock recalls of shard")
             .with_subject(session.shard)
             .with_backoff(Backoff::FOREGROUND);
-        while self.metadata.find_session(session).is_some() {
+        while self.metadata.sessions.find_session(session).is_some() {
             let request = PollLockRecalls { session, cursor };
             let result = self.call_shard(session, &request, LONG_POLL_DURATION).await;
             for recall in worker.finish_attempt(result).await.unwrap_or_default() {
                 cursor = recall.id;
                 let inode = self.get_inode(recall.inode);
-                self.metadata.spawn_background(inode.answer_recall(session, recall));
+                self.metadata.context.spawn_background(inode.answer_recall(session, recall));
             }
         }
         self.polled_sessions.lock().remove(&session);
@@ -56,16 +56,20 @@ impl Locks {
             return Ok(());
         }
         let number = self.started_save_count.fetch_add(1, SeqCst) + 1;
-        self.metadata.wait_for_abandoned_changes(..).await;
+        self.metadata.sessions.wait_for_abandoned_changes(..).await;
         if let Some(kernel) = self.kernel.get().filter(|_| includes_mappings) {
             // It fails only after the unmount.
             drop(kernel.write_back_pages().await);
         }
         // The handles of a file report its failure.
         drop(self.files.flush_all().await);
-        self.metadata.sync_logs().await?;
-        for session in Vec::from_iter(self.metadata.iterate_sessions()) {
-            self.metadata.fence_abandoned_mutations(&session).await.map_err(|_| Error::Busy)?;
+        self.metadata.log.sync_logs().await?;
+        for session in Vec::from_iter(self.metadata.sessions.iterate_sessions()) {
+            self.metadata
+                .mutations
+                .fence_abandoned_mutations(&session)
+                .await
+                .map_err(|_| Error::Busy)?;
         }
         last_saves[..=usize::from(includes_mappings)].fill(number);
         Ok(())
@@ -80,7 +84,7 @@ impl InodeLocks {
     }
 
     async fn answer_recall(self: Arc<Self>, handle: SessionHandle, recall: LockRecall) {
-        let Some(session) = self.locks.metadata.find_session(handle) else { return };
+        let Some(session) = self.locks.metadata.sessions.find_session(handle) else { return };
         let runtime = self.locks.metadata.get_runtime();
         let is_initializing = || {
             let state = self.state.lock();
@@ -112,7 +116,7 @@ impl InodeLocks {
     pub(super) async fn return_idle_grants(self: Arc<Self>) {
         loop {
             let last_request_id = self.state.lock().last_request_id;
-            self.locks.metadata.require_term(self.id.get_shard());
+            self.locks.metadata.cache.require_term(self.id.get_shard());
             self.locks.metadata.get_runtime().sleep(IDLE_INTERVAL.get_value()).await;
             let saved_locks = self.save_before_return(last_request_id).await;
             let is_idle = self.update(|state| {

@@ -12,14 +12,14 @@ use stripefold_protocol::{Error, Result};
 use tokio::sync::OnceCell;
 
 use super::{InodeLocks, Locks};
-use crate::metadata::Session;
+use crate::sessions::Session;
 
 const MAX_CONCURRENT_RECLAIM_COUNT: usize = 64;
 
 impl Locks {
     pub(super) async fn reclaim_expired_locks(self: Arc<Self>) {
         let mut backoff = Backoff::FOREGROUND;
-        while let Ok(expired) = self.metadata.wait_for_expired_lock_session().await {
+        while let Ok(expired) = self.metadata.sessions.wait_for_expired_lock_session().await {
             let has_unsaved_changes = Arc::<OnceCell<bool>>::default();
             let reclaims = stream::iter(self.list_inodes())
                 .map(|inode| inode.reclaim_grant(expired.clone(), has_unsaved_changes.clone()))
@@ -35,16 +35,17 @@ impl Locks {
     async fn can_have_unsaved_changes(&self) -> bool {
         let write_back_count = self.write_back_count.load(SeqCst);
         let has_buffered_changes = || {
-            self.metadata.wait_for_abandoned_changes(..).now_or_never().is_none()
+            self.metadata.sessions.wait_for_abandoned_changes(..).now_or_never().is_none()
                 || self.files.flush_all().now_or_never().is_none()
-                || !self.metadata.list_end_marks().is_empty()
+                || !self.metadata.log.list_end_marks().is_empty()
         };
         if has_buffered_changes() {
             return true;
         }
         // Only a write-back shows whether the kernel has a dirty page.
         let Some(kernel) = self.kernel.get() else { return false };
-        let (runtime, deadline) = (self.metadata.get_runtime(), self.metadata.create_deadline());
+        let (runtime, deadline) =
+            (self.metadata.get_runtime(), self.metadata.context.create_deadline());
         !matches!(runtime.run_until(deadline, kernel.write_back_pages()).await, Ok(Ok(())))
             || self.write_back_count.load(SeqCst) > write_back_count
             || has_buffered_changes()
@@ -64,7 +65,7 @@ impl InodeLocks {
         if dependency != Some(expired.get_handle()) {
             return Ok(());
         }
-        let session = metadata.get_session(self.id.get_shard()).await?;
+        let session = metadata.sessions.get_session(self.id.get_shard()).await?;
         let grant = self.request_previous_grant(&session).await?;
         let needs_check = grant.is_none() && self.update(|state| state.is_unlocked_before_expiry());
         let is_saved = needs_check
@@ -78,7 +79,7 @@ impl InodeLocks {
                 // A return has saved the changes meanwhile.
                 _ if state.dependency.is_none() || !state.has_session(&expired) => {}
                 Some(grant) => {
-                    state.dependency = Some(metadata.add_lock_dependency(session.clone()));
+                    state.dependency = Some(metadata.sessions.add_lock_dependency(session.clone()));
                     (state.session, state.grant) = (Some(session), grant);
                 }
                 None if is_saved && state.is_unlocked_before_expiry() => state.dependency = None,
@@ -88,7 +89,7 @@ impl InodeLocks {
         });
         if is_lost {
             tracing::error!(inode = %self.id, "lost a lock together with the expired session");
-            metadata.fence_client(FenceReason::LostChanges);
+            metadata.sessions.fence_client(FenceReason::LostChanges);
         }
         Ok(())
     }

@@ -11,7 +11,7 @@ use stripefold_protocol::metadata::{
 use tokio::sync::Notify;
 
 use super::held::{HeldLock, are_conflicting, has_same_owner};
-use crate::metadata::{LockDependency, Session};
+use crate::sessions::{LockDependency, Session};
 
 /// A waiter on another client repeats its demand with each long poll.
 const DEMAND_LIFETIME: Duration = LONG_POLL_DURATION.saturating_mul(2);

@@ -1,20 +1,21 @@
 //! Sends the reads that change an atime, and fetches the new atimes of leased files.
 
 use std::collections::BTreeMap;
-use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use futures::future::{join, join_all};
+use parking_lot::Mutex;
 use stripefold_platform::Instant;
 use stripefold_protocol::metadata::{
-    FileAccess, ForwardAccesses, ListAccessTimes, MAX_BATCH_LENGTH, RecordAccesses, TimeChange,
+    FileAccess, ForwardAccesses, MAX_BATCH_LENGTH, RecordAccesses, TimeChange,
 };
 use stripefold_protocol::timing::Tunable;
 use stripefold_protocol::{Inode, InodeId};
 use tokio::sync::watch;
 
-use super::{Metadata, Session};
+use crate::context::ClientContext;
+use crate::sessions::Sessions;
 
 /// An access beyond this count is dropped. The next read of its file records it again.
 const MAX_PENDING_ACCESS_COUNT: usize = 1 << 19;
@@ -26,7 +27,7 @@ const UNSTORED_ACCESS_DELAY: Duration = Duration::from_secs(600);
 const FLUSH_TIMEOUT: Tunable = Tunable::from_secs(2);
 
 #[derive(Default)]
-pub(super) struct PendingAccesses {
+struct PendingAccesses {
     by_inode: BTreeMap<InodeId, FileAccess>,
     /// The first access of each file that is only in an image, with the time at which it is due.
     unstored: BTreeMap<InodeId, (Instant, FileAccess)>,
@@ -34,14 +35,25 @@ pub(super) struct PendingAccesses {
     sent: Weak<(Vec<FileAccess>, watch::Sender<()>)>,
 }
 
-impl Metadata {
+pub(crate) struct AccessTimes {
+    context: Arc<ClientContext>,
+    sessions: Arc<Sessions>,
+    pending_accesses: Mutex<PendingAccesses>,
+}
+
+impl AccessTimes {
+    pub fn new(context: Arc<ClientContext>, sessions: Arc<Sessions>) -> Arc<Self> {
+        Arc::new(Self { context, sessions, pending_accesses: Mutex::default() })
+    }
+
     pub fn record_access(&self, inode: &Inode) {
-        let time = self.clock.choose_time();
-        if inode.is_atime_outdated(time) && !self.cluster.get_rpc().get_scope().is_read_only {
+        let time = self.context.clock.choose_time();
+        if inode.is_atime_outdated(time) && !self.context.cluster.get_rpc().get_scope().is_read_only
+        {
             let PendingAccesses { by_inode, unstored, .. } = &mut *self.pending_accesses.lock();
             let access = FileAccess { inode: inode.id, previous_atime: inode.atime, time };
             if inode.is_unstored() && unstored.len() < MAX_PENDING_ACCESS_COUNT {
-                let due_time = self.get_runtime().now() + UNSTORED_ACCESS_DELAY;
+                let due_time = self.context.get_runtime().now() + UNSTORED_ACCESS_DELAY;
                 unstored.entry(inode.id).or_insert((due_time, access));
             } else if !inode.is_unstored() && by_inode.len() < MAX_PENDING_ACCESS_COUNT {
                 by_inode.insert(inode.id, access);
@@ -51,9 +63,9 @@ impl Metadata {
 
     /// Sends the accesses that would otherwise end with this process.
     pub async fn flush_accesses(&self) {
-        self.queue_due_accesses(self.get_runtime().now() + UNSTORED_ACCESS_DELAY);
+        self.queue_due_accesses(self.context.get_runtime().now() + UNSTORED_ACCESS_DELAY);
         let timeout = FLUSH_TIMEOUT.get_value();
-        _ = self.get_runtime().run_with_timeout(timeout, self.send_accesses(false)).await;
+        _ = self.context.get_runtime().run_with_timeout(timeout, self.send_accesses(false)).await;
     }
 
     fn queue_due_accesses(&self, time: Instant) {
@@ -84,14 +96,21 @@ impl Metadata {
 
     pub async fn exchange_access_times(self: Arc<Self>) {
         loop {
-            let lease_term = self.cluster.get_settings().get_effective_lease_term();
-            self.get_runtime().sleep(self.get_runtime().add_jitter(lease_term)).await;
-            self.queue_due_accesses(self.get_runtime().now());
-            let fetches: Vec<_> =
-                self.iterate_sessions().map(|session| self.fetch_access_times(session)).collect();
+            let lease_term = self.context.cluster.get_settings().get_effective_lease_term();
+            self.context
+                .get_runtime()
+                .sleep(self.context.get_runtime().add_jitter(lease_term))
+                .await;
+            self.queue_due_accesses(self.context.get_runtime().now());
+            let fetches: Vec<_> = self
+                .sessions
+                .iterate_sessions()
+                .map(|session| self.sessions.fetch_access_times(session))
+                .collect();
             // Forwarding adds a delay, and saves requests only among many clients.
-            let may_forward = self.iterate_sessions().any(|session| !session.is_renewed_eagerly())
-                && !self.cluster.get_rpc().get_scope().is_restricted();
+            let may_forward =
+                self.sessions.iterate_sessions().any(|session| !session.is_renewed_eagerly())
+                    && !self.context.cluster.get_rpc().get_scope().is_restricted();
             join(self.send_accesses(may_forward), join_all(fetches)).await;
         }
     }
@@ -118,7 +137,8 @@ impl Metadata {
         if requests.len() > 1 && sent.0.len() <= MAX_FORWARDED_ACCESS_COUNT && may_forward {
             let request = ForwardAccesses { accesses: sent.0.clone() };
             if self
-                .call_any_node(&request, self.cluster.get_settings().request_timeout)
+                .context
+                .call_any_node(&request, self.context.cluster.get_settings().request_timeout)
                 .await
                 .is_some()
             {
@@ -131,7 +151,8 @@ impl Metadata {
     async fn send_access_batch(&self, batch: &[FileAccess]) {
         let shard = batch[0].inode.get_shard();
         let request = RecordAccesses { shard, accesses: batch.to_vec() };
-        if let Err(error) = self.cluster.call_leader(shard, &request, self.create_deadline()).await
+        if let Err(error) =
+            self.context.cluster.call_leader(shard, &request, self.context.create_deadline()).await
         {
             tracing::debug!(%shard, %error, "cannot record access times");
             if error.is_transient() {
@@ -148,25 +169,5 @@ impl Metadata {
                 pending.remove(&access.inode);
             }
         }
-    }
-
-    /// Returns false if the cache can still lack an access time.
-    pub(super) async fn fetch_access_times(self: &Arc<Self>, session: Arc<Session>) -> bool {
-        let handle = session.get_handle();
-        // A session's id is the log index at which it was opened.
-        let after_index = session.fetched_access_index.load(Relaxed).max(handle.id.0);
-        let request = ListAccessTimes { session: handle, after_index };
-        if session.access_index.load(Relaxed) <= after_index {
-            return true;
-        }
-        let Ok(reply) = self.query_shard(handle.shard, &request).await else { return false };
-        // Short batches keep the cache available to other threads.
-        for batch in reply.value.chunks(64) {
-            self.access_cache(handle.shard, |cache| {
-                batch.iter().for_each(|time| cache.apply_access_time(time))
-            });
-        }
-        session.fetched_access_index.fetch_max(reply.index, Relaxed);
-        true
     }
 }

@@ -172,19 +172,19 @@ fn ignore_read_error<T>(id: InodeId, result: Result<T>) -> Option<T> {
 impl Metadata {
     /// An image can have files outside a restricted client's scope.
     pub(super) fn can_read_images(&self) -> bool {
-        !self.cluster.get_rpc().get_scope().is_restricted()
+        !self.context.cluster.get_rpc().get_scope().is_restricted()
     }
 
     /// The attachment of `id`, once its tree lease is valid.
     async fn lease_tree(
-        self: &Arc<Self>,
+        &self,
         id: InodeId,
     ) -> Result<Option<(Arc<AttachedTree>, Arc<ImageReader>)>> {
-        self.run_with_deadline(|deadline| self.lease_tree_once(id, deadline)).await
+        self.context.run_with_deadline(|deadline| self.lease_tree_once(id, deadline)).await
     }
 
     async fn lease_tree_once(
-        self: &Arc<Self>,
+        &self,
         id: InodeId,
         deadline: stripefold_platform::Instant,
     ) -> Result<Option<(Arc<AttachedTree>, Arc<ImageReader>)>> {
@@ -194,33 +194,41 @@ impl Metadata {
         let lease_tree = async {
             let mut request_guard = None;
             for _ in 0..MAX_LEASE_STEP_COUNT {
-                let state =
-                    self.access_cache(shard, |cache| match cache.is_directory_unchanged(id) {
+                let state = self.cache.access_shard(shard, |cache| {
+                    match cache.is_directory_unchanged(id) {
                         Some(false) => TreeState::Absent,
                         _ => cache.get_tree_state(id),
-                    });
+                    }
+                });
                 match state {
                     TreeState::Absent => break,
                     TreeState::Leased(tree) => {
-                        self.wait_for_lease_answers(shard, &list_lease_keys(id)).await;
+                        self.cache.wait_for_lease_answers(shard, &list_lease_keys(id)).await;
                         return Ok(Some((tree, reader)));
                     }
                     _ if request_guard.is_none() => {
-                        request_guard = Some(self.get_shard(shard).tree_request_lock.lock().await)
+                        request_guard = Some(
+                            self.tree_request_locks
+                                .get_or_create(shard, Default::default)
+                                .lock()
+                                .await,
+                        )
                     }
                     TreeState::Unleased(key) => {
-                        let session = self.get_session(shard).await?;
-                        match self.verify_session(&session, deadline).await {
+                        let session = self.sessions.get_session(shard).await?;
+                        match self.sessions.verify_session(&session, deadline).await {
                             Ok(()) | Err(Error::SessionExpired) => {}
                             Err(error) => return Err(error),
                         }
-                        self.access_cache(shard, |cache| cache.request_lease(key));
-                        self.wait_for_lease_answers(shard, &[key]).await;
+                        self.cache.access_shard(shard, |cache| cache.request_lease(key));
+                        self.cache.wait_for_lease_answers(shard, &[key]).await;
                     }
                     TreeState::Unknown | TreeState::Outdated => {
-                        let reply =
-                            self.query_shard(shard, &FindAttachedTree { inode: id }).await?;
-                        self.access_cache(shard, |cache| {
+                        let reply = self
+                            .sessions
+                            .query_shard(shard, &FindAttachedTree { inode: id })
+                            .await?;
+                        self.cache.access_shard(shard, |cache| {
                             cache.insert_tree(id, reply.value, reply.index)
                         });
                     }
@@ -232,7 +240,7 @@ impl Metadata {
     }
 
     async fn open_unchanged_directory(
-        self: &Arc<Self>,
+        &self,
         id: InodeId,
         max_record_bytes: u64,
     ) -> Result<Option<UnchangedDirectory>> {
@@ -245,7 +253,7 @@ impl Metadata {
 
     /// Like `fetch_name`. It caches all of a short directory.
     pub(super) async fn read_unchanged_name(
-        self: &Arc<Self>,
+        &self,
         id: InodeId,
         name: &Name,
     ) -> Result<Option<Option<Entry>>> {
@@ -258,19 +266,16 @@ impl Metadata {
             false => Vec::from_iter(entry_index),
         };
         let page = ignore_read_error(id, directory.read_page(entry_indexes, true).await);
-        Ok(self.access_cache(id.get_shard(), |cache| {
+        Ok(self.cache.access_shard(id.get_shard(), |cache| {
             page?.insert_items(cache, entry_index.is_none().then_some(name));
             cache.find_name(get_home_partition(id), name)
         }))
     }
 
     /// Reads an inode below the root of an attachment that a lookup has entered before.
-    pub(super) async fn read_unchanged_inode(
-        self: &Arc<Self>,
-        id: InodeId,
-    ) -> Result<Option<Arc<Inode>>> {
+    pub(super) async fn read_unchanged_inode(&self, id: InodeId) -> Result<Option<Arc<Inode>>> {
         let is_unchanged = |cache: &mut ShardCache| cache.is_directory_unchanged(id) == Some(true);
-        if !is_image_id(id) || !self.access_cache(id.get_shard(), is_unchanged) {
+        if !is_image_id(id) || !self.cache.access_shard(id.get_shard(), is_unchanged) {
             return Ok(None);
         }
         let tree = Box::pin(self.lease_tree(id)).await?;
@@ -282,12 +287,12 @@ impl Metadata {
             parent.read_inode(entry_index).await
         };
         let inode = ignore_read_error(id, Box::pin(read_inode).await).flatten();
-        Ok(self.access_cache(id.get_shard(), |cache| cache.insert_unchanged_inode(inode?)))
+        Ok(self.cache.access_shard(id.get_shard(), |cache| cache.insert_unchanged_inode(inode?)))
     }
 
     /// Like `read_partition`, and in the same order, so that a listing can continue there.
     pub(super) async fn read_unchanged_page(
-        self: &Arc<Self>,
+        &self,
         id: InodeId,
         start: &DirectoryPosition,
     ) -> Result<Option<PartitionPage>> {
@@ -304,7 +309,7 @@ impl Metadata {
         let entry_indexes = rest[..length].iter().map(|row| *row as usize).collect();
         let (is_leased, is_last) = (directory.has_short_records(), length == rest.len());
         let page = ignore_read_error(id, directory.read_page(entry_indexes, is_leased).await);
-        Ok(self.access_cache(id.get_shard(), |cache| {
+        Ok(self.cache.access_shard(id.get_shard(), |cache| {
             let mut page = page.filter(|_| cache.find_inode_mark(&[id]).is_none())?;
             let is_valid = match is_leased {
                 true => page.insert_items(cache, None),
@@ -315,19 +320,19 @@ impl Metadata {
     }
 
     /// Caches the first of `directories` that are unchanged, so that a walk can prefetch their files.
-    pub(super) async fn read_unchanged_listings(self: &Arc<Self>, directories: &[InodeId]) {
+    pub(super) async fn read_unchanged_listings(&self, directories: &[InodeId]) {
         for &id in directories.iter().take(MAX_READ_AHEAD_COUNT).filter(|id| is_image_id(**id)) {
             let is_due = |cache: &mut ShardCache| {
                 cache.is_directory_unchanged(id) == Some(true)
                     && cache.find_listing(get_home_partition(id)).is_none()
             };
-            if self.access_cache(id.get_shard(), is_due)
+            if self.cache.access_shard(id.get_shard(), is_due)
                 && let Ok(Some(directory)) =
                     self.open_unchanged_directory(id, MAX_READ_AHEAD_BYTES).await
                 && let Ok(mut page) =
                     directory.read_page(directory.list_entry_indexes(), true).await
             {
-                self.access_cache(id.get_shard(), |cache| page.insert_items(cache, None));
+                self.cache.access_shard(id.get_shard(), |cache| page.insert_items(cache, None));
             }
         }
     }
@@ -335,17 +340,18 @@ impl Metadata {
     /// True if the shard has materialized entries of `directory` since the call that has set
     /// `lazy_inode_count`. A listing waits for all of them, however long that takes.
     pub(super) async fn has_materialization_advanced(
-        self: &Arc<Self>,
+        &self,
         directory: InodeId,
         lazy_inode_count: &mut u64,
     ) -> bool {
         if !is_image_id(directory) {
             return false;
         }
-        let deadline =
-            self.get_runtime().now() + self.cluster.get_settings().get_effective_lease_term();
+        let deadline = self.get_runtime().now()
+            + self.context.cluster.get_settings().get_effective_lease_term();
         let request = FindLazyDirectory { directory };
-        let Ok(reply) = self.cluster.call_leader(directory.get_shard(), &request, deadline).await
+        let Ok(reply) =
+            self.context.cluster.call_leader(directory.get_shard(), &request, deadline).await
         else {
             return false;
         };

@@ -31,19 +31,19 @@ fn is_hot(inode: &Inode, reports: &[Report]) -> bool {
 
 impl Metadata {
     /// The exact attributes, if leases cover all of them.
-    pub fn find_directory(self: &Arc<Self>, id: InodeId) -> Option<AttributeReply> {
+    pub fn find_directory(&self, id: InodeId) -> Option<AttributeReply> {
         let AttributeReply { mut inode, mut validity } =
-            self.access_cache(id.get_shard(), |cache| cache.find_directory(id))?;
+            self.cache.access_shard(id.get_shard(), |cache| cache.find_directory(id))?;
         if !inode.partitions.is_empty() {
             let mut partitions = Vec::new();
             for shard in &inode.partitions {
                 let (attributes, partition_validity) =
-                    self.access_cache(*shard, |cache| cache.find_partition_attributes(id))?;
+                    self.cache.access_shard(*shard, |cache| cache.find_partition_attributes(id))?;
                 partitions.push(attributes);
                 validity = validity.intersect(partition_validity);
             }
             Arc::make_mut(&mut inode).merge_partitions(&partitions);
-            self.clock.observe_time(inode.ctime);
+            self.context.clock.observe_time(inode.ctime);
         }
         Some(AttributeReply { inode, validity })
     }
@@ -60,10 +60,12 @@ impl Metadata {
         let inode = if !needs_times.await {
             let inode = Box::pin(self.get_parent_inode(id)).await?;
             let is_unknown = |shard: &&ShardId| {
-                self.access_cache(**shard, |cache| cache.find_partition_attributes(id).is_none())
+                self.cache
+                    .access_shard(**shard, |cache| cache.find_partition_attributes(id).is_none())
             };
             let report_count = inode.partitions.iter().filter(is_unknown).count();
-            self.access_cache(id.get_shard(), |cache| cache.record_walk(&inode, report_count));
+            self.cache
+                .access_shard(id.get_shard(), |cache| cache.record_walk(&inode, report_count));
             inode
         } else {
             Box::pin(self.fetch_directory(id, true)).await?
@@ -73,16 +75,17 @@ impl Metadata {
 
     /// Asks the partitions that are not cached. Without `needs_times` it stops once it finds the directory hot.
     pub(super) async fn fetch_directory(
-        self: &Arc<Self>,
+        &self,
         id: InodeId,
         needs_times: bool,
     ) -> Result<Arc<Inode>> {
         let home_shard = id.get_shard();
         if let Some(inode) = self.read_unchanged_inode(id).await? {
-            return Ok(self.access_cache(home_shard, |cache| cache.overlay_directory(inode)));
+            return Ok(self.cache.access_shard(home_shard, |cache| cache.overlay_directory(inode)));
         }
         let mut reports = Vec::new();
-        let mut inode = match self.find_inode(id).filter(|inode| !inode.partitions.is_empty()) {
+        let mut inode = match self.cache.find_inode(id).filter(|inode| !inode.partitions.is_empty())
+        {
             Some(inode) => inode,
             None => {
                 reports.push(self.fetch_report(home_shard, id).await?);
@@ -96,13 +99,13 @@ impl Metadata {
         for &shard in
             inode.partitions.iter().filter(|shard| reports.is_empty() || **shard != home_shard)
         {
-            match self.access_cache(shard, |cache| cache.find_partition_attributes(id)) {
+            match self.cache.access_shard(shard, |cache| cache.find_partition_attributes(id)) {
                 Some((attributes, _)) => partitions.push(attributes),
                 None => shards.push(shard),
             }
         }
         // The first batches of all clients spread over the shards.
-        let cache_id = self.get_cache_id().0 as u16;
+        let cache_id = self.cache.get_cache_id().0 as u16;
         shards.sort_by_key(|shard| shard.0 ^ cache_id);
         let mut remaining_shards = &shards[..];
         let mut batch_length = if needs_times { shards.len() } else { FIRST_BATCH_LENGTH };
@@ -117,28 +120,32 @@ impl Metadata {
         }
 
         if is_hot(&inode, &reports) {
-            self.access_cache(home_shard, |cache| cache.record_hot_directory(id));
+            self.cache.access_shard(home_shard, |cache| cache.record_hot_directory(id));
         } else {
             for &shard in &inode.partitions {
-                self.access_cache(shard, |cache| cache.request_lease(LeaseKey::Contents(id)));
+                self.cache.access_shard(shard, |cache| cache.request_lease(LeaseKey::Contents(id)));
             }
         }
-        self.access_cache(home_shard, |cache| cache.request_inode_leases(&inode));
+        self.cache.access_shard(home_shard, |cache| cache.request_inode_leases(&inode));
         if !inode.partitions.is_empty() && remaining_shards.is_empty() {
             partitions.extend(reports.iter().map(|report| report.attributes));
             Arc::make_mut(&mut inode).merge_partitions(&partitions);
-            self.clock.observe_time(inode.ctime);
+            self.context.clock.observe_time(inode.ctime);
         }
         Ok(inode)
     }
 
-    async fn fetch_report(self: &Arc<Self>, shard: ShardId, directory: InodeId) -> Result<Report> {
-        self.drain_inode_log(shard, &[directory]).await?;
-        let request =
-            GetPartitionReport { shard, directory, cache: self.get_cache_id(), is_prefetch: false };
-        let reply = self.query_tree(shard, &request).await?;
+    async fn fetch_report(&self, shard: ShardId, directory: InodeId) -> Result<Report> {
+        self.log.drain_inode_log(shard, &[directory]).await?;
+        let request = GetPartitionReport {
+            shard,
+            directory,
+            cache: self.cache.get_cache_id(),
+            is_prefetch: false,
+        };
+        let reply = self.sessions.query_tree(shard, &request).await?;
         let (index, report) = (reply.index, reply.value);
-        Ok(self.access_cache(shard, |cache| Report {
+        Ok(self.cache.access_shard(shard, |cache| Report {
             inode: report.inode.map(|inode| {
                 let inode = self.insert_inode(cache, inode, index);
                 cache.overlay_directory(inode)
@@ -146,12 +153,5 @@ impl Metadata {
             attributes: cache.insert_partition_attributes(directory, report.attributes, index),
             recent_writers: report.recent_writers,
         }))
-    }
-
-    /// Call after an own change of an entry.
-    pub(super) fn refresh_directory_times(&self, directory: InodeId) {
-        if let Some(kernel) = self.get_kernel_cache() {
-            kernel.refresh_times(directory);
-        }
     }
 }

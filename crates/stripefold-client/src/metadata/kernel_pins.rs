@@ -9,13 +9,13 @@ use stripefold_platform::Instant;
 use stripefold_protocol::image::is_image_id;
 use stripefold_protocol::{FileKind, Inode, InodeId};
 
-use super::Metadata;
 use crate::KernelFiles;
+use crate::context::ClientContext;
 
 /// Each inode has the time since which it is used.
-#[derive(Default)]
 pub(crate) struct KernelPins {
-    pub kernel: OnceLock<Arc<dyn KernelFiles>>,
+    context: Arc<ClientContext>,
+    kernel: OnceLock<Arc<dyn KernelFiles>>,
     /// Each stays until the kernel forgets it.
     inodes: Mutex<FxHashMap<InodeId, Instant>>,
     /// By handle.
@@ -23,6 +23,20 @@ pub(crate) struct KernelPins {
 }
 
 impl KernelPins {
+    pub fn new(context: Arc<ClientContext>) -> Self {
+        Self {
+            context,
+            kernel: OnceLock::new(),
+            inodes: Mutex::default(),
+            directories: Mutex::default(),
+        }
+    }
+
+    /// Only the first call has an effect.
+    pub fn set_kernel(&self, kernel: Arc<dyn KernelFiles>) {
+        self.kernel.get_or_init(|| kernel);
+    }
+
     pub fn list_inodes(&self) -> Vec<InodeId> {
         self.inodes.lock().keys().copied().collect()
     }
@@ -40,17 +54,14 @@ impl KernelPins {
     pub fn remove_directory(&self, handle: u64) {
         self.directories.lock().remove(&handle);
     }
-}
-
-impl Metadata {
     /// A node refuses a restricted client's whole batch of pins if one directory has lost its path.
     fn can_pin_directories(&self) -> bool {
-        !self.cluster.get_rpc().get_scope().needs_capabilities()
+        !self.context.cluster.get_rpc().get_scope().needs_capabilities()
     }
 
     pub fn add_kernel_pin(&self, id: InodeId) {
-        if self.kernel_pins.kernel.get().is_some() {
-            self.kernel_pins.inodes.lock().entry(id).or_insert(self.get_runtime().now());
+        if self.kernel.get().is_some() {
+            self.inodes.lock().entry(id).or_insert(self.context.get_runtime().now());
         }
     }
 
@@ -73,7 +84,7 @@ impl Metadata {
 
     pub fn pin_open_directory(&self, handle: u64, id: InodeId) {
         if id != InodeId::ROOT && !is_image_id(id) && self.can_pin_directories() {
-            self.kernel_pins.directories.lock().insert(handle, (id, self.get_runtime().now()));
+            self.directories.lock().insert(handle, (id, self.context.get_runtime().now()));
         }
     }
 }

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use futures::StreamExt;
-use futures::future::join;
+use futures::future::{BoxFuture, join};
 use futures::stream::FuturesUnordered;
 use stripefold_protocol::metadata::{
     AcknowledgeRevocations, AcquireLeases, Grant, LeaseKey, MAX_BATCH_LENGTH, ReleaseLeases,
@@ -14,16 +14,25 @@ use stripefold_protocol::{Error, Inode, InodeId, Result, ShardId};
 
 use super::Metadata;
 use crate::cache::{LeaseBatch, ShardCache};
+use crate::sessions::RevocationHandler;
 
-/// How long a call waits for a lease that would save it later work.
-pub(super) const LEASE_WAIT_TIMEOUT: Tunable = Tunable::from_millis(100);
 /// Longer, because a shard that answers this late is overloaded, and a read would wait in the same queue.
 const PARENT_LEASE_TIMEOUT: Tunable = Tunable::from_secs(1);
 
+impl RevocationHandler for Metadata {
+    fn handle_revocations(
+        self: Arc<Self>,
+        session: SessionHandle,
+        revocations: &[Revocation],
+    ) -> BoxFuture<'_, ()> {
+        Box::pin(async move { self.apply_revocations(session, revocations).await })
+    }
+}
+
 impl Metadata {
     /// One batch is in flight per shard, so batches grow with the load.
-    pub(super) async fn send_lease_batches(self: &Arc<Self>, shard: ShardId) {
-        while let Some(batch) = self.access_cache(shard, ShardCache::take_lease_batch) {
+    pub(super) async fn send_lease_batches(&self, shard: ShardId) {
+        while let Some(batch) = self.cache.access_shard(shard, ShardCache::take_lease_batch) {
             let LeaseBatch {
                 keys_to_acquire: keys,
                 urgent_keys,
@@ -33,7 +42,12 @@ impl Metadata {
             if let Some(id) = session.filter(|_| !leases.is_empty()) {
                 let request = ReleaseLeases { session: SessionHandle { shard, id }, leases };
                 // A lease that stays recorded costs only a needless revocation.
-                drop(self.cluster.call_leader(shard, &request, self.create_deadline()).await);
+                drop(
+                    self.context
+                        .cluster
+                        .call_leader(shard, &request, self.context.create_deadline())
+                        .await,
+                );
             }
             if keys.is_empty() {
                 continue;
@@ -44,61 +58,55 @@ impl Metadata {
             metrics::counter!("stripefold_client_granted_leases_total")
                 .increment(granted_count as u64);
             let mut grants = grants.into_iter();
-            self.access_cache(shard, |cache| {
+            self.cache.access_shard(shard, |cache| {
                 for key in keys {
                     cache.install_grant(key, grants.next().flatten(), generation);
                 }
             });
-            self.get_shard(shard).leases_answered.notify_waiters();
+            self.cache.notify_lease_answers(shard);
         }
     }
 
     /// Returns the grants and the cache generation in which they were requested.
     async fn acquire_leases(
-        self: &Arc<Self>,
+        &self,
         shard: ShardId,
         keys: &[LeaseKey],
         urgent_keys: Vec<LeaseKey>,
     ) -> Result<(Vec<Option<Grant>>, Option<u64>)> {
-        let (session, deadline) = (self.get_session(shard).await?, self.create_deadline());
-        self.verify_liveness(&session, deadline).await?;
-        let term = self.verify_session(&session, deadline);
+        let (session, deadline) =
+            (self.sessions.get_session(shard).await?, self.context.create_deadline());
+        self.sessions.verify_liveness(&session, deadline).await?;
+        let term = self.sessions.verify_session(&session, deadline);
         let session = session.get_handle();
         // A new cache id is stored before the generation is raised, so it is read afterwards.
-        let generation = self.access_cache(shard, |cache| cache.get_generation(session.id));
-        let cache = self.get_cache_id();
+        let generation = self.cache.access_shard(shard, |cache| cache.get_generation(session.id));
+        let cache = self.cache.get_cache_id();
         let request = AcquireLeases { session, cache, keys: keys.to_vec(), urgent_keys };
-        let seen_index = self.get_seen_index(shard);
-        let (result, _) = join(self.cluster.call_leader(shard, &request, deadline), term).await;
+        let seen_index = self.cache.get_seen_index(shard);
+        let (result, _) =
+            join(self.context.cluster.call_leader(shard, &request, deadline), term).await;
         let last_grant = result.iter().flatten().flatten().last();
-        self.observe_index(shard, last_grant.map_or(0, |grant| grant.index));
+        self.cache.observe_index(shard, last_grant.map_or(0, |grant| grant.index));
         if result == Err(Error::SessionExpired) {
-            self.record_session_expiry(session);
+            self.sessions.record_session_expiry(session);
         }
         let grants =
             result?.into_iter().map(|grant| grant.filter(|grant| grant.index >= seen_index));
         Ok((grants.collect(), generation))
     }
 
-    /// Returns whether the lease of `key` is held, after a short wait if it is being requested.
-    pub async fn wait_for_lease(self: &Arc<Self>, shard: ShardId, key: LeaseKey) -> bool {
-        let keys = [key];
-        let answer = self.wait_for_lease_answers(shard, &keys);
-        drop(self.get_runtime().run_with_timeout(LEASE_WAIT_TIMEOUT.get_value(), answer).await);
-        self.access_cache(shard, |cache| cache.has_lease(key))
-    }
-
     /// Like `get_inode`, for a directory above a change. Concurrent changes share the request for its
     /// lease; otherwise each would read the inode, which overloads its shard at the start of a storm.
     pub async fn get_parent_inode(self: &Arc<Self>, directory: InodeId) -> Result<Arc<Inode>> {
-        if let Some(inode) = self.find_inode(directory) {
+        if let Some(inode) = self.cache.find_inode(directory) {
             return Ok(inode);
         }
         let (shard, keys) = (directory.get_shard(), [LeaseKey::Attributes(directory)]);
-        let answer = self.wait_for_lease_answers(shard, &keys);
+        let answer = self.cache.wait_for_lease_answers(shard, &keys);
         drop(self.get_runtime().run_with_timeout(PARENT_LEASE_TIMEOUT.get_value(), answer).await);
         // After a revocation, the request accompanies the first read instead of following it.
-        self.access_cache(shard, |cache| {
+        self.cache.access_shard(shard, |cache| {
             if cache.find_stale_inode(directory).is_some_and(|inode| inode.link_count > 0) {
                 cache.request_lease(keys[0]);
             }
@@ -106,42 +114,27 @@ impl Metadata {
         self.get_inode(directory).await
     }
 
-    /// Returns once none of `keys` is being requested from `shard`.
-    pub async fn wait_for_lease_answers(self: &Arc<Self>, shard: ShardId, keys: &[LeaseKey]) {
-        loop {
-            let answered = self.get_shard(shard).leases_answered.notified();
-            if !self
-                .access_cache(shard, |cache| keys.iter().any(|key| cache.is_lease_requested(*key)))
-            {
-                return;
-            }
-            answered.await;
-        }
-    }
-
     /// Drops the revoked leases, in the kernel too, and acknowledges them.
-    pub(super) async fn apply_revocations(
+    async fn apply_revocations(
         self: &Arc<Self>,
         session: SessionHandle,
         revocations: &[Revocation],
     ) {
-        if revocations.is_empty() {
-            return;
-        }
-        if let Some(kernel) = self.get_kernel_cache() {
+        if let Some(kernel) = self.cache.get_kernel_cache() {
             let directories = revocations.iter().map(|revocation| revocation.key.get_directory());
             futures::future::join_all(directories.filter_map(|id| kernel.prepare_revocation(id)))
                 .await;
         }
         let pending = self
-            .access_cache(session.shard, |cache| cache.apply_revocations(session.id, revocations));
+            .cache
+            .access_shard(session.shard, |cache| cache.apply_revocations(session.id, revocations));
         metrics::counter!("stripefold_client_revoked_leases_total").increment(pending.len() as u64);
         let completions = pending.into_iter().map(|revocation| {
             let metadata = self.clone();
             async move {
                 if let LeaseKey::Exclusive(directory) = revocation.key {
                     // Each failure is that of a request, which is repeated after a delay.
-                    while metadata.drain_inode_log(session.shard, &[directory]).await
+                    while metadata.log.drain_inode_log(session.shard, &[directory]).await
                         == Err(Error::Timeout)
                     {}
                 }
@@ -149,7 +142,7 @@ impl Metadata {
                     && let Some(invalidate_pages) = metadata.page_cache.invalidation.get()
                 {
                     // The kernel can be waiting for a READ or WRITE that the storage nodes delay.
-                    let timeout = metadata.cluster.get_settings().lease_term / 2;
+                    let timeout = metadata.context.cluster.get_settings().lease_term / 2;
                     drop(
                         metadata
                             .get_runtime()
@@ -162,13 +155,13 @@ impl Metadata {
         });
         let mut batches = FuturesUnordered::from_iter(completions).ready_chunks(MAX_BATCH_LENGTH);
         let metadata = self.clone();
-        self.spawn_background(async move {
+        self.context.spawn_background(async move {
             while let Some(revocations) = batches.next().await {
                 let request = AcknowledgeRevocations { session, revocations };
-                let deadline = metadata.create_deadline();
+                let deadline = metadata.context.create_deadline();
                 // The next renewal reports an unacknowledged revocation again.
-                drop(metadata.cluster.call_leader(session.shard, &request, deadline).await);
-                metadata.access_cache(session.shard, |cache| {
+                drop(metadata.context.cluster.call_leader(session.shard, &request, deadline).await);
+                metadata.cache.access_shard(session.shard, |cache| {
                     cache.end_acknowledgement(&request.revocations);
                 });
             }

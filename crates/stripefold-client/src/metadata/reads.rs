@@ -5,116 +5,37 @@ use std::pin::pin;
 use std::sync::Arc;
 
 use futures::future::join_all;
-use stripefold_platform::{Backoff, Instant};
+use stripefold_platform::Instant;
 use stripefold_protocol::image::is_image_id;
 use stripefold_protocol::latency::LatencyClass;
 use stripefold_protocol::metadata::{
     DirectoryPage, DirectoryPosition, ExtentPage, FoundEntry, GetExtents, GetInodes,
     GetInodesAndLease, GetXattrs, LeaseKey, Lookup, LookupAndLease, MAX_PAGE_LENGTH, ReadDirectory,
-    Versioned,
+    Versioned, WaitForRevocations,
 };
 use stripefold_protocol::{
-    Entry, Errno, Error, FileKind, Inode, InodeId, Name, Request, Result, ShardId, get_entry_shard,
+    Entry, Errno, Error, FileKind, Inode, InodeId, Name, Request, Result, ShardId,
 };
 
 use super::Metadata;
-use super::leases::LEASE_WAIT_TIMEOUT;
+use crate::cache::LEASE_WAIT_TIMEOUT;
 use crate::cache::{MAX_LISTING_LENGTH, Partition, ShardCache, Xattrs};
-use crate::pauses::retry_after_pauses;
 
 impl Metadata {
-    pub async fn query_shard<R, T>(
-        self: &Arc<Self>,
-        shard: ShardId,
-        request: &R,
-    ) -> Result<Versioned<T>>
-    where
-        R: Request<Response = Versioned<T>>,
-    {
-        // A fenced client still loads the pages of open files, since a failure would be a `SIGBUS`.
-        let check_fence = || match R::METHOD == GetExtents::METHOD {
-            true => self.check_restartable(),
-            false => self.check_not_fenced(),
-        };
-        check_fence()?;
-        let (mut deadline, seen_index) = (self.create_deadline(), self.get_seen_index(shard));
-        let query = |deadline| self.cluster.call_leader(shard, request, deadline);
-        let result = retry_after_pauses(self.get_runtime(), &mut deadline, query).await;
-        // A refusal has no index that would show a rollback.
-        if let Err(Error::Posix(_)) = &result {
-            self.wait_for_leader(shard, deadline).await?;
-        }
-        if let Err(Error::DirectorySplit { directory, partitions }) = &result {
-            self.record_split(*directory, partitions);
-        }
-        let reply = result?;
-        self.check_no_rollback(shard, seen_index, reply.index)?;
-        check_fence().map(|()| reply)
-    }
-
-    /// Like `query_shard`, for a read that a silent owner can block.
-    pub(super) async fn query_tree<R, T>(
-        self: &Arc<Self>,
-        shard: ShardId,
-        request: &R,
-    ) -> Result<Versioned<T>>
-    where
-        R: Request<Response = Versioned<T>>,
-    {
-        self.wait_for_silent_owner(|| self.query_shard(shard, request)).await
-    }
-
-    pub(super) fn record_split(self: &Arc<Self>, directory: InodeId, partitions: &[ShardId]) {
-        self.access_cache(directory.get_shard(), |cache| {
-            cache.set_partitions(directory, partitions)
-        });
-    }
-
-    /// `None` unless `directory` is known to be split.
-    pub fn get_partitions(self: &Arc<Self>, directory: InodeId) -> Option<Arc<[ShardId]>> {
-        self.access_cache(directory.get_shard(), |cache| cache.get_partitions(directory))
-    }
-
-    /// The partition of `name` in the cached partition list. A request to it corrects a stale list.
-    pub fn locate_name(self: &Arc<Self>, directory: InodeId, name: &Name) -> Partition {
-        let partitions = self.get_partitions(directory);
-        let shard = get_entry_shard(directory, partitions.as_deref().unwrap_or_default(), name);
-        Partition { directory, shard, is_split: partitions.is_some() }
-    }
-
-    /// Repeats `attempt` while it uses an outdated partition list. A rename can meet two splits.
-    pub async fn follow_splits<T, F>(&self, mut attempt: impl FnMut() -> F) -> Result<T>
-    where
-        F: Future<Output = Result<T>>,
-    {
-        let mut retries = None;
-        loop {
-            let result = attempt().await;
-            if !matches!(result, Err(Error::DirectorySplit { .. })) {
-                return result;
-            }
-            match &mut retries {
-                None => retries = Some((self.create_deadline(), Backoff::FOREGROUND)),
-                Some((deadline, _)) if self.get_runtime().now() >= *deadline => return result,
-                Some((_, backoff)) => backoff.wait(self.get_runtime()).await,
-            }
-        }
-    }
-
     pub(super) fn insert_inode(
         &self,
         cache: &mut ShardCache,
         inode: Inode,
         index: u64,
     ) -> Arc<Inode> {
-        self.clock.observe_time(inode.ctime);
+        self.context.clock.observe_time(inode.ctime);
         cache.insert_inode(inode, index)
     }
 
     /// Sends `request`, or `add_lease(request)` if `directory` is too busy for its own lease. Adds the
     /// start of the file leases to the reply.
     async fn query_files<R, L, T>(
-        self: &Arc<Self>,
+        &self,
         shard: ShardId,
         directory: Option<InodeId>,
         request: R,
@@ -126,23 +47,27 @@ impl Metadata {
     {
         let is_busy = |directory| {
             let (key, is_split) =
-                (LeaseKey::Contents(directory), self.get_partitions(directory).is_some());
-            self.access_cache(shard, |cache| {
+                (LeaseKey::Contents(directory), self.cache.get_partitions(directory).is_some());
+            self.cache.access_shard(shard, |cache| {
                 !cache.has_lease(key) && (is_split || cache.is_lease_refused(key))
             })
         };
         if !directory.is_some_and(is_busy) {
-            return Ok(self.query_tree(shard, &request).await?.map_value(|value| (value, None)));
+            return Ok(self
+                .sessions
+                .query_tree(shard, &request)
+                .await?
+                .map_value(|value| (value, None)));
         }
         let request_time = self.get_runtime().now();
-        let start = self.limit_term(request_time, request_time);
-        let reply = self.query_tree(shard, &add_lease(request)).await?;
+        let start = self.cache.limit_term(request_time, request_time);
+        let reply = self.sessions.query_tree(shard, &add_lease(request)).await?;
         Ok(reply.map_value(|(value, is_leased)| (value, is_leased.then_some(start))))
     }
 
     /// Returns the entry, and its inode if the same reply contains it.
     pub async fn fetch_name(
-        self: &Arc<Self>,
+        &self,
         partition: Partition,
         name: &Name,
     ) -> Result<Option<(Entry, Option<Arc<Inode>>)>> {
@@ -152,30 +77,31 @@ impl Metadata {
         {
             return Ok(entry.map(|entry| (entry, None)));
         }
-        self.access_cache(shard, |cache| cache.record_miss(partition));
-        self.drain_log(shard, |cache| {
-            cache.find_end_mark().filter(|_| cache.has_logged_name(directory, name))
-        })
-        .await?;
+        self.cache.access_shard(shard, |cache| cache.record_miss(partition));
+        self.log
+            .drain_log(shard, |cache| {
+                cache.find_end_mark().filter(|_| cache.has_logged_name(directory, name))
+            })
+            .await?;
         // The inode in the reply can lack a logged change.
         let is_inode_current =
-            self.access_cache(shard, |cache| cache.find_ordered_mark().is_none());
+            self.cache.access_shard(shard, |cache| cache.find_ordered_mark().is_none());
         let request = Lookup {
             shard,
             directory,
             name: name.clone(),
-            cache: self.get_cache_id(),
+            cache: self.cache.get_cache_id(),
             is_prefetch: false,
         };
         let query = pin!(self.query_files(shard, Some(directory), request, LookupAndLease));
         let Versioned { index, value: (value, lease_start) } =
-            self.cluster.measure_leader_call(shard, LatencyClass::Query, query).await?;
+            self.context.cluster.measure_leader_call(shard, LatencyClass::Query, query).await?;
         if value.as_ref().is_some_and(|found| found.is_hidden) {
             self.expose_entries(partition, index).await;
         }
         let can_lease_name =
             value.as_ref().is_some_and(|found| found.entry.kind == FileKind::Directory);
-        Ok(self.access_cache(shard, |cache| {
+        Ok(self.cache.access_shard(shard, |cache| {
             if can_lease_name {
                 cache.record_subdirectory_miss(directory, name);
             }
@@ -188,10 +114,6 @@ impl Metadata {
             inode.iter().for_each(|inode| cache.install_file_lease(inode.id, lease_start));
             Some((found.entry, inode.filter(|_| is_inode_current)))
         }))
-    }
-
-    pub fn find_inode(self: &Arc<Self>, inode: InodeId) -> Option<Arc<Inode>> {
-        self.access_cache(inode.get_shard(), |cache| cache.find_inode(inode))
     }
 
     /// The committed state, from the cache under a lease or else from the shard. Fails with `Stale`
@@ -219,13 +141,13 @@ impl Metadata {
         let find_inode = |cache: &mut ShardCache| {
             cache.find_inode(inode).or_else(|| cache.find_leased_file(inode))
         };
-        if let Some(inode) = self.access_cache(shard, find_inode) {
+        if let Some(inode) = self.cache.access_shard(shard, find_inode) {
             return Ok(inode);
         }
         if let Some(inode) = self.read_unchanged_inode(inode).await? {
             return Ok(inode);
         }
-        let stale_inode = self.access_cache(shard, |cache| cache.find_stale_inode(inode));
+        let stale_inode = self.cache.access_shard(shard, |cache| cache.find_stale_inode(inode));
         let stale_file = stale_inode.filter(|inode| inode.kind == FileKind::Regular);
         let fetch =
             self.fetch_and_lease_inode(inode, stale_file.map(|file| file.parent).or(directory));
@@ -233,16 +155,16 @@ impl Metadata {
     }
 
     /// Like `get_inode`, but always asks the shard.
-    pub async fn fetch_inode(self: &Arc<Self>, inode: InodeId) -> Result<Arc<Inode>> {
+    pub async fn fetch_inode(&self, inode: InodeId) -> Result<Arc<Inode>> {
         self.fetch_and_lease_inode(inode, None).await
     }
 
     async fn fetch_and_lease_inode(
-        self: &Arc<Self>,
+        &self,
         inode: InodeId,
         directory: Option<InodeId>,
     ) -> Result<Arc<Inode>> {
-        if let Some(directory) = self.fetch_directory_if_fenced(inode).await? {
+        if let Some(directory) = self.sessions.fetch_directory_if_fenced(inode).await? {
             return Ok(directory);
         }
         let (mut inodes, _) = self.fetch_inodes(inode.get_shard(), vec![inode], directory).await?;
@@ -251,17 +173,17 @@ impl Metadata {
 
     /// Returns those of `inodes` that exist, and the keys of their leases, which it requests.
     async fn fetch_inodes(
-        self: &Arc<Self>,
+        &self,
         shard: ShardId,
         inodes: Vec<InodeId>,
         directory: Option<InodeId>,
     ) -> Result<(Vec<Arc<Inode>>, Vec<LeaseKey>)> {
-        self.drain_inode_log(shard, &inodes).await?;
-        let request = GetInodes { shard, inodes, cache: self.get_cache_id() };
+        self.log.drain_inode_log(shard, &inodes).await?;
+        let request = GetInodes { shard, inodes, cache: self.cache.get_cache_id() };
         let Versioned { index, value: (inodes, lease_start) } =
             self.query_files(shard, directory, request, GetInodesAndLease).await?;
         let mut keys = Vec::new();
-        let inodes = self.access_cache(shard, |cache| {
+        let inodes = self.cache.access_shard(shard, |cache| {
             let inodes = inodes.into_iter().flatten().map(|inode| {
                 keys.extend(cache.request_inode_leases(&inode).into_iter().flatten());
                 let inode = self.insert_inode(cache, inode, index);
@@ -274,9 +196,9 @@ impl Metadata {
     }
 
     /// Fetches and leases those of `inodes` that are not cached, with one request per shard.
-    pub async fn prefetch_inodes(self: &Arc<Self>, inodes: Vec<InodeId>) {
+    pub async fn prefetch_inodes(&self, inodes: Vec<InodeId>) {
         let mut missing_inodes = BTreeMap::<_, Vec<_>>::new();
-        for inode in inodes.into_iter().filter(|inode| self.find_inode(*inode).is_none()) {
+        for inode in inodes.into_iter().filter(|inode| self.cache.find_inode(*inode).is_none()) {
             missing_inodes.entry(inode.get_shard()).or_default().push(inode);
         }
         let mut fetches = Vec::new();
@@ -284,7 +206,7 @@ impl Metadata {
             for batch in inodes.chunks(MAX_PAGE_LENGTH) {
                 fetches.push(async move {
                     if let Ok((_, keys)) = self.fetch_inodes(shard, batch.to_vec(), None).await {
-                        self.wait_for_lease_answers(shard, &keys).await;
+                        self.cache.wait_for_lease_answers(shard, &keys).await;
                     }
                 });
             }
@@ -300,7 +222,7 @@ impl Metadata {
     /// Extents that overlap `start..end`, from the cache under a lease or else from the shard. The
     /// page can hold further extents and can end early. `should_refetch` bypasses the cache.
     pub async fn get_extents(
-        self: &Arc<Self>,
+        &self,
         inode: InodeId,
         start: u64,
         end: u64,
@@ -309,37 +231,38 @@ impl Metadata {
         let shard = inode.get_shard();
         if !should_refetch
             && let Some(page) =
-                self.access_cache(shard, |cache| cache.find_extent_page(inode, start))
+                self.cache.access_shard(shard, |cache| cache.find_extent_page(inode, start))
         {
             return Ok(page);
         }
-        self.drain_inode_log(shard, &[inode]).await?;
-        let reply = self.query_tree(shard, &GetExtents { inode, start, end }).await?;
+        self.log.drain_inode_log(shard, &[inode]).await?;
+        let reply = self.sessions.query_tree(shard, &GetExtents { inode, start, end }).await?;
         let page = Arc::new(reply.value);
-        self.access_cache(shard, |cache| {
+        self.cache.access_shard(shard, |cache| {
             self.insert_inode(cache, page.inode.clone(), reply.index);
             cache.insert_extent_page(start, &page);
         });
         Ok(page)
     }
 
-    pub async fn get_xattrs(self: &Arc<Self>, inode: &Inode) -> Result<Xattrs> {
+    pub async fn get_xattrs(&self, inode: &Inode) -> Result<Xattrs> {
         let (id, shard) = (inode.id, inode.id.get_shard());
         if !inode.has_xattrs {
             return Ok(Xattrs::default());
         }
-        if let Some(xattrs) = self.access_cache(shard, |cache| cache.find_xattrs(inode)) {
+        if let Some(xattrs) = self.cache.access_shard(shard, |cache| cache.find_xattrs(inode)) {
             return Ok(xattrs);
         }
-        let reply = self.query_tree(shard, &GetXattrs { inode: id }).await?;
+        let reply = self.sessions.query_tree(shard, &GetXattrs { inode: id }).await?;
         let xattrs = Xattrs::from(reply.value);
-        self.access_cache(shard, |cache| cache.insert_xattrs(id, xattrs.clone(), reply.index));
+        self.cache
+            .access_shard(shard, |cache| cache.insert_xattrs(id, xattrs.clone(), reply.index));
         Ok(xattrs)
     }
 
     /// Reads one page. If `should_cache` is set, it caches the entries and their inodes.
     async fn fetch_page(
-        self: &Arc<Self>,
+        &self,
         partition: Partition,
         start: DirectoryPosition,
         should_cache: bool,
@@ -351,11 +274,11 @@ impl Metadata {
             is_split,
             start,
             should_include_inodes: should_cache,
-            cache: self.get_cache_id(),
+            cache: self.cache.get_cache_id(),
         };
         let mut lazy_inode_count = u64::MAX;
         let mut reply = loop {
-            match self.query_tree(shard, &request).await {
+            match self.sessions.query_tree(shard, &request).await {
                 Err(error)
                     if error.is_transient()
                         && self
@@ -375,14 +298,14 @@ impl Metadata {
 
     /// Caches `entries`, and moves their inodes to the cache.
     pub(super) fn insert_entries(
-        self: &Arc<Self>,
+        &self,
         partition: Partition,
         entries: &mut [(Name, FoundEntry)],
         index: u64,
     ) {
         // Short batches keep the cache available to other threads.
         for batch in entries.chunks_mut(64) {
-            self.access_cache(partition.shard, |cache| {
+            self.cache.access_shard(partition.shard, |cache| {
                 for (name, found) in batch {
                     cache.insert_name(partition.directory, name, Some(found.entry), index);
                     if let Some(inode) = found.inode.take() {
@@ -395,28 +318,28 @@ impl Metadata {
 
     /// Returns entries of `partition` from `start`.
     pub async fn read_partition(
-        self: &Arc<Self>,
+        &self,
         partition: Partition,
         start: DirectoryPosition,
         is_partition_start: bool,
     ) -> Result<PartitionPage> {
         let (shard, key) = (partition.shard, LeaseKey::Contents(partition.directory));
         if is_image_id(partition.directory)
-            && self.access_cache(shard, |cache| cache.find_listing(partition)).is_none()
+            && self.cache.access_shard(shard, |cache| cache.find_listing(partition)).is_none()
             && let Some(page) =
                 Box::pin(self.read_unchanged_page(partition.directory, &start)).await?
         {
             return Ok(page);
         }
-        let may_be_refused = self.access_cache(shard, |cache| {
+        let may_be_refused = self.cache.access_shard(shard, |cache| {
             cache.request_urgent_lease(key);
             cache.is_backing_off(key)
         });
         // A page is fetched with its inodes only if a lease is likely to cover them.
         if may_be_refused {
-            self.wait_for_lease(shard, key).await;
+            self.cache.wait_for_lease(shard, key).await;
         }
-        let (listing, may_be_leased) = self.access_cache(shard, |cache| {
+        let (listing, may_be_leased) = self.cache.access_shard(shard, |cache| {
             (cache.find_listing(partition), cache.has_lease(key) || cache.is_lease_requested(key))
         });
         if let Some(mut entries) = listing {
@@ -425,13 +348,13 @@ impl Metadata {
             entries.drain(..skipped_count);
             return Ok(PartitionPage { entries, is_last: true, is_leased: true });
         }
-        self.drain_inode_log(shard, &[partition.directory]).await?;
+        self.log.drain_inode_log(shard, &[partition.directory]).await?;
         let Versioned { index, value: page } =
             self.fetch_page(partition, start, may_be_leased).await?;
         let entries: Vec<_> =
             page.entries.into_iter().map(|(name, found)| (name, found.entry)).collect();
         if may_be_leased && is_partition_start {
-            self.access_cache(shard, |cache| match page.is_last {
+            self.cache.access_shard(shard, |cache| match page.is_last {
                 true => cache.insert_listing(partition, &entries, index),
                 false if page.entry_count <= MAX_LISTING_LENGTH => {
                     cache.record_page_miss(partition, page.entry_count)
@@ -439,12 +362,12 @@ impl Metadata {
                 false => {}
             });
         }
-        let is_leased = self.wait_for_lease(shard, key).await;
+        let is_leased = self.cache.wait_for_lease(shard, key).await;
         Ok(PartitionPage { entries, is_last: page.is_last, is_leased })
     }
 
     /// Caches all entries of `partition`, unless there are too many.
-    pub(super) async fn fetch_listing(self: &Arc<Self>, partition: Partition) {
+    pub(super) async fn fetch_listing(&self, partition: Partition) {
         let mut entries: Vec<(Name, Entry)> = Vec::new();
         let (mut first_index, mut entry_count) = (None, None);
         loop {
@@ -455,7 +378,7 @@ impl Metadata {
             entries.extend(page.entries.into_iter().map(|(name, found)| (name, found.entry)));
             entry_count = Some(page.entry_count.max(entries.len() as u64));
             if page.is_last {
-                self.access_cache(partition.shard, |cache| {
+                self.cache.access_shard(partition.shard, |cache| {
                     cache.insert_listing(partition, &entries, index)
                 });
             }
@@ -463,9 +386,26 @@ impl Metadata {
                 break;
             }
         }
-        self.access_cache(partition.shard, |cache| {
+        self.cache.access_shard(partition.shard, |cache| {
             cache.end_listing_fetch(partition.directory, entry_count)
         });
+    }
+
+    /// Returns when no other client denies the hidden entries that were read from `partition` at `index`.
+    async fn expose_entries(&self, partition: Partition, index: u64) {
+        let Partition { directory, shard, .. } = partition;
+        let deadline = self.get_runtime().now() + self.context.cluster.get_longest_lease_term();
+        let request = WaitForRevocations { shard, directory, index };
+        if self.context.cluster.call_leader(shard, &request, deadline).await.is_err() {
+            self.get_runtime().sleep_until(deadline).await;
+        }
+    }
+
+    pub async fn has_silent_owner(&self, directory: InodeId) -> bool {
+        let (shard, cache) = (directory.get_shard(), self.cache.get_cache_id());
+        let name = Name::new(b"any").expect("the name is valid");
+        let request = Lookup { shard, directory, name, cache, is_prefetch: false };
+        matches!(self.sessions.query_shard(shard, &request).await, Err(Error::Posix(Errno::Busy)))
     }
 }
 

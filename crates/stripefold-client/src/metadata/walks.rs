@@ -10,8 +10,8 @@ use stripefold_protocol::{Entry, FileKind, Inode, InodeId, Name};
 use tokio::sync::Notify;
 
 use super::Metadata;
-use super::leases::LEASE_WAIT_TIMEOUT;
 use super::walk_window::{TreeRequest, WalkWindow};
+use crate::cache::LEASE_WAIT_TIMEOUT;
 use crate::cache::Partition;
 
 /// Unvisited directories take at most this fraction of `metadata_cache_size`.
@@ -51,9 +51,10 @@ impl Metadata {
         }
     }
 
-    fn list_cached_subdirectories(self: &Arc<Self>, directory: InodeId) -> Vec<InodeId> {
+    fn list_cached_subdirectories(&self, directory: InodeId) -> Vec<InodeId> {
         let partition = get_home_partition(directory);
-        let listing = self.access_cache(partition.shard, |cache| cache.find_listing(partition));
+        let listing =
+            self.cache.access_shard(partition.shard, |cache| cache.find_listing(partition));
         list_subdirectories(&listing.unwrap_or_default())
     }
 
@@ -83,7 +84,7 @@ impl Metadata {
     }
 
     /// Those in other shards start other trees, such as the clones of other jobs.
-    fn list_local_subdirectories(self: &Arc<Self>, directory: InodeId) -> Vec<InodeId> {
+    fn list_local_subdirectories(&self, directory: InodeId) -> Vec<InodeId> {
         let mut subdirectories = self.list_cached_subdirectories(directory);
         subdirectories.retain(|id| id.get_shard() == directory.get_shard());
         subdirectories
@@ -122,7 +123,7 @@ impl Metadata {
     }
 
     /// Waits briefly for those of `directories` that are read ahead, and for their leases.
-    async fn wait_for_tree_reads(self: &Arc<Self>, directories: &[InodeId]) {
+    async fn wait_for_tree_reads(&self, directories: &[InodeId]) {
         let waiting = async {
             for &id in directories {
                 let is_read_ahead = loop {
@@ -134,7 +135,7 @@ impl Metadata {
                     }
                 };
                 if is_read_ahead {
-                    self.wait_for_lease_answers(id.get_shard(), &list_lease_keys(id)).await;
+                    self.cache.wait_for_lease_answers(id.get_shard(), &list_lease_keys(id)).await;
                 }
             }
         };
@@ -143,19 +144,15 @@ impl Metadata {
 
     fn start_tree_reads(self: &Arc<Self>, window: &mut WalkWindow, urgent_count: usize) {
         for request in self.take_tree_requests(window, urgent_count) {
-            self.spawn_background(self.clone().read_tree(request));
+            self.context.spawn_background(self.clone().read_tree(request));
         }
     }
 
-    fn take_tree_requests(
-        self: &Arc<Self>,
-        window: &mut WalkWindow,
-        urgent_count: usize,
-    ) -> Vec<TreeRequest> {
-        let cache_size = self.cluster.get_settings().metadata_cache_size.as_u64() as usize;
+    fn take_tree_requests(&self, window: &mut WalkWindow, urgent_count: usize) -> Vec<TreeRequest> {
+        let cache_size = self.context.cluster.get_settings().metadata_cache_size.as_u64() as usize;
         let max_window = (cache_size / 1024 / CACHE_SHARE_DIVISOR).min(MAX_WINDOW);
         let is_cached = |id: InodeId| {
-            self.access_cache(id.get_shard(), |cache| !cache.is_worth_reading_ahead(id))
+            self.cache.access_shard(id.get_shard(), |cache| !cache.is_worth_reading_ahead(id))
         };
         window.take_requests(max_window, urgent_count, self.get_runtime().now(), is_cached)
     }
@@ -166,18 +163,18 @@ impl Metadata {
             directories: request.directories.clone(),
             max_weight: request.max_weight,
             should_materialize: !self.can_read_images(),
-            cache: self.get_cache_id(),
+            cache: self.cache.get_cache_id(),
         };
         // A grant takes longer than the read. The shard refuses it where others are making changes.
-        self.access_cache(request.shard, |cache| {
+        self.cache.access_shard(request.shard, |cache| {
             let keys = request.directories.iter().flat_map(|id| list_lease_keys(*id));
             keys.for_each(|key| cache.request_lease(key));
         });
         // After a failure the walk reads these directories itself.
-        let reply = self.query_shard(request.shard, &message).await;
+        let reply = self.sessions.query_shard(request.shard, &message).await;
         let items = reply.map(|reply| reply.value).unwrap_or_default();
         // In one access, so that one log entry grants all leases.
-        self.access_cache(request.shard, |cache| {
+        self.cache.access_shard(request.shard, |cache| {
             let contents = items.iter().filter_map(|item| item.content.as_ref());
             contents.for_each(|content| _ = cache.request_inode_leases(&content.inode));
         });
@@ -192,7 +189,7 @@ impl Metadata {
             self.insert_entries(partition, &mut content.entries, index);
             let entries: Vec<_> =
                 content.entries.into_iter().map(|(name, found)| (name, found.entry)).collect();
-            self.access_cache(request.shard, |cache| {
+            self.cache.access_shard(request.shard, |cache| {
                 self.insert_inode(cache, content.inode, index);
                 cache.insert_listing(partition, &entries, index);
             });

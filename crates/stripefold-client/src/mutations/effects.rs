@@ -1,50 +1,24 @@
 //! Keeps the cache current across own mutations, which do not revoke its leases.
 
-use std::sync::Arc;
-
 use stripefold_protocol::metadata::{Effects, FileChange, LeaseKey, Operation, TemporaryTree};
-use stripefold_protocol::{Errno, Error, FileKind, InodeId, Name, ShardId};
+use stripefold_protocol::{Errno, Error, InodeId, Name, ShardId};
 
-use super::Metadata;
+use super::Mutations;
 
-impl Metadata {
-    pub(super) fn cache_effects(self: &Arc<Self>, effects: &Effects) {
-        for inode in &effects.inodes {
-            self.clock.observe_time(inode.ctime);
-            self.observe_index(inode.id.get_shard(), inode.version);
-            self.access_cache(inode.id.get_shard(), |cache| {
-                cache.apply_inode_change(inode);
-            });
-        }
-        // The changes of one shard become visible together, so that a rename is atomic.
-        for changes in effects.entries.chunk_by(|first, second| first.shard == second.shard) {
-            self.access_cache(changes[0].shard, |cache| {
-                changes.iter().for_each(|change| cache.apply_entry_change(change));
-            });
-        }
-        for change in &effects.entries {
-            self.clock.observe_time(change.time);
-            self.observe_index(change.shard, change.index);
-            if !effects.inodes.iter().any(|inode| inode.id == change.directory) {
-                self.access_cache(change.shard, |cache| {
-                    cache.apply_partition_change(change, has_subdirectory_changes(effects));
-                });
-                let directory = change.directory;
-                self.access_cache(directory.get_shard(), |cache| cache.reset_walk_count(directory));
-            }
-        }
-    }
-
-    pub(super) fn apply_effects(self: &Arc<Self>, operation: &Operation, effects: &Effects) {
-        self.cache_effects(effects);
-        effects.entries.iter().for_each(|change| self.refresh_directory_times(change.directory));
+impl Mutations {
+    pub(super) fn apply_effects(&self, operation: &Operation, effects: &Effects) {
+        self.cache.cache_effects(effects);
+        effects
+            .entries
+            .iter()
+            .for_each(|change| self.cache.refresh_directory_times(change.directory));
         if let Some(change) = effects.entries.first().filter(|_| effects.is_directory_contended) {
             self.contended_directories
-                .record_contention(change.directory, self.get_runtime().now());
+                .record_contention(change.directory, self.context.get_runtime().now());
         }
         // The kernel puts an append at its cached file size, which can be stale.
         if let Operation::Commit { inode, changes, .. } = operation
-            && self.get_kernel_cache().is_some()
+            && self.cache.get_kernel_cache().is_some()
             && !changes.iter().any(|change| matches!(change, FileChange::Append { .. }))
             && let Some(inode) = effects.inodes.iter().rfind(|changed| changed.id == *inode)
         {
@@ -53,23 +27,18 @@ impl Metadata {
     }
 
     /// A refusal does not wait for revocations, so it can prove a leased name to be stale.
-    pub(super) fn apply_refusal(
-        self: &Arc<Self>,
-        shard: ShardId,
-        operation: &Operation,
-        error: &Error,
-    ) {
+    pub(super) fn apply_refusal(&self, shard: ShardId, operation: &Operation, error: &Error) {
         let [source, target] = list_changed_names(shard, operation);
         let (changed_name, is_present) = match error {
             Error::DirectorySplit { directory, partitions } => {
-                return self.record_split(*directory, partitions);
+                return self.cache.record_split(*directory, partitions);
             }
             Error::Posix(Errno::Exists) => (target, true),
             Error::Posix(Errno::NotFound) => (source, false),
             _ => return,
         };
         let Some((shard, directory, name)) = changed_name else { return };
-        self.access_cache(shard, |cache| {
+        self.cache.access_shard(shard, |cache| {
             if cache.get_last_known_entry(directory, name).is_some() != is_present {
                 list_name_keys(directory, name)
                     .into_iter()
@@ -79,8 +48,8 @@ impl Metadata {
     }
 
     /// The kernel does not learn the result of a cancelled call, so it must drop what that changed.
-    pub fn invalidate_unreported_effects(self: &Arc<Self>, effects: &Effects) {
-        if self.get_kernel_cache().is_none() {
+    pub fn invalidate_unreported_effects(&self, effects: &Effects) {
+        if self.cache.get_kernel_cache().is_none() {
             return;
         }
         let inode_leases = (effects.inodes.iter())
@@ -89,7 +58,7 @@ impl Metadata {
             list_name_keys(change.directory, &change.name).map(|key| (change.shard, key))
         });
         for (shard, key) in inode_leases.chain(entry_leases) {
-            self.access_cache(shard, |cache| cache.abandon_lease(key));
+            self.cache.access_shard(shard, |cache| cache.abandon_lease(key));
         }
         effects.inodes.iter().for_each(|inode| self.page_cache.discard_version(inode.id));
     }
@@ -135,12 +104,4 @@ pub(super) fn find_changed_inode(operation: &Operation) -> Option<InodeId> {
         | Operation::SetXattr { inode, .. } => Some(*inode),
         _ => None,
     }
-}
-
-fn has_subdirectory_changes(effects: &Effects) -> bool {
-    let mut entries = effects.entries.iter().filter_map(|change| change.entry);
-    entries.any(|entry| entry.kind == FileKind::Directory)
-        || effects.entries.iter().any(|change| change.was_directory)
-        || (effects.inodes.iter())
-            .any(|inode| inode.kind == FileKind::Directory && inode.link_count == 0)
 }

@@ -1,19 +1,29 @@
 //! Exactly-once mutations (I6).
 
+mod contention;
+mod effects;
+mod exposure;
+mod ownership;
+
 use std::sync::Arc;
-use std::sync::atomic::Ordering;
 
 use futures::FutureExt;
+use parking_lot::Mutex;
 use rustc_hash::FxHashSet;
 use stripefold_platform::{Backoff, Instant};
 use stripefold_protocol::metadata::{Effects, FileChange, Mutate, Operation};
-use stripefold_protocol::{Errno, Error, ExtentData, InodeId, Result, ShardId};
+use stripefold_protocol::{CacheId, Errno, Error, ExtentData, InodeId, Result, ShardId};
 
-use super::effects::{find_changed_inode, list_changed_names};
-use super::{Metadata, Session, StripeReservation};
+use self::contention::ContendedDirectories;
+use self::effects::{find_changed_inode, list_changed_names};
+use crate::cache::MetadataCache;
+use crate::context::ClientContext;
 use crate::continuation::Continuation;
+use crate::operation_log::OperationLog;
+use crate::page_cache::PageCacheVersions;
 use crate::pauses::retry_after_pauses;
-use crate::space::{can_space_return, compute_reclamation_deadline};
+use crate::reclamation::{can_space_return, compute_reclamation_deadline};
+use crate::sessions::{Session, Sessions, StripeReservation};
 
 fn can_erase_data(change: &FileChange) -> bool {
     matches!(change, FileChange::SetSize { .. } | FileChange::PunchHole { .. })
@@ -30,18 +40,49 @@ fn can_take_effect_late(shard: ShardId, operation: &Operation) -> bool {
     }
 }
 
-impl Metadata {
+pub(crate) struct Mutations {
+    context: Arc<ClientContext>,
+    cache: Arc<MetadataCache>,
+    sessions: Arc<Sessions>,
+    log: Arc<OperationLog>,
+    page_cache: Arc<PageCacheVersions>,
+    contended_directories: ContendedDirectories,
+    /// The start times of the running mutations that remove a name, in ascending order.
+    removal_times: Mutex<Vec<Instant>>,
+}
+
+impl Mutations {
+    pub fn new(
+        context: Arc<ClientContext>,
+        cache: Arc<MetadataCache>,
+        sessions: Arc<Sessions>,
+        log: Arc<OperationLog>,
+        page_cache: Arc<PageCacheVersions>,
+    ) -> Arc<Self> {
+        Arc::new(Self {
+            context,
+            cache,
+            sessions,
+            log,
+            page_cache,
+            contended_directories: ContendedDirectories::default(),
+            removal_times: Mutex::default(),
+        })
+    }
+
     /// Runs `operation` exactly once, in a new session if the old one has expired, and updates the
     /// cache. After its first poll it continues even if the future is dropped.
     pub async fn mutate(self: &Arc<Self>, shard: ShardId, operation: Operation) -> Result<Effects> {
-        let (metadata, mut deadline) = (self.clone(), self.create_mutation_deadline());
+        let (mutations, mut deadline) = (self.clone(), self.context.create_mutation_deadline());
         self.run_uninterrupted(async move {
             loop {
-                let get_session = |_| metadata.get_session(shard);
+                let get_session = |_| mutations.sessions.get_session(shard);
                 let session =
-                    retry_after_pauses(metadata.get_runtime(), &mut deadline, get_session).await?;
-                match metadata.run_mutation(&session, &operation, deadline).await {
-                    Err(Error::SessionExpired) if metadata.get_runtime().now() < deadline => {}
+                    retry_after_pauses(mutations.context.get_runtime(), &mut deadline, get_session)
+                        .await?;
+                match mutations.run_mutation(&session, &operation, deadline).await {
+                    Err(Error::SessionExpired)
+                        if mutations.context.get_runtime().now() < deadline => {}
                     result => return result,
                 }
             }
@@ -58,10 +99,10 @@ impl Metadata {
         operation: Operation,
         mut reservations: Vec<StripeReservation>,
     ) -> Result<Effects> {
-        let (metadata, session) = (self.clone(), session.clone());
-        let deadline = self.create_mutation_deadline();
+        let (mutations, session) = (self.clone(), session.clone());
+        let deadline = self.context.create_mutation_deadline();
         self.run_uninterrupted(async move {
-            let effects = metadata.run_mutation(&session, &operation, deadline).await?;
+            let effects = mutations.run_mutation(&session, &operation, deadline).await?;
             mark_committed(&operation, &mut reservations);
             Ok(effects)
         })
@@ -74,29 +115,25 @@ impl Metadata {
         while session.has_unfenced_mutation() {
             self.mutate_in_session(session, Operation::AdvanceWatermarks, Vec::new()).await?;
             // An older mutation that is still pending holds the watermark back.
-            backoff.wait(self.get_runtime()).await;
+            backoff.wait(self.context.get_runtime()).await;
         }
         Ok(())
-    }
-
-    pub fn create_mutation_deadline(&self) -> Instant {
-        self.get_runtime().now() + self.cluster.get_settings().get_mutation_timeout()
     }
 
     fn run_uninterrupted(
         self: &Arc<Self>,
         mutation: impl Future<Output = Result<Effects>> + Send + 'static,
     ) -> Continuation<Result<Effects>> {
-        let metadata = self.clone();
-        Continuation::new(self.get_runtime(), mutation, move |result| {
+        let mutations = self.clone();
+        Continuation::new(self.context.get_runtime(), mutation, move |result| {
             if let Ok(effects) = result {
-                metadata.invalidate_unreported_effects(&effects);
+                mutations.invalidate_unreported_effects(&effects);
             }
         })
     }
 
     async fn run_mutation(
-        self: &Arc<Self>,
+        &self,
         session: &Arc<Session>,
         operation: &Operation,
         mut deadline: Instant,
@@ -107,23 +144,25 @@ impl Metadata {
             let names = names.iter().flatten().map(|&(shard, id, name)| (shard, id, Some(name)));
             let inode = find_changed_inode(operation).map(|id| (id.get_shard(), id, None));
             for (shard, id, name) in names.chain(inode) {
-                self.access_cache(shard, |cache| cache.record_mutation(id, name, is_in_flight));
+                self.cache
+                    .access_shard(shard, |cache| cache.record_mutation(id, name, is_in_flight));
             }
         };
-        let _token = can_take_effect_late(shard, operation)
-            .then(|| self.lock_sessions.transaction_token.clone());
+        let _token =
+            can_take_effect_late(shard, operation).then(|| self.sessions.begin_transaction());
         let _removal = names[0].map(|_| self.begin_removal());
         // No change of these names and inodes is logged from here on.
         record_mutation(true);
         let drain_logs = |_| self.drain_other_logs(shard, operation);
-        let result = retry_after_pauses(self.get_runtime(), &mut deadline, drain_logs).await;
+        let result =
+            retry_after_pauses(self.context.get_runtime(), &mut deadline, drain_logs).await;
         let mut result = result.map(|()| Effects::default());
         if result.is_ok() {
             self.hide_previous_names(shard, operation);
             let mut first_deadline = Some(deadline);
             let mut attempt = || {
                 let deadline = first_deadline.take();
-                let deadline = deadline.unwrap_or_else(|| self.create_mutation_deadline());
+                let deadline = deadline.unwrap_or_else(|| self.context.create_mutation_deadline());
                 self.retry_mutation(session, operation, deadline)
             };
             result = match operation {
@@ -135,7 +174,7 @@ impl Metadata {
                 Operation::Commit { changes, .. } if changes.iter().any(can_erase_data) => {
                     attempt().await
                 }
-                _ => self.wait_for_silent_owner(attempt).await,
+                _ => self.context.wait_for_silent_owner(attempt).await,
             };
         }
         record_mutation(false);
@@ -143,11 +182,7 @@ impl Metadata {
     }
 
     /// Waits for the logged operations in other shards that have to precede `operation`.
-    async fn drain_other_logs(
-        self: &Arc<Self>,
-        shard: ShardId,
-        operation: &Operation,
-    ) -> Result<()> {
+    async fn drain_other_logs(&self, shard: ShardId, operation: &Operation) -> Result<()> {
         let (other_shard, id) = match operation {
             Operation::AdvanceWatermarks
             | Operation::ChangeImage { .. }
@@ -161,23 +196,24 @@ impl Metadata {
             }
             _ => (shard, InodeId::ROOT),
         };
-        let mut marks = self.list_preceding_marks(shard);
+        let mut marks = self.log.list_preceding_marks(shard);
         if other_shard != shard {
-            marks.extend(self.access_cache(other_shard, |cache| cache.find_inode_mark(&[id])));
+            marks
+                .extend(self.cache.access_shard(other_shard, |cache| cache.find_inode_mark(&[id])));
         }
-        self.wait_for_marks(&marks).await
+        self.log.wait_for_marks(&marks).await
     }
 
     async fn retry_mutation(
-        self: &Arc<Self>,
+        &self,
         session: &Arc<Session>,
         operation: &Operation,
         mut deadline: Instant,
     ) -> Result<Effects> {
-        let (runtime, mut backoff) = (self.get_runtime(), Backoff::FOREGROUND);
-        let reclamation_deadline = compute_reclamation_deadline(&self.cluster);
+        let (runtime, mut backoff) = (self.context.get_runtime(), Backoff::FOREGROUND);
+        let reclamation_deadline = compute_reclamation_deadline(&self.context.cluster);
         loop {
-            let verify_liveness = |deadline| self.verify_liveness(session, deadline);
+            let verify_liveness = |deadline| self.sessions.verify_liveness(session, deadline);
             retry_after_pauses(runtime, &mut deadline, verify_liveness).await?;
             let start = runtime.now();
             match self.send_mutation(session, operation, &mut deadline).await {
@@ -185,11 +221,11 @@ impl Metadata {
                     if can_space_return(runtime.now() - start)
                         && runtime.now() < reclamation_deadline =>
                 {
-                    deadline = self.create_mutation_deadline();
+                    deadline = self.context.create_mutation_deadline();
                 }
                 Err(Error::Conflict)
                     if !matches!(operation, Operation::Compact { .. })
-                        && self.get_runtime().now() < deadline =>
+                        && self.context.get_runtime().now() < deadline =>
                 {
                     let retry_time = runtime.now() + backoff.take_delay(runtime);
                     let sleep = |_| runtime.sleep_until(retry_time).map(Ok);
@@ -202,16 +238,16 @@ impl Metadata {
 
     /// Sends `operation` under one sequence number.
     async fn send_mutation(
-        self: &Arc<Self>,
+        &self,
         session: &Arc<Session>,
         operation: &Operation,
         deadline: &mut Instant,
     ) -> Result<Effects> {
-        let (handle, request_time) = (session.get_handle(), self.get_runtime().now());
+        let (handle, request_time) = (session.get_handle(), self.context.get_runtime().now());
         // A full window is retried like a conflict.
         let numbers = session.begin_mutation(request_time).ok_or(Error::Conflict)?;
         // A new cache id is stored before the generation is raised, so it is read afterwards.
-        let generation = self.access_cache(handle.shard, |cache| {
+        let generation = self.cache.access_shard(handle.shard, |cache| {
             // A mkdir returns leases, and renewals notice a silent leader before the next call does.
             if matches!(operation, Operation::MakeDirectory { .. }) || session.is_renewed_eagerly()
             {
@@ -221,23 +257,23 @@ impl Metadata {
         });
         let build_request = |ticket| Mutate {
             session: handle,
-            cache: self.get_cache_id(),
+            cache: self.cache.get_cache_id(),
             sequence: numbers.sequence,
             completed_below: numbers.completed_below,
             stripe_watermark: numbers.stripe_watermark,
-            observed_time: self.clock.get_latest_time(),
+            observed_time: self.context.clock.get_latest_time(),
             operation: operation.clone(),
             ticket,
         };
-        let send = |deadline| self.send_after_log(handle, build_request, deadline);
-        let result = retry_after_pauses(self.get_runtime(), deadline, send).await;
+        let send = |deadline| self.log.send_after_log(handle, build_request, deadline);
+        let result = retry_after_pauses(self.context.get_runtime(), deadline, send).await;
         let is_unknown = |error: &Error| error.is_transient() || *error == Error::SessionExpired;
         session.end_mutation(numbers, !result.as_ref().is_err_and(is_unknown));
         match result {
             Ok(effects) => {
                 self.apply_effects(operation, &effects);
                 if !effects.grants.is_empty() {
-                    self.access_cache(handle.shard, |cache| {
+                    self.cache.access_shard(handle.shard, |cache| {
                         cache.install_directory_grants(&effects.grants, generation);
                     });
                 }
@@ -245,7 +281,7 @@ impl Metadata {
             }
             Err(error) if is_unknown(&error) => {
                 if error == Error::SessionExpired {
-                    self.record_session_expiry(handle);
+                    self.sessions.record_session_expiry(handle);
                 }
                 Err(self.abandon_mutation(handle.shard, operation, &error))
             }
@@ -256,12 +292,7 @@ impl Metadata {
         }
     }
 
-    fn abandon_mutation(
-        self: &Arc<Self>,
-        shard: ShardId,
-        operation: &Operation,
-        error: &Error,
-    ) -> Error {
+    fn abandon_mutation(&self, shard: ShardId, operation: &Operation, error: &Error) -> Error {
         let is_cache_affected = !matches!(
             operation,
             Operation::ChangeOwnership { .. }
@@ -272,16 +303,17 @@ impl Metadata {
         if is_cache_affected {
             tracing::warn!(%shard, %error, "abandoned a mutation whose outcome is unknown");
             // The mutation can still take effect, and would not revoke the leases of this cache id.
-            self.cache_id.store(self.get_runtime().generate_u64(), Ordering::SeqCst);
-            for shard in self.iterate_shards() {
-                self.access_cache(shard.id, |cache| cache.abandon_all_leases());
+            self.cache.set_cache_id(CacheId(self.context.get_runtime().generate_u64()));
+            for shard in self.cache.iterate_shards() {
+                self.cache.access_shard(shard, |cache| cache.abandon_all_leases());
             }
         }
         if can_take_effect_late(shard, operation) {
             // It can wait in its leader, for the other shard, and in that shard's leader.
-            let delay = 3 * self.cluster.get_settings().get_max_mutation_delay();
-            let (change, runtime) = (self.begin_abandoned_change(None), self.get_runtime().clone());
-            self.spawn_background(async move {
+            let delay = 3 * self.context.cluster.get_settings().get_max_mutation_delay();
+            let (change, runtime) =
+                (self.sessions.begin_abandoned_change(None), self.context.get_runtime().clone());
+            self.context.spawn_background(async move {
                 runtime.sleep(delay).await;
                 drop(change);
             });
@@ -289,6 +321,45 @@ impl Metadata {
         Error::Unavailable(format!(
             "the outcome of a mutation in shard {shard} is unknown: {error}"
         ))
+    }
+
+    /// Fences abandoned mutations and stripes in the sessions that are idle since `idle_since`.
+    pub fn advance_watermarks(self: &Arc<Self>, idle_since: Instant) {
+        let sessions = self.sessions.iterate_sessions();
+        for session in sessions.filter(|session| session.should_advance_watermarks(idle_since)) {
+            let mutations = self.clone();
+            self.context.spawn_background(async move {
+                let operation = Operation::AdvanceWatermarks;
+                // A later round repeats it after a failure.
+                drop(mutations.mutate_in_session(&session, operation, Vec::new()).await);
+            });
+        }
+    }
+
+    /// Keep the result until the cache shows the removal of a name. The shard revokes no lease of
+    /// this client for it.
+    fn begin_removal(&self) -> impl Drop {
+        let mut times = self.removal_times.lock();
+        let start_time = self.context.get_runtime().now();
+        times.push(start_time);
+        scopeguard::guard((), move |()| {
+            let mut times = self.removal_times.lock();
+            let index = times.partition_point(|time| *time < start_time);
+            times.remove(index);
+        })
+    }
+
+    /// The `link_time` of an inode that a later read finds linked. See `Pin::verify_open`.
+    pub fn get_link_time(&self) -> Instant {
+        self.removal_times
+            .lock()
+            .first()
+            .copied()
+            .unwrap_or_else(|| self.context.get_runtime().now())
+    }
+
+    pub fn is_directory_contended(&self, directory: InodeId, now: Instant) -> bool {
+        self.contended_directories.is_contended(directory, now)
     }
 }
 

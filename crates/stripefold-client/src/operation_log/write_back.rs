@@ -5,71 +5,75 @@ use std::sync::Arc;
 use stripefold_protocol::metadata::{AttributeChanges, LeaseKey, NewInode, RenameMode};
 use stripefold_protocol::{FileKind, Inode, InodeId, Name, ShardId, Timestamp};
 
-use super::Metadata;
+use super::OperationLog;
 use crate::cache::{Partition, ShardCache};
 
-impl Metadata {
+impl OperationLog {
     /// A change of any ancestor can end a restricted client's access, and recalls no lease below it.
     pub fn is_write_back_enabled(&self) -> bool {
-        self.cluster.get_settings().exclusive_leases
-            && !self.cluster.get_rpc().get_scope().needs_capabilities()
+        self.context.cluster.get_settings().exclusive_leases
+            && !self.context.cluster.get_rpc().get_scope().needs_capabilities()
     }
 
-    pub fn can_use_write_lease(self: &Arc<Self>, directory: InodeId) -> bool {
+    pub fn can_use_write_lease(&self, directory: InodeId) -> bool {
         self.is_write_back_enabled()
             && self
-                .access_cache(directory.get_shard(), |cache| cache.can_use_write_lease(directory))
+                .cache
+                .access_shard(directory.get_shard(), |cache| cache.can_use_write_lease(directory))
     }
 
     /// A new name can announce that the preceding changes are done, so it must not outlive them.
-    fn can_log_new_name(self: &Arc<Self>, partition: Partition, is_excluding: bool) -> bool {
+    fn can_log_new_name(&self, partition: Partition, is_excluding: bool) -> bool {
         let Partition { directory, shard, .. } = partition;
-        let has_lease = self.access_cache(shard, |cache| {
+        let has_lease = self.cache.access_shard(shard, |cache| {
             let has_lease = cache.has_lease(LeaseKey::Exclusive(directory));
             has_lease && (!is_excluding || cache.has_owned_trees())
         });
-        has_lease && self.list_preceding_marks(shard).is_empty() && self.find_fence().is_none()
+        has_lease
+            && self.list_preceding_marks(shard).is_empty()
+            && self.sessions.find_fence().is_none()
     }
 
     /// Creates anything but a directory. `is_excluding` if the caller relies on being the only creator.
     pub fn log_create(
-        self: &Arc<Self>,
+        &self,
         directory: InodeId,
         name: &Name,
         inode: &NewInode,
         is_excluding: bool,
     ) -> Option<Arc<Inode>> {
-        let partition = self.locate_name(directory, name);
+        let partition = self.cache.locate_name(directory, name);
         let claim_guard = is_excluding.then(|| self.claim_lock.lock());
         let can_log = inode.kind != FileKind::Directory
             && inode.validate().is_ok()
             && self.can_log_new_name(partition, is_excluding)
-            && crate::space::try_reserve_create(self, partition.shard);
+            && self.sessions.try_reserve_create(partition.shard);
         let log = |cache: &mut ShardCache| {
-            cache.log_create((partition, name), inode, is_excluding, self.clock.choose_time())
+            cache.log_create(
+                (partition, name),
+                inode,
+                is_excluding,
+                self.context.clock.choose_time(),
+            )
         };
-        let create = can_log.then(|| self.access_cache(partition.shard, log))??;
+        let create = can_log.then(|| self.cache.access_shard(partition.shard, log))??;
         drop(claim_guard);
-        self.refresh_directory_times(directory);
+        self.cache.refresh_directory_times(directory);
         metrics::counter!("stripefold_client_deferred_creates_total").increment(1);
         Some(create)
     }
 
     /// `names` are the source and the target.
-    pub fn log_rename(
-        self: &Arc<Self>,
-        names: [(InodeId, &Name); 2],
-        mode: RenameMode,
-    ) -> Option<()> {
+    pub fn log_rename(&self, names: [(InodeId, &Name); 2], mode: RenameMode) -> Option<()> {
         let [source, target] =
-            names.map(|(directory, name)| (self.locate_name(directory, name), name));
+            names.map(|(directory, name)| (self.cache.locate_name(directory, name), name));
         let shard = source.0.shard;
         let log = |cache: &mut ShardCache| {
-            cache.log_rename([source, target], mode, self.clock.choose_time())
+            cache.log_rename([source, target], mode, self.context.clock.choose_time())
         };
         let claim_guard = self.claim_lock.lock();
         let can_log = target.0.shard == shard && self.can_log_new_name(target.0, true);
-        let is_logged = can_log && self.access_cache(shard, log).is_some();
+        let is_logged = can_log && self.cache.access_shard(shard, log).is_some();
         drop(claim_guard);
         if !is_logged {
             [source, target]
@@ -77,38 +81,38 @@ impl Metadata {
                 .for_each(|(part, _)| self.request_owned_lease(part.shard, part.directory));
             return None;
         }
-        names.iter().for_each(|(directory, _)| self.refresh_directory_times(*directory));
+        names.iter().for_each(|(directory, _)| self.cache.refresh_directory_times(*directory));
         metrics::counter!("stripefold_client_logged_changes_total").increment(1);
         Some(())
     }
 
     pub async fn log_removal(
-        self: &Arc<Self>,
+        &self,
         directory: InodeId,
         name: &Name,
         is_directory: bool,
     ) -> Option<Arc<Inode>> {
-        let partition = self.locate_name(directory, name);
+        let partition = self.cache.locate_name(directory, name);
         let log =
             |cache: &mut ShardCache, time| cache.log_removal(partition, name, is_directory, time);
         let inode = self.log_change(partition.shard, directory, log).await?;
-        self.refresh_directory_times(directory);
+        self.cache.refresh_directory_times(directory);
         Some(inode)
     }
 
     pub async fn log_attributes(
-        self: &Arc<Self>,
+        &self,
         id: InodeId,
         changes: AttributeChanges,
     ) -> Option<Arc<Inode>> {
-        let directory = self.find_inode(id)?.get_lease_key()?.get_directory();
+        let directory = self.cache.find_inode(id)?.get_lease_key()?.get_directory();
         let log = |cache: &mut ShardCache, time| cache.log_attributes(id, changes, time);
         self.log_change(id.get_shard(), directory, log).await
     }
 
     /// Runs `log`, and once more after waiting for room in the log or for the lease of `directory`.
     async fn log_change<T>(
-        self: &Arc<Self>,
+        &self,
         shard: ShardId,
         directory: InodeId,
         log: impl Fn(&mut ShardCache, Timestamp) -> Option<T>,
@@ -118,13 +122,15 @@ impl Metadata {
         }
         let attempt = |cache: &mut ShardCache| {
             cache.record_removal(directory);
-            log(cache, self.clock.choose_time())
+            log(cache, self.context.clock.choose_time())
         };
-        let mut result = self.access_cache(shard, attempt);
+        let mut result = self.cache.access_shard(shard, attempt);
         if result.is_none() {
             self.drain_log(shard, ShardCache::find_room_mark).await.ok()?;
-            self.wait_for_lease(shard, LeaseKey::Exclusive(directory)).await;
-            result = self.access_cache(shard, |cache| log(cache, self.clock.choose_time()));
+            self.cache.wait_for_lease(shard, LeaseKey::Exclusive(directory)).await;
+            result = self
+                .cache
+                .access_shard(shard, |cache| log(cache, self.context.clock.choose_time()));
         }
         match result {
             Some(_) => metrics::counter!("stripefold_client_logged_changes_total").increment(1),
@@ -133,9 +139,15 @@ impl Metadata {
         result
     }
 
-    pub fn record_unlogged_change(self: &Arc<Self>, shard: ShardId, directory: InodeId) {
+    pub fn record_unlogged_change(&self, shard: ShardId, directory: InodeId) {
         if self.is_write_back_enabled() {
-            self.access_cache(shard, |cache| cache.record_unlogged_change(directory));
+            self.cache.access_shard(shard, |cache| cache.record_unlogged_change(directory));
+        }
+    }
+
+    pub fn request_owned_lease(&self, shard: ShardId, directory: InodeId) {
+        if self.is_write_back_enabled() {
+            self.cache.access_shard(shard, |cache| cache.request_owned_lease(directory));
         }
     }
 }

@@ -111,7 +111,7 @@ impl Credit {
             return Ok(Ok(share));
         }
         let lock_renewal = |deadline| self.runtime.run_until(deadline, self.renewal.lock());
-        let _guard = metadata.run_with_deadline(lock_renewal).await?;
+        let _guard = metadata.context.run_with_deadline(lock_renewal).await?;
         if let Some(share) = self.try_take_share(amount, unnamed) {
             return Ok(Ok(share));
         }
@@ -131,7 +131,7 @@ impl Credit {
         mut min_refusal_time: Instant,
         start_commits: &(dyn Fn() + Sync),
     ) -> Result<CreditShare> {
-        let (deadline, mut backoff) = (metadata.create_deadline(), Backoff::FOREGROUND);
+        let (deadline, mut backoff) = (metadata.context.create_deadline(), Backoff::FOREGROUND);
         let mut propagation_time = self.runtime.now() + MAX_USAGE_DELAY;
         if self.get_unnamed_usage(unnamed) != Usage::ZERO {
             // The kernel reports the last `close` of a file after that call has returned.
@@ -155,7 +155,11 @@ impl Credit {
             }
             start_commits();
             if is_exceeded && request_time < propagation_time {
-                match metadata.run_with_deadline(|_| self.check_propagation(metadata)).await? {
+                match metadata
+                    .context
+                    .run_with_deadline(|_| self.check_propagation(metadata))
+                    .await?
+                {
                     Some(true) => {
                         propagation_time = request_time;
                         continue;
@@ -171,7 +175,7 @@ impl Credit {
     /// See [`CheckUsageDelivery`].
     async fn check_propagation(&self, metadata: &Metadata) -> Result<Option<bool>> {
         let (cluster, directory) = (metadata.get_cluster(), self.directory);
-        let (shard, deadline) = (directory.get_shard(), metadata.create_deadline());
+        let (shard, deadline) = (directory.get_shard(), metadata.context.create_deadline());
         cluster.call_leader(shard, &CheckUsageDelivery { directory }, deadline).await
     }
 
@@ -193,7 +197,8 @@ impl Credit {
                 desired: held.combine_fields(MIN_CREDIT, u64::max),
             }
         };
-        let credit = metadata.query_shard(self.directory.get_shard(), &request).await?.value;
+        let credit =
+            metadata.sessions.query_shard(self.directory.get_shard(), &request).await?.value;
         let mut state = self.lock_state();
         state.free = credit.available - request.held;
         state.unspent += credit.granted;

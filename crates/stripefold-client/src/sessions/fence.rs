@@ -7,12 +7,12 @@ use stripefold_protocol::clients::{FenceReason, ReportFence};
 use stripefold_protocol::metadata::GetInodes;
 use stripefold_protocol::{Error, FileKind, Inode, InodeId, Result};
 
-use super::Metadata;
+use super::Sessions;
 use crate::cache::ShardCache;
 
 const REPORTS_PER_TERM: u32 = 4;
 
-impl Metadata {
+impl Sessions {
     pub fn find_fence(&self) -> Option<FenceReason> {
         self.fence.get().copied()
     }
@@ -39,26 +39,31 @@ impl Metadata {
         }
         tracing::error!("the mount is fenced: {reason}");
         self.lock_sessions.changed.notify_waiters();
-        for shard in self.iterate_shards() {
-            self.access_cache(shard.id, ShardCache::discard_log);
+        for shard in self.cache.iterate_shards() {
+            self.cache.access_shard(shard, ShardCache::discard_log);
             // After a rollback, the id can belong to a session of another client.
-            if let Some(session) = self.end_session(shard.id, |_, _| true)
+            if let Some(session) = self.end_session(shard, |_, _| true)
                 && self.check_restartable().is_ok()
             {
                 self.start_closing_session(session);
             }
         }
-        self.spawn_background(self.clone().report_fence(reason));
+        self.context.spawn_background(self.clone().report_fence(reason));
     }
 
     async fn report_fence(self: Arc<Self>, reason: FenceReason) {
         let report = ReportFence { client: self.identity.lock().clone(), reason };
         loop {
             let shard = InodeId::ROOT.get_shard();
-            drop(self.cluster.call_leader(shard, &report, self.create_deadline()).await);
+            drop(
+                self.context
+                    .cluster
+                    .call_leader(shard, &report, self.context.create_deadline())
+                    .await,
+            );
 
-            let term = self.cluster.get_settings().get_effective_lease_term();
-            self.get_runtime().sleep(term / REPORTS_PER_TERM).await;
+            let term = self.context.cluster.get_settings().get_effective_lease_term();
+            self.context.get_runtime().sleep(term / REPORTS_PER_TERM).await;
         }
     }
 
@@ -67,9 +72,10 @@ impl Metadata {
     pub async fn fetch_directory_if_fenced(&self, id: InodeId) -> Result<Option<Arc<Inode>>> {
         let Err(error) = self.check_not_fenced() else { return Ok(None) };
         self.check_restartable()?;
-        let (shard, deadline) = (id.get_shard(), self.create_deadline());
-        let request = GetInodes { shard, inodes: vec![id], cache: self.get_cache_id() };
-        let mut reply = Box::pin(self.cluster.call_leader(shard, &request, deadline)).await?;
+        let (shard, deadline) = (id.get_shard(), self.context.create_deadline());
+        let request = GetInodes { shard, inodes: vec![id], cache: self.cache.get_cache_id() };
+        let mut reply =
+            Box::pin(self.context.cluster.call_leader(shard, &request, deadline)).await?;
         let inode = reply.value.pop().flatten().filter(|inode| inode.kind == FileKind::Directory);
         inode.map(|inode| Some(Arc::new(inode))).ok_or(error)
     }

@@ -17,7 +17,7 @@ use stripefold_protocol::metadata::SessionHandle;
 use stripefold_protocol::{Error, Result};
 use tokio::sync::Notify;
 
-use super::{Metadata, Session};
+use super::{Session, Sessions};
 
 /// A call checks its leader more often than this, unless the process is paused.
 const MAX_POLL_GAP: Duration = Duration::from_secs(1);
@@ -49,13 +49,13 @@ pub struct AbandonedChange {
 
 /// Until this is dropped, changes are sent only during a term of `session`.
 pub(crate) struct LockDependency {
-    metadata: Arc<Metadata>,
+    sessions: Arc<Sessions>,
     pub session: Arc<Session>,
 }
 
 impl Drop for LockDependency {
     fn drop(&mut self) {
-        let LockSessions { sessions, changed, .. } = &self.metadata.lock_sessions;
+        let LockSessions { sessions, changed, .. } = &self.sessions.lock_sessions;
         let (mut sessions, handle) = (sessions.write(), self.session.get_handle());
         let count = &mut sessions.get_mut(&handle).expect("a dependency is counted").1;
         *count -= 1;
@@ -66,14 +66,14 @@ impl Drop for LockDependency {
     }
 }
 
-impl Metadata {
+impl Sessions {
     pub fn add_lock_dependency(self: &Arc<Self>, session: Arc<Session>) -> LockDependency {
         let LockSessions { sessions, changed, .. } = &self.lock_sessions;
         sessions.write().entry(session.get_handle()).or_insert_with(|| (session.clone(), 0)).1 += 1;
         if session.is_expired() {
             changed.notify_waiters();
         }
-        LockDependency { metadata: self.clone(), session }
+        LockDependency { sessions: self.clone(), session }
     }
 
     /// With `lock_time`, the change depends only on the locks that were held at that time.
@@ -110,7 +110,7 @@ impl Metadata {
 
     fn find_unverified_lock_session(&self) -> Option<Arc<Session>> {
         self.find_lock_session(|session| {
-            session.is_expired() || session.get_term_end() <= self.get_runtime().now()
+            session.is_expired() || session.get_term_end() <= self.context.get_runtime().now()
         })
     }
 
@@ -154,19 +154,19 @@ impl Metadata {
             tokio::select! {
                 biased;
                 () = change => {}
-                result = self.get_runtime().run_until(deadline, verification) => result??,
+                result = self.context.get_runtime().run_until(deadline, verification) => result??,
             }
         }
     }
 
     /// Runs `send`, whose request must be idempotent. A call repeats its request until its deadline,
     /// so it is not polled from the end of a term of the locks until their verification.
-    pub(super) async fn send_under_locks<T, F: Future<Output = Result<T>>>(
+    pub async fn send_under_locks<T, F: Future<Output = Result<T>>>(
         self: &Arc<Self>,
         deadline: Instant,
         send: impl Fn() -> F,
     ) -> Result<T> {
-        let runtime = self.get_runtime();
+        let runtime = self.context.get_runtime();
         let (mut call, mut poll_time) = (pin!(send()), runtime.now());
         loop {
             let outcome = std::future::poll_fn(|task| match self.has_verified_locks() {
@@ -189,5 +189,10 @@ impl Metadata {
             // An earlier attempt can have taken effect, and only this error says so.
             Box::pin(self.verify_locks(verification_deadline)).await.map_err(|_| Error::Timeout)?;
         }
+    }
+
+    /// Hold the result while a mutation runs that can wait for another shard.
+    pub fn begin_transaction(&self) -> Arc<()> {
+        self.lock_sessions.transaction_token.clone()
     }
 }

@@ -4,24 +4,17 @@
 //! client makes no further request.
 
 use std::sync::Arc;
-use std::sync::atomic::Ordering;
 
 use stripefold_platform::Instant;
 use stripefold_protocol::clients::FenceReason;
 use stripefold_protocol::history::{FindLeader, get_timeline};
-use stripefold_protocol::{Result, ShardId};
+use stripefold_protocol::metadata::{GetExtents, Versioned};
+use stripefold_protocol::{Error, Request, Result, ShardId};
 
-use super::Metadata;
+use super::Sessions;
+use crate::pauses::retry_after_pauses;
 
-impl Metadata {
-    pub(super) fn get_seen_index(&self, shard: ShardId) -> u64 {
-        self.get_shard(shard).seen_index.load(Ordering::Relaxed)
-    }
-
-    pub(super) fn observe_index(&self, shard: ShardId, index: u64) {
-        self.get_shard(shard).seen_index.fetch_max(index, Ordering::Relaxed);
-    }
-
+impl Sessions {
     /// Checks the `index` of a linearizable reply against the `seen_index` before its request.
     pub(super) fn check_index(
         self: &Arc<Self>,
@@ -45,19 +38,61 @@ impl Metadata {
             self.fence_client(FenceReason::Rollback { shard, seen_index });
         }
         self.check_restartable()?;
-        self.observe_index(shard, index);
+        self.cache.observe_index(shard, index);
         Ok(())
     }
 
     /// Tells each replica that it tries what this client has seen, so that replicas which have lost
     /// it elect no leader.
-    pub(super) async fn wait_for_leader(
+    pub async fn wait_for_leader(
         self: &Arc<Self>,
         shard: ShardId,
         deadline: Instant,
     ) -> Result<()> {
-        let request = FindLeader { shard, seen_index: self.get_seen_index(shard) };
-        let reply = self.cluster.call_leader(shard, &request, deadline).await?;
+        let request = FindLeader { shard, seen_index: self.cache.get_seen_index(shard) };
+        let reply = self.context.cluster.call_leader(shard, &request, deadline).await?;
         self.check_index(shard, request.seen_index, reply.index)
+    }
+
+    pub async fn query_shard<R, T>(
+        self: &Arc<Self>,
+        shard: ShardId,
+        request: &R,
+    ) -> Result<Versioned<T>>
+    where
+        R: Request<Response = Versioned<T>>,
+    {
+        // A fenced client still loads the pages of open files, since a failure would be a `SIGBUS`.
+        let check_fence = || match R::METHOD == GetExtents::METHOD {
+            true => self.check_restartable(),
+            false => self.check_not_fenced(),
+        };
+        check_fence()?;
+        let (mut deadline, seen_index) =
+            (self.context.create_deadline(), self.cache.get_seen_index(shard));
+        let query = |deadline| self.context.cluster.call_leader(shard, request, deadline);
+        let result = retry_after_pauses(self.context.get_runtime(), &mut deadline, query).await;
+        // A refusal has no index that would show a rollback.
+        if let Err(Error::Posix(_)) = &result {
+            self.wait_for_leader(shard, deadline).await?;
+        }
+        if let Err(Error::DirectorySplit { directory, partitions }) = &result {
+            self.cache.record_split(*directory, partitions);
+        }
+        let reply = result?;
+        self.check_no_rollback(shard, seen_index, reply.index)?;
+        check_fence().map(|()| reply)
+    }
+
+    /// Like `query_shard`, for a read that a silent owner can block.
+    pub async fn query_tree<R, T>(
+        self: &Arc<Self>,
+        shard: ShardId,
+        request: &R,
+    ) -> Result<Versioned<T>>
+    where
+        R: Request<Response = Versioned<T>>,
+    {
+        self.context.wait_for_silent_owner(|| self.query_shard(shard, request)).await
     }
 }

@@ -13,14 +13,15 @@ use futures::future::{join_all, join3};
 use parking_lot::Mutex;
 use stripefold_platform::{Backoff, Instant};
 use stripefold_protocol::metadata::{
-    RenewSessions, Renewal, RenewalReply, RenewalRequest, SessionHandle, is_pin_request_urgent,
+    ListAccessTimes, RenewSessions, Renewal, RenewalReply, RenewalRequest, SessionHandle,
+    is_pin_request_urgent,
 };
 use stripefold_protocol::timing::{Tunable, compute_idle_renewal_interval};
 use stripefold_protocol::{Error, NodeId, Result, ShardId};
 use tokio::sync::Notify;
 
-use super::{Metadata, Session};
-use crate::cache::{ShardCache, TermDemand};
+use super::{Session, Sessions};
+use crate::cache::TermDemand;
 
 /// How long an unused term is renewed. Longer than the default term, in which the kernel hides uses.
 const TERM_IDLE_TIMEOUT: Tunable = Tunable::from_secs(6);
@@ -47,9 +48,9 @@ pub(super) struct NodeSessions {
     pub followed_changed: Notify,
 }
 
-impl Metadata {
+impl Sessions {
     pub(super) fn start_renewing(self: &Arc<Self>, session: SessionHandle) {
-        match self.cluster.get_leader_hint(session.shard.into()) {
+        match self.context.cluster.get_leader_hint(session.shard.into()) {
             Some(node) => self.assign_session(node, session),
             None => self.reassign_session(session),
         }
@@ -57,13 +58,13 @@ impl Metadata {
 
     pub(super) fn get_node_sessions(self: &Arc<Self>, node: NodeId) -> Arc<NodeSessions> {
         let start_tasks = || {
-            let (metadata, sessions) = (self.clone(), Arc::<NodeSessions>::default());
+            let (owner, sessions) = (self.clone(), Arc::<NodeSessions>::default());
             let result = sessions.clone();
-            self.spawn_background(async move {
+            self.context.spawn_background(async move {
                 join3(
-                    metadata.renew_sessions(node, &sessions),
-                    metadata.poll_revocations(node, &sessions),
-                    metadata.poll_leaders(node, &sessions),
+                    owner.renew_sessions(node, &sessions),
+                    owner.poll_revocations(node, &sessions),
+                    owner.poll_leaders(node, &sessions),
                 )
                 .await;
             });
@@ -83,7 +84,7 @@ impl Metadata {
             };
         }
         sessions.schedule_changed.notify_one();
-        if self.is_polled(session) {
+        if self.cache.is_polled(session.shard) {
             self.start_polling(session.shard);
         }
     }
@@ -94,16 +95,11 @@ impl Metadata {
         row.map(|(node, _)| *node)
     }
 
-    /// Makes the session of `shard` get a term, and keep it for some seconds.
-    pub fn require_term(self: &Arc<Self>, shard: ShardId) {
-        self.access_cache(shard, ShardCache::require_term);
-    }
-
-    pub(super) fn reschedule_renewal(self: &Arc<Self>, shard: ShardId) {
+    pub fn reschedule_renewal(self: &Arc<Self>, shard: ShardId) {
         let Some(session) = self.find_shard_session(shard) else { return };
         let node = self.find_assigned_node(session.get_handle());
         // Another call can have found a new leader since the last renewal.
-        match (node, self.cluster.get_leader_hint(shard.into())) {
+        match (node, self.context.cluster.get_leader_hint(shard.into())) {
             (_, Some(leader)) if Some(leader) != node => {
                 self.assign_session(leader, session.get_handle())
             }
@@ -114,17 +110,17 @@ impl Metadata {
 
     /// Assigns `session` to the leader of its shard, once there is one.
     fn reassign_session(self: &Arc<Self>, session: SessionHandle) {
-        let metadata = self.clone();
-        self.spawn_background(async move {
-            let runtime = metadata.get_runtime();
+        let sessions = self.clone();
+        self.context.spawn_background(async move {
+            let runtime = sessions.context.get_runtime();
             let get_interval = |session: Arc<Session>| session.get_renewal_interval();
-            while let Some(interval) = metadata.find_session(session).map(get_interval) {
+            while let Some(interval) = sessions.find_session(session).map(get_interval) {
                 runtime.sleep(runtime.add_jitter(interval / REASSIGNMENT_DELAY_DIVISOR)).await;
-                if metadata.find_assigned_node(session).is_some() {
+                if sessions.find_assigned_node(session).is_some() {
                     return;
                 }
-                match metadata.find_leader(session, metadata.create_deadline()).await {
-                    Ok(node) => return metadata.assign_session(node, session),
+                match sessions.find_leader(session, sessions.context.create_deadline()).await {
+                    Ok(node) => return sessions.assign_session(node, session),
                     Err(_) => runtime.sleep(Backoff::FOREGROUND.get_max_delay()).await,
                 }
             }
@@ -138,7 +134,10 @@ impl Metadata {
         deadline: Instant,
     ) -> Result<NodeId> {
         self.wait_for_leader(session.shard, deadline).await?;
-        self.cluster.get_leader_hint(session.shard.into()).ok_or(Error::NotLeader { leader: None })
+        self.context
+            .cluster
+            .get_leader_hint(session.shard.into())
+            .ok_or(Error::NotLeader { leader: None })
     }
 
     /// Notices a silent node early. Its successor's revocations wait until the sessions have moved.
@@ -148,9 +147,9 @@ impl Metadata {
         session: SessionHandle,
     ) -> NodeId {
         loop {
-            self.get_runtime().sleep(SUSPICION_CHECK_INTERVAL.get_value()).await;
-            if self.cluster.is_node_suspected(node)
-                && let Ok(leader) = self.find_leader(session, self.create_deadline()).await
+            self.context.get_runtime().sleep(SUSPICION_CHECK_INTERVAL.get_value()).await;
+            if self.context.cluster.is_node_suspected(node)
+                && let Ok(leader) = self.find_leader(session, self.context.create_deadline()).await
                 && leader != node
             {
                 return leader;
@@ -159,16 +158,16 @@ impl Metadata {
     }
 
     pub(super) fn get_idle_interval(&self, session: &Session) -> Duration {
-        let term = self.cluster.get_settings().get_effective_lease_term();
+        let term = self.context.cluster.get_settings().get_effective_lease_term();
         compute_idle_renewal_interval(
-            &self.cluster.get_map(),
+            &self.context.cluster.get_map(),
             term.min(session.get_terms().lease_term),
         )
     }
 
     /// `SessionExpired` in reply to a mutation leaves the outcome unknown, so a session that may have
     /// expired is tested before it is used.
-    pub(super) async fn verify_liveness(
+    pub async fn verify_liveness(
         self: &Arc<Self>,
         session: &Session,
         deadline: Instant,
@@ -180,7 +179,7 @@ impl Metadata {
     }
 
     fn is_session_live(&self, session: &Session) -> bool {
-        let now = self.get_runtime().now();
+        let now = self.context.get_runtime().now();
         !session.is_expired()
             && (now < session.get_term_end()
                 || now < session.get_liveness_end(self.get_idle_interval(session)))
@@ -192,19 +191,19 @@ impl Metadata {
         session: &Session,
         deadline: Instant,
     ) -> Result<()> {
-        let (runtime, handle) = (self.get_runtime(), session.get_handle());
+        let (runtime, handle) = (self.context.get_runtime(), session.get_handle());
         let (time, mut backoff) = (runtime.now(), Backoff::FOREGROUND);
         let term_extended = session.term_extended.notified();
-        self.require_term(handle.shard);
+        self.cache.require_term(handle.shard);
         if session.get_term_end() <= time && self.is_session_live(session) {
             drop(runtime.run_with_timeout(TERM_WAIT_TIMEOUT.get_value(), term_extended).await);
         }
         while !session.is_expired() && session.get_term_end() <= time {
             self.wait_for_leader(handle.shard, deadline).await?;
             // A concurrent call can clear the leader hint, so all replicas are candidates.
-            let nodes = match self.cluster.get_leader_hint(handle.shard.into()) {
+            let nodes = match self.context.cluster.get_leader_hint(handle.shard.into()) {
                 Some(leader) => vec![leader],
-                None => self.cluster.get_map().get_replicas(handle.shard.into()).to_vec(),
+                None => self.context.cluster.get_map().get_replicas(handle.shard.into()).to_vec(),
             };
             for node in nodes {
                 let requests = vec![session.describe_renewal(true)];
@@ -229,7 +228,7 @@ impl Metadata {
                     sessions.cursors.lock().remove(&handle);
                     continue;
                 };
-                let demand = self.access_cache(handle.shard, |cache| {
+                let demand = self.cache.access_shard(handle.shard, |cache| {
                     cache.update_term_demand(TERM_IDLE_TIMEOUT.get_value())
                 });
                 let due_time =
@@ -241,8 +240,8 @@ impl Metadata {
             let changed = sessions.schedule_changed.notified();
             match schedule {
                 None => changed.await,
-                Some((due_time, _)) if self.get_runtime().now() < due_time => {
-                    drop(self.get_runtime().run_until(due_time, changed).await);
+                Some((due_time, _)) if self.context.get_runtime().now() < due_time => {
+                    drop(self.context.get_runtime().run_until(due_time, changed).await);
                 }
                 Some((_, timeout)) => {
                     for (handle, error) in self.send_renewals(node, requests, timeout).await {
@@ -260,12 +259,12 @@ impl Metadata {
         sessions: Vec<RenewalRequest>,
         timeout: Duration,
     ) -> Vec<(SessionHandle, Error)> {
-        let request_time = self.get_runtime().now();
-        let traffic = self.cluster.get_rpc().get_statistics().measure_traffic(request_time);
+        let request_time = self.context.get_runtime().now();
+        let traffic = self.context.cluster.get_rpc().get_statistics().measure_traffic(request_time);
         let request = RenewSessions { sessions, traffic };
         let result = tokio::select! {
             biased;
-            result = self.cluster.call_node(node, &request, timeout) => result,
+            result = self.context.cluster.call_node(node, &request, timeout) => result,
             leader = self.wait_for_other_leader(node, request.sessions[0].session) => {
                 Err(Error::NotLeader { leader: Some(leader) })
             }
@@ -289,17 +288,17 @@ impl Metadata {
         request_time: Instant,
     ) {
         let Renewal { revocations, pin_request, access_index } = reply.renewal;
-        self.apply_revocations(handle, &revocations).await;
+        self.deliver_revocations(handle, &revocations).await;
         let Some(session) = self.find_session(handle) else { return };
         session.access_index.fetch_max(access_index, Ordering::Relaxed);
         self.record_pin_request(&session, pin_request);
         let is_awaited = pin_request > 0 && is_pin_request_urgent(pin_request);
-        let is_resumed = self.access_cache(handle.shard, |cache| {
+        let is_resumed = self.cache.access_shard(handle.shard, |cache| {
             if reply.has_locks || is_awaited {
                 cache.require_term();
             }
             if reply.is_lapsed && !cache.is_term_required() {
-                self.get_shard(handle.shard).session.is_polled.store(false, Ordering::SeqCst);
+                self.cache.set_polled(handle.shard, false);
             }
             needs_term && !cache.has_term() && cache.has_grants()
         });
@@ -307,13 +306,14 @@ impl Metadata {
         if is_resumed {
             let (timeout, fetch) =
                 (session.get_renewal_interval(), self.fetch_access_times(session.clone()));
-            let result = self.get_runtime().run_with_timeout(timeout, Box::pin(fetch)).await;
+            let result =
+                self.context.get_runtime().run_with_timeout(timeout, Box::pin(fetch)).await;
             index = index.filter(|_| result == Ok(true));
         }
-        self.access_cache(handle.shard, |cache| {
+        self.cache.access_shard(handle.shard, |cache| {
             let term_end = session.record_renewal(request_time, needs_term);
             if needs_term {
-                cache.extend_term(handle.id, self.limit_term(term_end, request_time), index);
+                cache.extend_term(handle.id, self.cache.limit_term(term_end, request_time), index);
             }
         });
         if needs_term {
@@ -333,5 +333,40 @@ impl Metadata {
         if sessions.cursors.lock().remove(&handle).is_some() {
             self.reassign_session(handle);
         }
+    }
+
+    pub fn record_pin_request(&self, session: &Session, request: u64) {
+        if request > session.pin_requests.lock().latest_request {
+            // They can hide an unlink that the request covers.
+            self.cache.access_shard(session.get_handle().shard, |cache| cache.end_file_leases());
+        }
+        let mut requests = session.pin_requests.lock();
+        if request > requests.latest_request {
+            (requests.latest_request, requests.arrival_time) =
+                (request, self.context.get_runtime().now());
+        }
+        if request > requests.fulfilled_request && is_pin_request_urgent(request) {
+            self.pins_outdated.notify_one();
+        }
+    }
+
+    /// Returns false if the cache can still lack an access time.
+    pub async fn fetch_access_times(self: &Arc<Self>, session: Arc<Session>) -> bool {
+        let handle = session.get_handle();
+        // A session's id is the log index at which it was opened.
+        let after_index = session.fetched_access_index.load(Ordering::Relaxed).max(handle.id.0);
+        let request = ListAccessTimes { session: handle, after_index };
+        if session.access_index.load(Ordering::Relaxed) <= after_index {
+            return true;
+        }
+        let Ok(reply) = self.query_shard(handle.shard, &request).await else { return false };
+        // Short batches keep the cache available to other threads.
+        for batch in reply.value.chunks(64) {
+            self.cache.access_shard(handle.shard, |cache| {
+                batch.iter().for_each(|time| cache.apply_access_time(time))
+            });
+        }
+        session.fetched_access_index.fetch_max(reply.index, Ordering::Relaxed);
+        true
     }
 }

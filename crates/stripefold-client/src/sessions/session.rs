@@ -1,66 +1,57 @@
-//! One lazily opened session per shard, with its sequence numbers and stripe ids.
-
-mod handover;
+//! A session in one shard, with its sequence numbers and stripe ids.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::time::Duration;
 
-use futures::FutureExt;
-use futures::future::join_all;
 use parking_lot::Mutex;
-use stripefold_platform::Instant;
-use stripefold_protocol::clients::FenceReason;
+use serde::{Deserialize, Serialize};
+use stripefold_platform::{Instant, Runtime};
 use stripefold_protocol::metadata::{
-    CloseSession, MAX_SEQUENCE_WINDOW, OpenSession, RenewalRequest, SessionHandle, SessionTerms,
+    MAX_SEQUENCE_WINDOW, RenewalRequest, SessionHandle, SessionTerms,
 };
-use stripefold_protocol::timing::{Tunable, compute_usable_term};
-use stripefold_protocol::{Error, InodeId, Result, SessionTimeouts, ShardId, StripeId};
+use stripefold_protocol::timing::compute_usable_term;
+use stripefold_protocol::{InodeId, StripeId};
 use tokio::sync::Notify;
 
-pub(crate) use self::handover::SavedMetadata;
-use super::Metadata;
+use super::space_grant::Grant;
+use super::staging_credit::StagingCredit;
 use crate::cache::TermDemand;
-use crate::space::{Grant, StagingCredit};
 
 /// A term survives a renewal that times out, the search for the new leader and a further renewal.
 const RENEWALS_PER_TERM: u32 = 4;
 /// Later sessions of a shard skip every other renewal of a term that only reads use, and keep no
 /// term for their mutations.
 const MAX_EAGER_RENEWAL_RANK: u64 = 64;
-/// Limits the rate of log entries when a whole farm mounts at once.
-const SESSION_OPENING_INTERVAL: Duration = Duration::from_millis(50);
+
 /// The random bits of a session's first stripe sequence. Each 7 cost a byte per stored stripe id.
 const FIRST_STRIPE_SEQUENCE_BITS: u32 = 55;
 
-#[derive(Default)]
-pub(super) struct SessionSlot {
-    current: Mutex<Option<Arc<Session>>>,
-    opening: tokio::sync::Mutex<()>,
-    /// Set while a change by another client can wait for the session's leases.
-    pub is_polled: AtomicBool,
-}
-
-impl SessionSlot {
-    pub fn get_session(&self) -> Option<Arc<Session>> {
-        self.current.lock().clone()
-    }
-}
-
 pub(crate) struct Session {
     terms: SessionTerms,
-    pub grant: Grant,
-    pub staging_credit: StagingCredit,
+    pub(super) grant: Grant,
+    pub(super) staging_credit: StagingCredit,
     pub pin_requests: Mutex<PinRequests>,
     /// The shard's latest `access_index`, and the index up to which the cache has the access times.
-    pub access_index: AtomicU64,
-    pub fetched_access_index: AtomicU64,
+    pub(super) access_index: AtomicU64,
+    pub(super) fetched_access_index: AtomicU64,
     /// Each inode that is or may be pinned, and whether that is certain.
     pub pinned_inodes: Mutex<BTreeMap<InodeId, bool>>,
     is_expired: AtomicBool,
     pub(super) term_extended: Notify,
     state: Mutex<SessionState>,
+}
+
+/// More mutation numbers and stripe ids than background tasks can take before their process ends (I1).
+const SKIPPED_NUMBER_COUNT: u64 = 1 << 20;
+
+#[derive(Serialize, Deserialize)]
+pub(super) struct SavedSession {
+    terms: SessionTerms,
+    next_mutation: u64,
+    next_stripe: u64,
+    pinned_inodes: Vec<InodeId>,
 }
 
 /// The progress of [`stripefold_protocol::metadata::Renewal::pin_request`].
@@ -129,7 +120,7 @@ impl Sequences {
 
 /// The numbers that one mutation carries.
 #[derive(Clone, Copy)]
-pub(super) struct MutationNumbers {
+pub(crate) struct MutationNumbers {
     pub sequence: u64,
     pub completed_below: u64,
     pub stripe_watermark: u64,
@@ -149,6 +140,73 @@ impl Session {
             term_extended: Notify::new(),
             state: Mutex::new(state),
         })
+    }
+
+    /// A session with the term of its `OpenSession`, which was sent at `request_time`.
+    pub(super) fn open(terms: SessionTerms, request_time: Instant, runtime: &Runtime) -> Arc<Self> {
+        // A shard that was restored from a copy can assign a session id again (I1).
+        let next = runtime.generate_u64() >> (u64::BITS - FIRST_STRIPE_SEQUENCE_BITS);
+        let stripes = Sequences { next, ..Sequences::default() };
+        let state =
+            SessionState { stripes, last_mutation_time: request_time, ..SessionState::default() };
+        let session = Self::new(terms, state);
+        session.record_renewal(request_time, true);
+        session.state.lock().skipped_fraction = runtime.generate_index(512) as f64 / 1024.0;
+        session
+    }
+
+    pub(super) fn create_expired(terms: SessionTerms) -> Arc<Self> {
+        let session = Self::new(terms, SessionState::default());
+        session.set_expired();
+        session
+    }
+
+    pub(super) fn save_state(&self) -> SavedSession {
+        let granted_bytes = self.grant.get_remaining_bytes();
+        let pinned_inodes = self.pinned_inodes.lock().keys().copied().collect();
+        let state = self.state.lock();
+        SavedSession {
+            terms: SessionTerms { granted_bytes, staging_credit_bytes: 0, ..self.terms },
+            next_mutation: state.mutations.next + SKIPPED_NUMBER_COUNT,
+            next_stripe: state.stripes.next + SKIPPED_NUMBER_COUNT,
+            pinned_inodes,
+        }
+    }
+
+    /// All earlier numbers count as abandoned, so the next mutation fences those still in flight.
+    pub(super) fn restore_state(saved: SavedSession, now: Instant) -> Arc<Self> {
+        let [mutations, stripes] = [saved.next_mutation, saved.next_stripe].map(|next| Sequences {
+            next,
+            abandoned_end: next,
+            ..Sequences::default()
+        });
+        let session = Self::new(
+            saved.terms,
+            SessionState { mutations, stripes, last_mutation_time: now, ..Default::default() },
+        );
+        let pins = saved.pinned_inodes.into_iter().map(|inode| (inode, false));
+        *session.pinned_inodes.lock() = BTreeMap::from_iter(pins);
+        session
+    }
+
+    pub(super) fn set_expired(&self) {
+        self.is_expired.store(true, Ordering::Release);
+    }
+
+    pub(super) fn set_paused(&self, is_paused: bool) {
+        self.state.lock().is_paused = is_paused;
+    }
+
+    /// True if the session is paused, and none of its mutations can still take effect.
+    pub(super) fn is_quiescent(&self) -> bool {
+        let SessionState { mutations, is_paused, .. } = &*self.state.lock();
+        *is_paused
+            && mutations.pending.is_empty()
+            && mutations.logged_watermark >= mutations.abandoned_end
+    }
+
+    pub(super) fn get_last_mutation_time(&self) -> Instant {
+        self.state.lock().last_mutation_time
     }
 
     pub fn get_handle(&self) -> SessionHandle {
@@ -193,7 +251,7 @@ impl Session {
         self.terms.lease_term / RENEWALS_PER_TERM
     }
 
-    pub(super) fn is_renewed_eagerly(&self) -> bool {
+    pub fn is_renewed_eagerly(&self) -> bool {
         self.terms.rank <= MAX_EAGER_RENEWAL_RANK
     }
 
@@ -231,7 +289,7 @@ impl Session {
     }
 
     /// Returns `None` while the sequence window is full, or the session is paused.
-    pub(super) fn begin_mutation(&self, now: Instant) -> Option<MutationNumbers> {
+    pub fn begin_mutation(&self, now: Instant) -> Option<MutationNumbers> {
         let mut state = self.state.lock();
         let completed_below = state.mutations.get_watermark();
         state.last_mutation_time = now;
@@ -243,7 +301,7 @@ impl Session {
         })
     }
 
-    pub(super) fn end_mutation(&self, numbers: MutationNumbers, is_answered: bool) {
+    pub fn end_mutation(&self, numbers: MutationNumbers, is_answered: bool) {
         let mut state = self.state.lock();
         state.mutations.release(numbers.sequence, !is_answered);
         if is_answered {
@@ -253,14 +311,14 @@ impl Session {
     }
 
     /// True if the shard can still apply a mutation whose outcome is unknown.
-    pub(super) fn has_unfenced_mutation(&self) -> bool {
+    pub fn has_unfenced_mutation(&self) -> bool {
         let mutations = &self.state.lock().mutations;
         mutations.logged_watermark < mutations.abandoned_end
     }
 
     /// True if a mutation without an effect would let the shard sweep abandoned stripes or refuse a
     /// mutation that was abandoned, and none was sent since `idle_since`.
-    pub(super) fn should_advance_watermarks(&self, idle_since: Instant) -> bool {
+    pub fn should_advance_watermarks(&self, idle_since: Instant) -> bool {
         let state = self.state.lock();
         state.last_mutation_time <= idle_since
             && state.term_end > idle_since
@@ -274,7 +332,7 @@ impl Session {
 pub(crate) struct StripeReservation {
     session: Arc<Session>,
     id: StripeId,
-    pub(super) is_committed: bool,
+    pub is_committed: bool,
 }
 
 impl StripeReservation {
@@ -290,178 +348,5 @@ impl StripeReservation {
 impl Drop for StripeReservation {
     fn drop(&mut self) {
         self.session.state.lock().stripes.release(self.id.sequence, !self.is_committed);
-    }
-}
-
-impl Metadata {
-    /// The live session of `shard`, opened on demand. It is not closed while it is held.
-    pub async fn get_session(self: &Arc<Self>, shard: ShardId) -> Result<Arc<Session>> {
-        match self.get_shard(shard).session.get_session() {
-            Some(session) => Ok(session),
-            None => {
-                Box::pin(self.run_with_deadline(|deadline| self.open_session(shard, deadline)))
-                    .await
-            }
-        }
-    }
-
-    async fn open_session(
-        self: &Arc<Self>,
-        shard: ShardId,
-        deadline: Instant,
-    ) -> Result<Arc<Session>> {
-        let slot = &self.get_shard(shard).session;
-        let _opening = self.get_runtime().run_until(deadline, slot.opening.lock()).await?;
-        if let Some(session) = slot.get_session() {
-            return Ok(session);
-        }
-        if self.is_stopped() {
-            return Err(Error::Unavailable("the client is shut down".into()));
-        }
-        self.check_not_fenced()?;
-        let (request_time, seen_index) = (self.get_runtime().now(), self.get_seen_index(shard));
-        let request = OpenSession { shard, client: self.identity.lock().clone() };
-        let result = self.cluster.call_leader(shard, &request, deadline).await;
-        if let Err(Error::Evicted) = result {
-            self.fence_client(FenceReason::Eviction);
-        }
-        let terms = result?;
-        let _permit = self.session_gate.read().await;
-        self.check_index(shard, seen_index, terms.session.id.0)?;
-        // After a suspend this precedes the next synchronization of the clock.
-        self.clock.observe_time(terms.time);
-        // A shard that was restored from a copy can assign a session id again (I1).
-        let next = self.get_runtime().generate_u64() >> (u64::BITS - FIRST_STRIPE_SEQUENCE_BITS);
-        let stripes = Sequences { next, ..Sequences::default() };
-        let state =
-            SessionState { stripes, last_mutation_time: request_time, ..SessionState::default() };
-        let session = Session::new(terms, state);
-        let term_end = session.record_renewal(request_time, true);
-        session.state.lock().skipped_fraction =
-            self.get_runtime().generate_index(512) as f64 / 1024.0;
-        self.access_cache(shard, |cache| {
-            slot.is_polled.store(false, Ordering::SeqCst);
-            cache.set_session(Some(terms.session.id), self.limit_term(term_end, request_time));
-            *slot.current.lock() = Some(session.clone());
-        });
-        self.start_renewing(terms.session);
-        Ok(session)
-    }
-
-    /// Opens a session in each shard ahead of its use, so that no call waits for that or for a
-    /// handshake. Never returns.
-    pub async fn keep_sessions_open(self: Arc<Self>) {
-        let runtime = self.get_runtime();
-        loop {
-            let map = self.cluster.wait_for_map(|map| map.version != 0).await;
-            for shard in (0..map.count_writable_shards()).map(ShardId) {
-                if self.find_shard_session(shard).is_none() {
-                    runtime.sleep(runtime.add_jitter(SESSION_OPENING_INTERVAL)).await;
-                    // The next round repeats it after a failure.
-                    drop(self.get_session(shard).await);
-                }
-            }
-            // Only the refusal of a new session reveals an eviction.
-            let timeout = self.cluster.get_settings().session_timeout;
-            drop(runtime.run_with_timeout(timeout, self.session_expired.notified()).await);
-        }
-    }
-
-    /// The shards' setting overrides the client's.
-    pub fn get_garbage_retention(&self) -> Duration {
-        let retention =
-            self.iterate_sessions().map(|session| session.terms.garbage_retention).min();
-        retention.unwrap_or(self.cluster.get_settings().garbage_retention)
-    }
-
-    pub fn iterate_sessions(&self) -> impl Iterator<Item = Arc<Session>> {
-        self.iterate_shards().filter_map(|shard| shard.session.get_session())
-    }
-
-    pub fn find_shard_session(&self, shard: ShardId) -> Option<Arc<Session>> {
-        self.get_shard(shard).session.get_session()
-    }
-
-    pub fn find_session(&self, handle: SessionHandle) -> Option<Arc<Session>> {
-        self.find_shard_session(handle.shard).filter(|session| session.get_handle() == handle)
-    }
-
-    /// The number of sessions that the shard had when it opened this one.
-    pub(super) fn get_session_rank(&self, handle: SessionHandle) -> u64 {
-        self.find_session(handle).map_or(0, |session| session.terms.rank)
-    }
-
-    /// Stops using the session of `shard` if `should_end` accepts it.
-    pub(super) fn end_session(
-        self: &Arc<Self>,
-        shard: ShardId,
-        should_end: impl FnOnce(&Arc<Session>, bool) -> bool,
-    ) -> Option<SessionHandle> {
-        self.access_cache(shard, |cache| {
-            let mut current = self.get_shard(shard).session.current.lock();
-            let session = current.take_if(|session| should_end(session, cache.has_leases()))?;
-            session.is_expired.store(true, Ordering::Release);
-            cache.set_session(None, Instant::default());
-            self.lock_sessions.changed.notify_waiters();
-            Some(session.get_handle())
-        })
-    }
-
-    pub fn record_session_expiry(self: &Arc<Self>, handle: SessionHandle) {
-        if self.end_session(handle.shard, |session, _| session.get_handle() == handle).is_some() {
-            tracing::warn!(shard = %handle.shard, session = %handle.id, "session expired");
-            self.end_lock_terms();
-            self.session_expired.notify_one();
-            metrics::counter!("stripefold_client_expired_sessions_total").increment(1);
-        }
-    }
-
-    /// Closes the session of `shard` if nothing holds it, it has been unused for its timeout, and it
-    /// has outdated settings.
-    pub(super) fn close_idle_session(self: &Arc<Self>, shard: ShardId) {
-        let now = self.get_runtime().now();
-        let kept_timeouts = self.cluster.get_settings().get_shared().session;
-        let is_idle = |session: &Arc<Session>, has_leases: bool| {
-            let SessionTerms { lease_term, session_timeout, garbage_retention, .. } = session.terms;
-            kept_timeouts != SessionTimeouts { lease_term, session_timeout, garbage_retention }
-                && !has_leases
-                && Arc::strong_count(session) == 1
-                && now - session.state.lock().last_mutation_time > session_timeout
-        };
-        if let Some(session) = self.end_session(shard, is_idle) {
-            self.start_closing_session(session);
-        }
-    }
-
-    pub(super) fn start_closing_session(self: &Arc<Self>, session: SessionHandle) {
-        let (metadata, deadline) = (self.clone(), self.create_deadline());
-        self.spawn_background(async move { metadata.close_session(session, deadline).await });
-    }
-
-    /// Stops the client and closes its sessions, so that no other client waits for its leases.
-    pub async fn close_sessions(self: &Arc<Self>) {
-        /// A session that cannot be closed in this time is left to expire.
-        const CLOSE_TIMEOUT: Tunable = Tunable::from_secs(3);
-        // A change can continue in its shard, so its locks have to last until their session expires.
-        let has_running_change = self.wait_for_abandoned_changes(..).now_or_never().is_none()
-            || Arc::strong_count(&self.lock_sessions.transaction_token) > 1;
-        self.stop();
-        let closures = self.iterate_shards().map(|shard| async {
-            let has_lock = |session: &Session| session.get_handle().shard == shard.id;
-            if has_running_change && self.find_lock_session(has_lock).is_some() {
-                return None;
-            }
-            let session = self.end_session(shard.id, |_, _| true)?;
-            self.close_session(session, self.get_runtime().now() + CLOSE_TIMEOUT.get_value()).await;
-            Some(())
-        });
-        join_all(closures.collect::<Vec<_>>()).await;
-    }
-
-    async fn close_session(&self, session: SessionHandle, deadline: Instant) {
-        let request = CloseSession { session };
-        if let Err(error) = self.cluster.call_leader(session.shard, &request, deadline).await {
-            tracing::debug!(shard = %session.shard, %error, "cannot close the session");
-        }
     }
 }

@@ -4,34 +4,22 @@
 //! on the metadata nodes. Both are known in advance, so a reservation normally sends no request.
 //! See docs/design/space.md.
 
-mod grant;
-mod staging;
 mod storage;
 mod window;
 
 use std::sync::Arc;
-use std::time::Duration;
 
-use stripefold_protocol::space::MAX_RECLAMATION_WAIT;
 use stripefold_protocol::{Inode, MAX_EMBEDDED_INLINE_BYTES, Result, Settings, ShardId};
 
-pub(crate) use self::grant::Grant;
-use self::grant::GrantShare;
-pub(crate) use self::staging::{ContendedDirectories, StagingCredit};
-pub(crate) use self::storage::{compute_reclamation_deadline, list_sample_nodes, query_nodes};
+pub(crate) use self::storage::{list_sample_nodes, query_nodes};
 use self::window::{Window, WindowShare};
 use crate::metadata::Metadata;
+use crate::sessions::{GrantShare, RECORD_BYTES};
 
-/// Upper estimates of what a shard stores for a commit or a create, and for one extent.
-const RECORD_BYTES: u64 = 1024;
+/// An upper estimate of what a shard stores for one extent.
 const EXTENT_BYTES: u64 = 256;
 /// The header and index entry of a fragment.
 const FRAGMENT_OVERHEAD_BYTES: u64 = 512;
-
-/// `duration` is that of a request that has failed with `NoSpace`. The clocks' rates can differ.
-pub(crate) fn can_space_return(duration: Duration) -> bool {
-    duration >= MAX_RECLAMATION_WAIT.get_value().mul_f64(0.9)
-}
 
 /// The space that a change needs.
 #[derive(Clone, Copy)]
@@ -112,7 +100,8 @@ impl Space {
         needs_window: bool,
         start_commits: impl Fn(),
     ) -> Result<Reservation> {
-        let grant = grant::take_share(&self.metadata, shard, demand.metadata_bytes, start_commits);
+        let grant =
+            self.metadata.sessions.take_grant_share(shard, demand.metadata_bytes, start_commits);
         let grant = Some(grant.await?);
         let window = self.window.take_share(demand.stripe_bytes, needs_window).await;
         Ok(Reservation { window, grant, staged_grant: None })
@@ -138,11 +127,11 @@ impl Space {
         let now = self.metadata.get_runtime().now();
         if length <= settings.inline_limit.as_u64()
             && (inode.size > 0
-                || !self.metadata.contended_directories.is_contended(inode.parent, now))
-            && let Some(session) = self.metadata.find_shard_session(inode.id.get_shard())
-            && staging::try_take_credit(&self.metadata, &session, length)
+                || !self.metadata.mutations.is_directory_contended(inode.parent, now))
+            && let Some(session) = self.metadata.sessions.find_shard_session(inode.id.get_shard())
+            && self.metadata.sessions.try_take_staging_credit(&session, length)
         {
-            reservation.staged_grant = grant::try_take_share(&self.metadata, session, length);
+            reservation.staged_grant = self.metadata.sessions.try_take_grant_share(session, length);
         }
         reservation.staged_grant.is_some()
     }
@@ -159,10 +148,4 @@ impl Space {
             None => storage::check_allocation(self.metadata.get_cluster(), length).await,
         }
     }
-}
-
-/// False if a create in `shard` has to be committed before it is acknowledged.
-pub(crate) fn try_reserve_create(metadata: &Arc<Metadata>, shard: ShardId) -> bool {
-    let session = metadata.find_shard_session(shard);
-    session.and_then(|session| grant::try_take_share(metadata, session, RECORD_BYTES)).is_some()
 }

@@ -5,22 +5,11 @@ use std::sync::Arc;
 
 use futures::stream::FuturesUnordered;
 use futures::{Stream, StreamExt, future};
-use stripefold_platform::Instant;
 use stripefold_protocol::space::{GetStorageSpace, StorageSpace, sum_usable_bytes};
-use stripefold_protocol::timing::compute_idle_renewal_interval;
 use stripefold_protocol::{ClusterMap, Errno, Error, Membership, Node, NodeKind, Result};
 use stripefold_rpc::ClusterClient;
 
-/// How long a call waits for garbage collection. A dead mount delays that until its session expires.
-pub(crate) fn compute_reclamation_deadline(cluster: &ClusterClient) -> Instant {
-    let settings = cluster.get_settings();
-    let idle_interval =
-        compute_idle_renewal_interval(&cluster.get_map(), settings.get_effective_lease_term());
-    cluster.get_runtime().now()
-        + settings.session_timeout
-        + idle_interval
-        + settings.request_timeout
-}
+use crate::reclamation::compute_reclamation_deadline;
 
 pub(super) fn list_storage_nodes(map: &ClusterMap) -> impl Iterator<Item = &Arc<Node>> {
     let nodes = map.nodes.values();

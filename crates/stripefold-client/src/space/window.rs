@@ -16,7 +16,8 @@ use stripefold_protocol::timing::Tunable;
 use stripefold_protocol::{Error, InodeId, Result};
 
 use super::storage::{list_sample_nodes, list_storage_nodes, query_nodes};
-use crate::metadata::{Metadata, Session};
+use crate::metadata::Metadata;
+use crate::sessions::Session;
 
 /// The time between two probes while the window is closed, and while it is open.
 const REOPEN_INTERVAL: Tunable = Tunable::from_millis(250);
@@ -104,7 +105,7 @@ impl Window {
         let mut state = self.state.lock();
         if self.is_probe_due(&state) && self.probe_lock.try_lock().is_ok() {
             let window = self.clone();
-            self.metadata.spawn_background(async move { window.probe_if_due().await });
+            self.metadata.context.spawn_background(async move { window.probe_if_due().await });
         }
         let session = state.find_session()?;
         state.used_bytes = state.used_bytes.checked_add(bytes).filter(|sum| *sum <= state.size)?;
@@ -141,7 +142,7 @@ impl Window {
     }
 
     async fn compute_size(&self) -> Result<(Arc<Session>, u64)> {
-        let session = self.metadata.get_session(InodeId::ROOT.get_shard()).await?;
+        let session = self.metadata.sessions.get_session(InodeId::ROOT.get_shard()).await?;
         let cluster = self.metadata.get_cluster();
         let map = cluster.get_map();
         let (mut nodes, parity_count) = list_sample_nodes(cluster, &map, 1);

@@ -1,30 +1,17 @@
 //! New entries that a cache still denies. A file that is closed below such an entry would be missing
 //! there.
 
-use std::sync::Arc;
-
-use stripefold_protocol::metadata::{Operation, Rename, RenameMode, WaitForRevocations};
+use stripefold_protocol::metadata::{Operation, Rename, RenameMode};
 use stripefold_protocol::{FileKind, InodeId, ShardId};
 
-use super::Metadata;
+use super::Mutations;
 use super::effects::list_changed_names;
-use crate::cache::Partition;
 
-impl Metadata {
-    /// Returns when no other client denies the hidden entries that were read from `partition` at `index`.
-    pub(super) async fn expose_entries(self: &Arc<Self>, partition: Partition, index: u64) {
-        let Partition { directory, shard, .. } = partition;
-        let deadline = self.get_runtime().now() + self.cluster.get_longest_lease_term();
-        let request = WaitForRevocations { shard, directory, index };
-        if self.cluster.call_leader(shard, &request, deadline).await.is_err() {
-            self.get_runtime().sleep_until(deadline).await;
-        }
-    }
-
+impl Mutations {
     /// Another client can use a new name, and close a file below it, before `operation` returns.
     /// Call this once the cache has stopped giving timeouts to the operation's names.
-    pub(super) fn hide_previous_names(self: &Arc<Self>, shard: ShardId, operation: &Operation) {
-        let Some(kernel) = self.get_kernel_cache() else { return };
+    pub(super) fn hide_previous_names(&self, shard: ShardId, operation: &Operation) {
+        let Some(kernel) = self.cache.get_kernel_cache() else { return };
         let names = match (operation, list_changed_names(shard, operation)) {
             // The commit of another client revokes this client's lease on the file's directory.
             (Operation::Create { inode, .. }, _) if inode.kind == FileKind::Regular => return,
@@ -51,26 +38,21 @@ impl Metadata {
     }
 
     /// True if one lease covers both names and the file that `rename` moves.
-    fn is_rename_within_lease(self: &Arc<Self>, shard: ShardId, rename: &Rename) -> bool {
+    fn is_rename_within_lease(&self, shard: ShardId, rename: &Rename) -> bool {
         let directory = rename.source_directory;
         let is_within_partition =
             (shard, directory) == (rename.target_shard, rename.target_directory);
         is_within_partition
             && rename.mode != RenameMode::Exchange
-            && (self.access_cache(shard, |cache| {
+            && (self.cache.access_shard(shard, |cache| {
                 cache.get_last_known_entry(directory, &rename.source_name)
             }))
             .is_some_and(|entry| self.is_file_within_lease(shard, directory, entry.inode))
     }
 
     /// True if `id` is a regular file under the lease of the partition of `directory` in `shard`.
-    fn is_file_within_lease(
-        self: &Arc<Self>,
-        shard: ShardId,
-        directory: InodeId,
-        id: InodeId,
-    ) -> bool {
-        let inode = self.access_cache(shard, |cache| cache.find_inode(id));
+    fn is_file_within_lease(&self, shard: ShardId, directory: InodeId, id: InodeId) -> bool {
+        let inode = self.cache.access_shard(shard, |cache| cache.find_inode(id));
         inode.is_some_and(|inode| inode.kind == FileKind::Regular && inode.parent == directory)
     }
 }

@@ -7,8 +7,6 @@ was saved.
 
 **Partial fix.** As on a local file system, the next `fsync` of the file on that mount fails, and so does `syncfs`.
 
-**What remains.** A program that calls neither gets no error. FUSE sends no request for a store, at which ext4 raises
-`SIGBUS`, and the READ of a page fault does not say whether a store follows.
+**Fix.** An outage now delays such stores, and a quota lets them through: see [the decision](../stores-after-close.md).
 
-**Test.** `loss_after_the_last_close_fails_the_next_fsync_once`, and for what remains
-`known_issue_stores_after_the_last_close_are_saved_or_refused_needs_root`.
+**Test.** `loss_after_the_last_close_fails_the_next_fsync_once`, and those of the decision.

@@ -205,6 +205,7 @@ impl MountArguments {
                 never = restarts => match never {},
                 result = mount.wait_until_unmounted() => result.context("FUSE session failed"),
                 result = serve_until_signal() => {
+                    client.stop_delaying_stores();
                     let write_back = mount.write_back_mappings().await;
                     (result.and_then(|()| mount.unmount().context("cannot unmount")))
                         .and(write_back.context("cannot save the mapped files"))

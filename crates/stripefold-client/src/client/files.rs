@@ -206,6 +206,11 @@ impl Client {
         open.is_some_and(|open| open.writable_handle_count.load(Ordering::SeqCst) > 0)
     }
 
+    /// Call before the last write-back of the mappings. An outage then fails it instead of blocking it.
+    pub fn stop_delaying_stores(&self) {
+        self.0.files.stop_delaying_stores();
+    }
+
     /// Commits all changes so far.
     pub async fn save_all(&self) -> Result<()> {
         self.0.files.flush_all().await.and(self.0.metadata.log.sync_logs().await)
@@ -331,6 +336,9 @@ impl Client {
     pub async fn flush(&self, id: FileHandle, lock_owner: u64) -> Result<()> {
         let handle = self.get_handle(id)?;
         self.flush_locks(handle.inode.id, id, lock_owner);
+        if handle.is_mappable.load(Ordering::SeqCst) {
+            handle.file.record_closed_mapping();
+        }
         match handle.is_writable {
             true => self.save_after_logs(&handle, handle.file.flush()).await,
             false => Ok(()),
@@ -349,14 +357,31 @@ impl Client {
         let client = self.clone();
         let release = async move {
             let result = handle.file.flush().await;
-            // The kernel discards the result.
-            if result.is_err() && !handle.inode.has_reported_failure.load(Ordering::SeqCst) {
-                client.0.metadata.page_cache.replace_unreported_loss(handle.inode.id, true);
+            match handle.file.has_delayed_stores() {
+                // The kernel limits its unanswered requests of this kind.
+                true => client.get_runtime().spawn(client.clone().release_after_outage(handle)),
+                false => client.finish_release(&handle, &result),
             }
-            client.free_handle(&handle);
             result
         };
         Continuation::new(self.get_runtime(), release, drop).await
+    }
+
+    async fn release_after_outage(self, handle: Arc<OpenHandle>) {
+        loop {
+            let result = handle.file.flush().await;
+            if !handle.file.has_delayed_stores() {
+                return self.finish_release(&handle, &result);
+            }
+        }
+    }
+
+    /// The kernel discards the `result` of a release.
+    fn finish_release(&self, handle: &OpenHandle, result: &Result<()>) {
+        if result.is_err() && !handle.inode.has_reported_failure.load(Ordering::SeqCst) {
+            self.0.metadata.page_cache.replace_unreported_loss(handle.inode.id, true);
+        }
+        self.free_handle(handle);
     }
 
     fn free_handle(&self, handle: &OpenHandle) {

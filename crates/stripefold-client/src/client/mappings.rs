@@ -327,6 +327,7 @@ impl Client {
         handle.inode.padding.record_reader();
         self.record_reader_thread(handle.inode.id, thread_id);
         let range = offset..offset.saturating_add(length as u64);
+        handle.file.check_quota_before_stores(range.clone()).await?;
         handle.inode.mappings.begin_load(thread_id, range.clone());
         if handle.inode.mappings.is_mappable() {
             handle.file.record_page_load();

@@ -83,6 +83,10 @@ pub(super) struct Batch {
     pub start_time: Instant,
     /// True if a call has returned success for a change in the batch.
     pub is_acknowledged: bool,
+    /// Set if the batch has only stores to a closed mapping, which are conditional and so repeatable.
+    pub outlasts_outage: bool,
+    /// Set once the batch has outlasted a failed commit.
+    pub is_delayed: bool,
     /// Started when the batch is sealed, unless its bytes are stored inline.
     pub upload: Option<Task<Result<StoredData>>>,
     pub waiters: Vec<oneshot::Sender<Result<()>>>,
@@ -101,6 +105,8 @@ impl Batch {
             append_base_version: None,
             start_time,
             is_acknowledged: false,
+            outlasts_outage: false,
+            is_delayed: false,
             upload: None,
             waiters: Vec::new(),
         }

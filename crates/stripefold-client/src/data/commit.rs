@@ -59,6 +59,7 @@ impl File {
         loop {
             if has_failed {
                 self.context.runtime.sleep(RETRY_DELAY.get_value()).await;
+                self.restart_delayed_uploads();
             }
             while let Some(seal_time) = self.seal_first_batch_if_due() {
                 self.wait_for_ready_batch(seal_time).await;
@@ -68,7 +69,7 @@ impl File {
                 Err(error) => Err(error),
             };
             let mut state = self.state.lock();
-            let (batch_count, result) = match result {
+            let (batches, result) = match result {
                 Ok((commit, effects)) => {
                     if effects.has_space {
                         let batches = state.batches.iter_mut().take(commit.parts.len());
@@ -79,18 +80,17 @@ impl File {
                     if state.inode.size > previous_size {
                         self.prefetch_last_extents(&state);
                     }
-                    (commit.parts.len(), Ok(()))
+                    (Vec::from_iter(state.batches.drain(..commit.parts.len())), Ok(()))
                 }
-                // Later batches are dropped too, because they would leave a gap.
                 Err(error) => {
+                    let batches = self.take_failed_batches(&mut state, &error);
                     // Any other change is reported to the caller that still waits for it.
-                    if state.batches.iter().any(|batch| batch.is_acknowledged) {
+                    if batches.iter().any(|batch| batch.is_acknowledged) {
                         self.record_failure(&mut state, &error);
                     }
-                    (state.batches.len(), Err(error))
+                    (batches, Err(error))
                 }
             };
-            let batches: Vec<_> = state.batches.drain(..batch_count).collect();
             has_failed = result.is_err();
             if let Err(error) = &result {
                 self.requeue_permissions(&mut state, &batches, error);

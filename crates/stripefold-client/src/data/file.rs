@@ -27,6 +27,8 @@ pub(super) struct File {
     pub batch_ready: Notify,
     /// Each running write of an unprivileged process holds a clone.
     pub unprivileged_writes: Arc<()>,
+    /// Each handle that can be mapped writably holds a clone from its first `close` on.
+    pub closed_mappings: Arc<()>,
     pub state: Mutex<FileState>,
     /// The start of each read that waits for the commit of appends, oldest first.
     pub blocked_read_starts: Mutex<Vec<Instant>>,
@@ -58,6 +60,11 @@ pub(super) struct FileState {
 }
 
 impl FileState {
+    pub fn has_open_batch(&self, outlasts_outage: bool) -> bool {
+        let last_batch = self.batches.back();
+        last_batch.is_some_and(|batch| batch.is_open() && batch.outlasts_outage == outlasts_outage)
+    }
+
     pub fn adopt_inode(&mut self, inode: &Arc<Inode>) {
         // A logged change raises only the ctime, and packing only the version.
         if inode.version >= self.inode.version || inode.ctime > self.inode.ctime {
@@ -78,6 +85,7 @@ impl File {
             budget: context.write_budget.create_file_budget(),
             batch_ready: Notify::new(),
             unprivileged_writes: Arc::default(),
+            closed_mappings: Arc::default(),
             blocked_read_starts: Mutex::default(),
             state: Mutex::new(FileState {
                 inode,
@@ -144,27 +152,50 @@ impl File {
         attributes: AttributeChanges,
         has_data_changes: bool,
     ) -> &'a mut Batch {
-        let runtime = &self.context.runtime;
-        if state.batches.is_empty() {
-            self.start_commit_task();
-        }
-        if !state.batches.back().is_some_and(Batch::is_open) {
-            state.batches.push_back(Batch::new(runtime.now()));
-        }
-        let batch = state.batches.back_mut().expect("an open batch exists");
+        let batch = self.open_batch_of_kind(state, false);
         let attributes =
             self.context.metadata.context.clock.date_changes(attributes, has_data_changes);
         batch.attributes.merge_later(attributes);
         batch
     }
 
+    /// Like [`Self::open_batch`], for a change with [`Batch::outlasts_outage`].
+    pub fn open_store_batch<'a>(self: &Arc<Self>, state: &'a mut FileState) -> &'a mut Batch {
+        let batch = self.open_batch_of_kind(state, true);
+        let attributes =
+            self.context.metadata.context.clock.date_changes(self.get_write_attributes(), true);
+        batch.attributes.merge_later(attributes);
+        batch
+    }
+
+    fn open_batch_of_kind<'a>(
+        self: &Arc<Self>,
+        state: &'a mut FileState,
+        outlasts_outage: bool,
+    ) -> &'a mut Batch {
+        if state.batches.is_empty() {
+            self.start_commit_task();
+        }
+        if !state.has_open_batch(outlasts_outage) {
+            self.seal_batch(state);
+            let batch = Batch::new(self.context.runtime.now());
+            state.batches.push_back(Batch { outlasts_outage, ..batch });
+        }
+        state.batches.back_mut().expect("an open batch exists")
+    }
+
     /// Closes the open batch, if there is one, and starts its upload.
     pub fn seal_batch(self: &Arc<Self>, state: &mut FileState) {
         let Some(batch) = state.batches.back_mut().filter(|batch| batch.is_open()) else { return };
-        let data = batch.seal();
-        if self.context.space.try_reserve_inline(&state.inode, data.len(), &mut batch.reservation) {
+        let length = batch.seal().len();
+        if self.context.space.try_reserve_inline(&state.inode, length, &mut batch.reservation) {
             return self.batch_ready.notify_one();
         }
+        self.start_upload(batch);
+    }
+
+    pub fn start_upload(self: &Arc<Self>, batch: &mut Batch) {
+        let data = batch.seal();
         let (file, length) = (self.clone(), data.len());
         let upload = async move {
             let result = file.upload(data).await;

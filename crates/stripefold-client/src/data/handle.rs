@@ -1,14 +1,15 @@
 //! The operations on an open file.
 
-use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::{Arc, OnceLock};
 
 use bytes::Bytes;
 use stripefold_protocol::metadata::AttributeChanges;
-use stripefold_protocol::{Errno, Inode, MAX_FILE_SIZE, Result, SecurityXattr};
+use stripefold_protocol::{Errno, Error, Inode, MAX_FILE_SIZE, Result, SecurityXattr};
 
 use super::WriteBase;
-use super::batch::{Batch, Change};
+use super::batch::Change;
+use super::delayed_stores::is_outage;
 use super::file::{File, FileState};
 use crate::space::Demand;
 use crate::{AllocateMode, Permissions, SeekTarget, get_permissions};
@@ -21,12 +22,14 @@ pub(crate) struct OpenFile {
     pub(super) file: Arc<File>,
     /// The file's `failure_count` at the open or the last `fsync`.
     pub(super) seen_failure_count: AtomicU64,
+    /// See [`File::closed_mappings`].
+    pub(super) closed_mapping: OnceLock<Arc<()>>,
 }
 
 impl OpenFile {
     pub(super) fn new(file: Arc<File>) -> Self {
         let seen_failure_count = AtomicU64::new(file.state.lock().failure_count);
-        Self { file, seen_failure_count }
+        Self { file, seen_failure_count, closed_mapping: OnceLock::new() }
     }
 
     pub fn begin_unprivileged_write(&self) -> Arc<()> {
@@ -109,7 +112,7 @@ impl OpenFile {
         let size = size.map(|size| compute_end(0, size)).transpose()?;
         let commit = {
             let mut state = self.file.state.lock();
-            let is_deferred = size.is_none() && state.batches.back().is_some_and(Batch::is_open);
+            let is_deferred = size.is_none() && state.has_open_batch(false);
             if size.is_some_and(|size| size < state.inode.size) {
                 self.file.context.quotas.record_usage_release();
             }
@@ -200,20 +203,36 @@ impl OpenFile {
         base: Option<WriteBase>,
     ) -> Result<()> {
         let file = &self.file;
-        let quota_charge = file.charge_quotas(offset, data.len() as u64).await?;
+        let outlasts_outage = base.is_some() && file.has_closed_mapping();
+        let can_ignore = |error: &Error| outlasts_outage && is_outage(error);
+        let quota_charge = match file.charge_quotas(offset, data.len() as u64).await {
+            Err(Error::Posix(Errno::QuotaExceeded)) if outlasts_outage => Default::default(),
+            Err(error) if can_ignore(&error) => Default::default(),
+            result => result?,
+        };
         let budget = &file.context.write_budget;
         let seal_batches = || file.context.seal_batches_if_over_budget();
-        let charge = budget.charge(&file.budget, data.len(), seal_batches).await;
+        let charge = budget.charge(&file.budget, data.len(), seal_batches);
+        let charge = match outlasts_outage {
+            true => charge.await,
+            false => file.context.wait_unless_delayed(charge).await?,
+        };
         let (space, settings) = (&file.context.space, file.context.get_settings());
         let demand = Demand::for_data(data.len(), 1, settings);
         let needs_window =
             !space.can_skip_window(data.len()) || !file.state.lock().batches.is_empty();
         let start_commits = || file.context.seal_open_batches();
         let reservation =
-            space.reserve(file.id.get_shard(), demand, needs_window, start_commits).await?;
+            match space.reserve(file.id.get_shard(), demand, needs_window, start_commits).await {
+                Err(error) if can_ignore(&error) => Default::default(),
+                result => result?,
+            };
         let stored = match reservation.covers_stripes() || !needs_window {
             true => None,
-            false => Some(Box::pin(file.store_before_acknowledging(data)).await?),
+            false => match Box::pin(file.store_before_acknowledging(data)).await {
+                Err(error) if can_ignore(&error) => None,
+                result => Some(result?),
+            },
         };
         let mut state = file.state.lock();
         self.check_failure(&state)?;
@@ -225,7 +244,10 @@ impl OpenFile {
         }) {
             file.seal_batch(&mut state);
         }
-        let batch = file.open_batch(&mut state);
+        let batch = match outlasts_outage {
+            true => file.open_store_batch(&mut state),
+            false => file.open_batch(&mut state),
+        };
         batch.is_acknowledged = true;
         batch.charge.merge(charge);
         batch.quota_charge.merge_charge(quota_charge);

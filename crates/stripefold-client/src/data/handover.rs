@@ -17,6 +17,8 @@ pub(crate) struct SavedFile {
     verified_version: u64,
     failure_count: u64,
     seen_failure_count: u64,
+    #[serde(default)]
+    is_closed_mapping: bool,
     last_failure: Option<Error>,
 }
 
@@ -31,6 +33,7 @@ impl OpenFile {
             verified_version: state.verified_version,
             failure_count: state.failure_count + u64::from(fence_error.is_some()),
             seen_failure_count: self.seen_failure_count.load(Ordering::Relaxed),
+            is_closed_mapping: self.closed_mapping.get().is_some(),
             last_failure: fence_error.or_else(|| state.last_failure.clone()),
         }
     }
@@ -40,6 +43,9 @@ impl Files {
     pub fn restore_file(&self, saved: SavedFile) -> OpenFile {
         let handle = self.open(saved.inode);
         handle.seen_failure_count.store(saved.seen_failure_count, Ordering::Relaxed);
+        if saved.is_closed_mapping {
+            handle.record_closed_mapping();
+        }
         let mut state = handle.file.state.lock();
         state.validation_time = saved.validation_time;
         state.verified_version = saved.verified_version;

@@ -6,6 +6,7 @@ mod commit;
 mod compaction;
 mod content_cache;
 mod copy;
+mod delayed_stores;
 mod disk_cache;
 mod extents;
 mod file;
@@ -26,6 +27,7 @@ mod staged_files;
 mod stored_data;
 mod write_watches;
 
+use std::sync::atomic::AtomicBool;
 use std::sync::{Arc, OnceLock, Weak};
 
 use futures::future::join_all;
@@ -82,6 +84,8 @@ struct Context {
     /// Why acknowledged changes of any file were last lost.
     last_failure: Mutex<Option<Error>>,
     write_watches: WriteWatches,
+    /// See [`Files::stop_delaying_stores`].
+    is_shutting_down: AtomicBool,
     unnamed_files: quota::UnnamedFiles,
 }
 
@@ -118,6 +122,7 @@ impl Files {
             image_memory: ImageMemory::default(),
             last_failure: Mutex::default(),
             write_watches: WriteWatches::default(),
+            is_shutting_down: false.into(),
             unnamed_files: Default::default(),
         }))
     }

@@ -144,12 +144,27 @@ impl File {
             .await
     }
 
-    async fn count_hole_bytes(self: &Arc<Self>, range: Range<u64>) -> Result<u64> {
+    /// False also if an uncommitted change overlaps `range`, so that a page load waits for no commit.
+    pub(super) async fn has_holes_below_quota(self: &Arc<Self>, range: Range<u64>) -> Result<bool> {
+        let inode = self.state.lock().inode.clone();
+        let range = range.start..range.end.min(inode.size);
+        Ok(inode.allocated_bytes < inode.size
+            && !range.is_empty()
+            && !self.list_quotas().await?.is_empty()
+            && !self.has_changes_in(&range)
+            && self.count_hole_bytes(range).await? > 0)
+    }
+
+    fn has_changes_in(&self, range: &Range<u64>) -> bool {
         let has_overlap = |change: &Change| {
             let changed = change.get_range();
             changed.start < range.end && range.start < changed.end
         };
-        if self.state.lock().iterate_changes().any(has_overlap) {
+        self.state.lock().iterate_changes().any(has_overlap)
+    }
+
+    async fn count_hole_bytes(self: &Arc<Self>, range: Range<u64>) -> Result<u64> {
+        if self.has_changes_in(&range) {
             self.commit().await?;
         }
         let (mut position, mut hole_bytes) = (range.start, range.end - range.start);

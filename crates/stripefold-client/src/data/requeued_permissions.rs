@@ -1,6 +1,8 @@
 //! A `chmod` or `chown` that has returned outlasts the failure of the data that it had joined.
 //! Otherwise later data would be saved with the previous permissions.
 
+use std::sync::Arc;
+
 use stripefold_protocol::metadata::{AttributeChanges, Operation};
 use stripefold_protocol::{Errno, Error, Result, SETGID_BIT, SETUID_BIT, Timestamp};
 
@@ -9,7 +11,7 @@ use super::file::{File, FileState};
 
 impl File {
     pub(super) fn requeue_permissions(
-        &self,
+        self: &Arc<Self>,
         state: &mut FileState,
         failed_batches: &[Batch],
         error: &Error,
@@ -33,6 +35,7 @@ impl File {
             batch.attributes = AttributeChanges { should_clear_setid: true, ..attributes };
             batch.is_acknowledged = true;
             batch.seal();
+            self.seal_batch(state);
             state.batches.push_back(batch);
         }
     }

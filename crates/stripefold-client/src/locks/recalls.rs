@@ -64,6 +64,9 @@ impl Locks {
         // The handles of a file report its failure.
         drop(self.files.flush_all().await);
         self.metadata.log.sync_logs().await?;
+        if self.files.has_delayed_stores() {
+            return Err(Error::Busy);
+        }
         for session in Vec::from_iter(self.metadata.sessions.iterate_sessions()) {
             self.metadata
                 .mutations

@@ -1,5 +1,6 @@
 //! The client's data path against production nodes, in simulated time.
 
+mod delayed_stores;
 mod disk_cache;
 mod failures;
 mod file_size;

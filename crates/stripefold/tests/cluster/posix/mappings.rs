@@ -363,8 +363,7 @@ pub fn check_store_after_remote_write(mapping: &SharedMapping, remote_path: &Pat
 }
 
 #[test]
-#[should_panic(expected = "no call has reported the loss")]
-fn known_issue_stores_after_the_last_close_are_saved_or_refused_needs_root() {
+fn stores_after_the_last_close_are_saved_or_refused_needs_root() {
     require_root();
     let cluster = TestCluster::start();
     let [a, b] = cluster.get_mounts();
@@ -386,12 +385,18 @@ try:
 except OSError as error:
     if error.errno != errno.EDQUOT: raise
     exit(errno.EDQUOT)";
-    let status = Command::new("python3").args(["-c", program]).current_dir(a).status().unwrap();
+    let status = Command::new("python3").args(["-c", program]).current_dir(&a).status().unwrap();
     let is_refused = status.code() == Some(libc::EDQUOT) || status.signal() == Some(libc::SIGBUS);
     assert!(status.success() || is_refused, "the script has failed with {status}");
-    std::thread::sleep(std::time::Duration::from_secs(3));
-    let content = fs::read(b.join("limited/file")).unwrap();
-    assert!(is_refused || content == vec![1; 4 << 20], "no call has reported the loss");
+    wait_until("the stores are saved or refused", || {
+        is_refused || fs::read(b.join("limited/file")).unwrap() == vec![1; 4 << 20]
+    });
+    wait_until("the exceeded quota refuses the stores to a further file", || {
+        let program = program
+            .replace("limited/file", &format!("limited/{}", list_names(a.join("limited")).len()));
+        let status = Command::new("python3").args(["-c", &program]).current_dir(&a).status();
+        status.unwrap().signal() == Some(libc::SIGBUS)
+    });
 }
 
 #[test]

@@ -4,6 +4,7 @@ use std::fs::{self, Permissions};
 use std::os::unix::fs::{FileExt, PermissionsExt};
 use std::time::{Duration, Instant};
 
+use super::shared_mapping::SharedMapping;
 use super::support::*;
 use crate::harness::{TestCluster, wait_until};
 
@@ -68,4 +69,28 @@ fn chmod_of_unsaved_data_fences_no_mount_in_a_storage_outage() {
         save_file(a.join("new"), generate_content(2, 200_000)).is_ok()
     });
     assert_eq!(fs::read(a.join("file")).unwrap(), b"old\n");
+}
+
+#[test]
+fn stores_after_the_last_close_outlast_an_outage() {
+    const LENGTH: usize = 1 << 20;
+    let cluster = start_small_cluster();
+    let [a, b] = cluster.get_mounts();
+    for (index, nodes) in [LOST_STORAGE_NODES, ["metadata-0", "metadata-1"]].iter().enumerate() {
+        let (name, content) = (index.to_string(), generate_content(index, LENGTH));
+        let file = open_read_write(a.join(&name));
+        file.set_len(LENGTH as u64).unwrap();
+        let mapping = SharedMapping::new(&file, LENGTH, true).unwrap();
+        close_file(file).unwrap();
+        mapping.store_bytes(0, &content);
+        let count_failures = || cluster.read_log("mount-0").matches("delaying stores").count();
+        let previous_count = count_failures();
+        nodes.iter().for_each(|name| cluster.kill_process(name));
+        drop(mapping);
+        wait_until("the commit has failed", || count_failures() > previous_count);
+        cluster.start_stopped_processes();
+        wait_until("the stores are saved", || {
+            fs::read(b.join(&name)).is_ok_and(|saved| saved == content)
+        });
+    }
 }

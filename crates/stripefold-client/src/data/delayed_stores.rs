@@ -1,0 +1,130 @@
+//! Stores to a mapping whose descriptor is closed. No call has to follow them that could report a loss,
+//! so they outlast an outage and can exceed a quota. See journal/stores-after-close.md.
+
+use std::ops::Range;
+use std::sync::Arc;
+use std::sync::atomic::Ordering;
+
+use stripefold_protocol::{Errno, Error, Result};
+
+use super::batch::{Batch, Change};
+use super::file::{File, FileState};
+use super::{Context, Files, OpenFile, PAGE_LENGTH};
+
+/// True if the same request can succeed once nodes have returned.
+pub(super) fn is_outage(error: &Error) -> bool {
+    error.is_transient()
+        || matches!(error, Error::Unavailable(_) | Error::SessionExpired | Error::Conflict)
+}
+
+impl Batch {
+    /// A claim keeps its first result.
+    fn has_failed_claim(&self) -> bool {
+        let mut claims = self.changes.iter().filter_map(Change::find_claim);
+        claims.any(|claim| claim.peek().is_some_and(Result::is_err))
+    }
+}
+
+impl File {
+    pub(super) fn has_closed_mapping(&self) -> bool {
+        Arc::strong_count(&self.closed_mappings) > 1
+    }
+
+    fn has_delayed_stores(&self) -> bool {
+        self.state.lock().batches.front().is_some_and(|batch| batch.is_delayed)
+    }
+
+    /// Removes and returns the batches that `error` fails. Fails the waiters of the others too.
+    pub(super) fn take_failed_batches(&self, state: &mut FileState, error: &Error) -> Vec<Batch> {
+        let metadata = &self.context.metadata;
+        let mut can_delay = is_outage(error)
+            && !self.context.is_shutting_down.load(Ordering::Relaxed)
+            && !metadata.context.is_stopped()
+            && metadata.sessions.find_fence().is_none();
+        let mut failed_batches = Vec::new();
+        for mut batch in std::mem::take(&mut state.batches) {
+            if !(can_delay && batch.outlasts_outage && !batch.has_failed_claim()) {
+                // Later batches would leave a gap.
+                can_delay &= !batch.is_acknowledged;
+                failed_batches.push(batch);
+                continue;
+            }
+            if !std::mem::replace(&mut batch.is_delayed, true) {
+                tracing::warn!(inode = %self.id, %error, "delaying stores until the cluster answers");
+            }
+            // Other calls would take an exhausted grant for a full disk.
+            batch.reservation.return_grant();
+            batch.waiters.drain(..).for_each(|waiter| drop(waiter.send(Err(error.clone()))));
+            state.batches.push_back(batch);
+        }
+        failed_batches
+    }
+
+    /// The failed commit has consumed their uploads.
+    pub(super) fn restart_delayed_uploads(self: &Arc<Self>) {
+        for batch in &mut self.state.lock().batches {
+            if batch.is_delayed && batch.upload.is_some() {
+                self.start_upload(batch);
+            }
+        }
+    }
+}
+
+impl OpenFile {
+    /// Call at each `close` of a handle that allows a writable mapping. Any can be the last.
+    pub fn record_closed_mapping(&self) {
+        self.closed_mapping.get_or_init(|| self.file.closed_mappings.clone());
+    }
+
+    pub fn has_delayed_stores(&self) -> bool {
+        self.file.has_delayed_stores()
+    }
+
+    /// Call before the kernel loads the pages in `range`. That is the last request before a store, and so
+    /// the only one through which an exhausted quota can refuse it.
+    pub async fn check_quota_before_stores(&self, range: Range<u64>) -> Result<()> {
+        if self.closed_mapping.get().is_none() {
+            return Ok(());
+        }
+        let check = async {
+            if self.file.has_holes_below_quota(range).await? {
+                self.file.charge_quotas(None, PAGE_LENGTH as u64).await?.cancel_charge();
+            }
+            Ok(())
+        };
+        match Box::pin(check).await {
+            refusal @ Err(Error::Posix(Errno::QuotaExceeded)) => refusal,
+            // The read reports an outage that concerns it.
+            _ => Ok(()),
+        }
+    }
+}
+
+impl Files {
+    /// Lets the next failed commit drop them, so that an outage cannot block a shutdown.
+    pub fn stop_delaying_stores(&self) {
+        self.0.is_shutting_down.store(true, Ordering::Relaxed);
+    }
+
+    pub fn has_delayed_stores(&self) -> bool {
+        self.0.has_delayed_stores()
+    }
+}
+
+impl Context {
+    fn has_delayed_stores(&self) -> bool {
+        self.list_files().iter().any(|file| file.has_delayed_stores())
+    }
+
+    /// Awaits `wait` for the write buffer, which delayed stores can fill for as long as an outage lasts.
+    pub(super) async fn wait_unless_delayed<T>(&self, wait: impl Future<Output = T>) -> Result<T> {
+        let mut wait = std::pin::pin!(wait);
+        loop {
+            match self.runtime.run_until(self.compute_deadline(), &mut wait).await {
+                Err(error) if self.has_delayed_stores() => return Err(error),
+                Err(_) => {}
+                result => return result,
+            }
+        }
+    }
+}

@@ -1,0 +1,165 @@
+//! Stores to a mapping after the last `close`.
+
+use std::pin::pin;
+use std::time::Duration;
+
+use bytesize::ByteSize;
+use futures::future::join;
+use stripefold_client::FileHandle;
+use stripefold_protocol::metadata::{FileLock, LockMode};
+use stripefold_protocol::usage::Usage;
+use stripefold_protocol::{Errno, InodeId, Settings};
+
+use crate::fixture::*;
+
+/// Longer than every timeout of a call and a session.
+const OUTAGE_DURATION: Duration = Duration::from_secs(60);
+
+#[derive(Clone, Copy)]
+enum Outage {
+    Storage,
+    Network,
+}
+
+impl Outage {
+    fn begin_fault(self, fixture: &Fixture) {
+        match self {
+            Self::Storage => fixture.storage_nodes[2..].iter().for_each(|node| node.machine.kill()),
+            Self::Network => fixture.world.get_network().isolate_machine(&fixture.writer_machine),
+        }
+    }
+
+    fn end_fault(self, fixture: &Fixture) {
+        match self {
+            Self::Storage => fixture.storage_nodes[2..].iter().for_each(|node| node.start()),
+            Self::Network => fixture.world.get_network().heal_partitions(),
+        }
+    }
+}
+
+/// Returns a sparse file whose first `length` bytes are loaded, and whose descriptor is closed.
+async fn map_and_close_file(fixture: &Fixture, length: usize) -> (InodeId, FileHandle) {
+    let (client, (inode, handle)) = (&fixture.writer, fixture.create_file().await);
+    client.allow_mapping(handle).unwrap();
+    client.set_attributes(inode, Some(length as u64), Default::default()).await.unwrap();
+    client.flush(handle, 0).await.unwrap();
+    client.load_pages(0, handle, 0, length).await.unwrap();
+    (inode, handle)
+}
+
+#[test]
+fn outage_fails_calls_and_delays_stores() {
+    // The short stores travel in their commit.
+    for (outage, length) in [(Outage::Storage, 200 * KIB), (Outage::Network, 100)] {
+        run_test(
+            1,
+            |_| {},
+            async |fixture| {
+                let (client, (inode, handle)) =
+                    (&fixture.writer, map_and_close_file(fixture, length).await);
+                let data = fixture.generate_data(length);
+                outage.begin_fault(fixture);
+                client.write_back_pages(handle, 0, &data).await.unwrap();
+                assert_eq!(client.fsync(handle).await.unwrap_err().to_errno(), Errno::Io);
+                // Unlike the stores, a change whose call has failed must not take effect later.
+                client.set_attributes(inode, Some(0), Default::default()).await.unwrap_err();
+                client.release(handle).await.unwrap_err();
+                fixture.world.sleep(OUTAGE_DURATION).await;
+                outage.end_fault(fixture);
+                fixture.world.sleep(2 * fixture.cluster.get_settings().request_timeout).await;
+                fixture.assert_content(inode, &data).await;
+                assert!(!client.is_open_for_writing(inode));
+                client.fsync(open_file(client, inode).await).await.unwrap();
+            },
+        );
+    }
+}
+
+#[test]
+fn full_write_buffer_blocks_stores_and_fails_writes() {
+    let configure = |settings: &mut Settings| settings.write_buffer_size = ByteSize::mib(1);
+    for outage in [Outage::Storage, Outage::Network] {
+        run_test(1, configure, async |fixture| {
+            let (client, runtime) = (&fixture.writer, fixture.world.get_runtime());
+            let (inode, handle) = map_and_close_file(fixture, MIB).await;
+            let (data, other_handle) = (fixture.generate_data(MIB), open_file(client, inode).await);
+            outage.begin_fault(fixture);
+            let mut write_back = pin!(client.write_back_pages(handle, 0, &data));
+            assert!(runtime.run_with_timeout(OUTAGE_DURATION, &mut write_back).await.is_err());
+            let error = client.write(other_handle, 0, &data).await.unwrap_err();
+            assert_eq!(error.to_errno(), Errno::Io);
+            outage.end_fault(fixture);
+            write_back.await.unwrap();
+            client.release(handle).await.unwrap();
+            fixture.assert_content(inode, &data).await;
+        });
+    }
+}
+
+#[test]
+fn lock_passes_on_only_after_the_delayed_stores() {
+    run_test(
+        1,
+        |_| {},
+        async |fixture| {
+            let (client, (inode, handle)) =
+                (&fixture.writer, map_and_close_file(fixture, MIB).await);
+            let ((lock_inode, holder), data) =
+                (fixture.create_file().await, fixture.generate_data(MIB));
+            let lock = FileLock::for_range(LockMode::Exclusive, 0, u64::MAX);
+            client.set_lock(holder, lock).await.unwrap();
+            Outage::Storage.begin_fault(fixture);
+            client.write_back_pages(handle, 0, &data).await.unwrap();
+            client.set_lock(holder, lock.with_mode(LockMode::Unlocked)).await.unwrap();
+            let read_under_lock = async {
+                let successor = open_file(&fixture.reader, lock_inode).await;
+                fixture.reader.wait_for_lock(successor, lock).await.unwrap();
+                fixture.assert_content(inode, &data).await;
+            };
+            let end_outage = async {
+                fixture.world.sleep(OUTAGE_DURATION).await;
+                Outage::Storage.end_fault(fixture);
+            };
+            join(read_under_lock, end_outage).await;
+        },
+    );
+}
+
+#[test]
+fn exceeded_quota_keeps_the_stores_and_refuses_further_holes() {
+    run_test(
+        1,
+        |_| {},
+        async |fixture| {
+            let (client, limit) = (&fixture.writer, Usage { bytes: 65_536, ..Usage::UNLIMITED });
+            client.set_quota(InodeId::ROOT, limit).await.unwrap();
+            let (inode, handle) = map_and_close_file(fixture, MIB).await;
+            let mut data = fixture.generate_data(MIB / 2);
+            client.write_back_pages(handle, 0, &data).await.unwrap();
+            client.fsync(handle).await.unwrap();
+            fixture.world.sleep(fixture.cluster.get_settings().request_timeout).await;
+            let result = client.load_pages(0, handle, MIB as u64 / 2, 4 * KIB).await;
+            assert_eq!(result, Err(Errno::QuotaExceeded.into()));
+            assert_eq!(client.load_pages(0, handle, 0, MIB / 2).await.unwrap(), data);
+            data.resize(MIB, 0);
+            let other_handle = open_file(client, inode).await;
+            assert_eq!(client.load_pages(0, other_handle, 0, MIB).await.unwrap(), data);
+            fixture.assert_content(inode, &data).await;
+        },
+    );
+}
+
+#[test]
+fn shutdown_in_an_outage_ends_the_wait_for_the_write_buffer() {
+    let configure = |settings: &mut Settings| settings.write_buffer_size = ByteSize::mib(1);
+    run_test(1, configure, async |fixture| {
+        let (client, (_, handle)) = (&fixture.writer, map_and_close_file(fixture, MIB).await);
+        let (data, runtime) = (fixture.generate_data(MIB), fixture.world.get_runtime());
+        Outage::Storage.begin_fault(fixture);
+        let mut write_back = pin!(client.write_back_pages(handle, 0, &data));
+        assert!(runtime.run_with_timeout(OUTAGE_DURATION / 2, &mut write_back).await.is_err());
+        client.stop_delaying_stores();
+        runtime.run_with_timeout(OUTAGE_DURATION, write_back).await.unwrap().unwrap();
+        assert!(client.take_loss().is_some());
+    });
+}

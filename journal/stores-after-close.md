@@ -1,0 +1,38 @@
+# Stores after the last `close`
+
+**Problem.** Many programs close a file right after `mmap`. The kernel writes the pages back in `munmap`, and discards both that result and the RELEASE's.
+So a failed commit lost the stores, and [every call returned 0](bugs/loss-after-close-is-unreported.md).
+
+**Rule.** From the first FLUSH of a mappable handle, the mount does not drop that file's write-backs for an outage or a quota. A FLUSH does not say
+whether it is the last, so a `close` in a forked child counts too. Write-backs are conditional on the file's version, so a repetition after
+an unknown outcome is safe. Plain writes are not, and their descriptor reports the failure, so they are still dropped, with everything behind them.
+
+## Outage
+
+| Option | Result |
+|---|---|
+| Keep the batches in the write buffer and repeat their commit | Chosen. Calls that wait for them still fail after `request_timeout` |
+| Drop what exceeds the buffer | Loses data silently, for the largest files |
+| Block the write-back beyond the buffer | Chosen. The kernel's wait for it is uninterruptible, which is an exception to promise 4 |
+| Fail the WRITE | The kernel marks the page clean, so that is the same loss |
+| Spill to a temporary file | Only moves the limit, and a mount has no directory of its own. Not built |
+
+Delayed stores return their share of the session's grant, and a plain write stops waiting for the buffer. Otherwise the first would get a false `ENOSPC`,
+and the second would hang. A lock can protect any file, so none passes on while stores are delayed.
+
+## Quota
+
+FUSE sends no request for a store, at which ext4 raises `SIGBUS`. The last request before it is the READ of the page fault.
+
+| Option | Result |
+|---|---|
+| Drop the stores | The old behavior: the quota is exact, and the loss silent |
+| Charge each hole at its READ | Exact, but a READ does not say whether a store follows. Reading a sparse array would use up the quota of other jobs |
+| Save the stores, and refuse nothing | Any such program ignores its quota |
+| Save the stores, and refuse the READ of a hole while the quota is exhausted | Chosen. The overshoot is what the kernel has loaded by then |
+
+A user can still exceed a quota on purpose, by loading the pages before the `close` or through another descriptor.
+
+**Not covered.** A full cluster, and a file whose plain write has failed first. The next `fsync` reports those.
+
+**Tests.** Those in `delayed_stores.rs`, `stores_after_the_last_close_outlast_an_outage` and `stores_after_the_last_close_are_saved_or_refused_needs_root`.

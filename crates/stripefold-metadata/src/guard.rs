@@ -15,11 +15,10 @@ use stripefold_protocol::{
     ShardId, get_entry_shard,
 };
 use stripefold_rpc::{ClusterClient, NamespaceGuard};
-
-use crate::node::Shards;
-use crate::requests::{NamedInode, ReadCommittedInode};
-use crate::scope_routes::read_named_inode;
 use stripefold_shard::MAX_DIRECTORY_DEPTH;
+
+use crate::requests::{NamedInode, ReadCommittedInode};
+use crate::shards::Shards;
 
 const MAX_DIRECTORY_COUNT: usize = 65_536;
 const SHARD_TIMEOUT: Tunable = Tunable::from_secs(2);
@@ -234,7 +233,7 @@ impl Guard {
     async fn read_inode(&self, inode: InodeId) -> Result<Option<NamedInode>> {
         let shard = inode.get_shard();
         match self.shards.upgrade().ok_or(Error::Busy)?.get_leader(shard) {
-            Ok(leader) => read_named_inode(&leader, inode).await.map_err(|_| Error::Busy),
+            Ok(leader) => leader.read_named_inode(inode).await.map_err(|_| Error::Busy),
             Err(_) if self.cluster.get_map().get_replicas(shard.into()).is_empty() => Ok(None),
             Err(_) => self.call_shard(shard, &ReadCommittedInode { inode }).await,
         }

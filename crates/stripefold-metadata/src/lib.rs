@@ -3,18 +3,15 @@
 //! `stripefold-shard` is the deterministic state machine that every replica of a shard runs. `leader` is the
 //! part that needs clocks and the network, and runs only on the shard's leader.
 
-mod client_routes;
 mod clock;
-mod combining_routes;
 mod guard;
 mod leader;
 mod node;
 pub mod recovery;
-mod renewal_routes;
 mod requests;
 mod routes;
-mod scope_routes;
 mod shard_metrics;
+mod shards;
 mod space;
 mod stripe_states;
 

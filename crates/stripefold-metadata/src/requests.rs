@@ -5,7 +5,6 @@ use stripefold_protocol::metadata::{Renewal, SessionHandle};
 use stripefold_protocol::storage::DeleteStripes;
 use stripefold_protocol::{InodeId, NodeId, Role, ShardId, Timestamp, define_request};
 use stripefold_raft::HostSpace;
-
 use stripefold_shard::PartitionSummary;
 
 /// Reports partitions of split directories to their home shard. Idempotent.

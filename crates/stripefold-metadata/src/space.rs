@@ -15,17 +15,16 @@ use metrics::gauge;
 use parking_lot::{Mutex, RwLock};
 use stripefold_platform::{Instant, Runtime};
 use stripefold_protocol::metadata::{ApplyLog, FileChange, LoggedChange, Operation, SessionHandle};
-use stripefold_protocol::space::MAX_RECLAMATION_WAIT;
-use stripefold_protocol::space::compute_share;
+use stripefold_protocol::space::{MAX_RECLAMATION_WAIT, compute_share};
 use stripefold_protocol::timing::Tunable;
 use stripefold_protocol::{
     ClusterMap, Errno, Error, ExtentData, Membership, NodeId, NodeKind, Result, ShardId,
 };
+use stripefold_shard::needs_space;
 use tokio::sync::Notify;
 
-use crate::node::Shards;
 use crate::requests::{GetMetadataSpace, MetadataSpace};
-use stripefold_shard::needs_space;
+use crate::shards::Shards;
 
 const ROUND_INTERVAL: Tunable = Tunable::from_secs(1);
 /// The pause before a round that a waiting change has requested, per metadata node.
@@ -297,34 +296,39 @@ impl Shards {
         gauge!("stripefold_metadata_capacity_bytes").set(host.capacity_bytes as f64);
         gauge!("stripefold_metadata_available_bytes").set(host.available_bytes as f64);
         let leaders = self.find_leaders(&Vec::from_iter(groups.keys().copied()));
-        let deletion_time = *self.disks.last_deletion_time.lock();
+        let deletion_time = *self.resources.disks.last_deletion_time.lock();
         let is_deleting =
             leaders.iter().any(|(_, leader)| leader.read(|reader| reader.has_garbage()))
                 || deletion_time.is_some_and(|time| {
-                    self.disks.runtime.now() - time < 2 * ROUND_INTERVAL.get_value()
+                    self.resources.disks.runtime.now() - time < 2 * ROUND_INTERVAL.get_value()
                 });
-        let wall_time = self.disks.runtime.read_wall_clock();
+        let wall_time = self.resources.disks.runtime.read_wall_clock();
         Ok(MetadataSpace { host, shard_count: groups.len() as u64, is_deleting, wall_time })
     }
 
     pub async fn monitor_space(self: Arc<Self>) {
-        let runtime = &self.disks.runtime;
+        let runtime = &self.resources.disks.runtime;
         loop {
             let round_end = runtime.now() + ROUND_INTERVAL.get_value();
             let node_count = self.run_space_round().await;
             runtime.sleep(ROUND_PAUSE_PER_NODE.get_value() * node_count.unwrap_or(4) as u32).await;
             if node_count.is_some() {
-                drop(runtime.run_until(round_end, self.disks.round_requested.notified()).await);
+                drop(
+                    runtime
+                        .run_until(round_end, self.resources.disks.round_requested.notified())
+                        .await,
+                );
             }
         }
     }
 
     /// Also samples the clocks of `nodes`.
     pub async fn query_peers(&self, nodes: Vec<NodeId>, timeout: Duration) -> Vec<MetadataSpace> {
-        let (cluster, request_time) = (self.member.get_cluster(), self.disks.runtime.now());
+        let (cluster, request_time) =
+            (self.member.get_cluster(), self.resources.disks.runtime.now());
         let query_peer = |node| async move {
             let report = cluster.call_node(node, &GetMetadataSpace, timeout).await.ok()?;
-            self.clock.record_sample(node, report.wall_time, request_time);
+            self.resources.clock.record_sample(node, report.wall_time, request_time);
             Some(report)
         };
         let own_id = self.member.get_node_id();
@@ -336,24 +340,26 @@ impl Shards {
                 && node.membership != Membership::Removed
                 && node.id != own_id
         });
-        self.clock.finish_round(&peers.map(|node| node.id).collect());
+        self.resources.clock.finish_round(&peers.map(|node| node.id).collect());
         reports.into_iter().flatten().collect()
     }
 
     /// Returns the number of nodes that have answered, or `None` if this node has no shard.
     async fn run_space_round(&self) -> Option<usize> {
-        let (cluster, start_time) = (self.member.get_cluster(), self.disks.runtime.now());
+        let (cluster, start_time) = (self.member.get_cluster(), self.resources.disks.runtime.now());
         let mut reports = vec![self.report_space().await.ok()?];
         let map = cluster.get_map();
         let tolerated_count = count_tolerated_disks(&map, self.member.get_node_id());
         let finish_round = |reports: &[MetadataSpace]| {
             let limits = Limits { start_time, ..Limits::combine(reports, tolerated_count)? };
             let is_deleting = reports.iter().any(|report| report.is_deleting);
-            self.disks.finish_round(limits, is_deleting, reports.len());
+            self.resources.disks.finish_round(limits, is_deleting, reports.len());
             Some(limits)
         };
         // A node that has just started does not wait for a silent peer.
-        if self.disks.limits.read().grant_bytes == 0 && reports[0].host.available_bytes > 0 {
+        if self.resources.disks.limits.read().grant_bytes == 0
+            && reports[0].host.available_bytes > 0
+        {
             finish_round(&reports);
         }
         let nodes = map.nodes.values().filter(|node| node.kind == NodeKind::Metadata && node.is_up);

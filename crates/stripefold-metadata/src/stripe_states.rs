@@ -12,9 +12,9 @@ use stripefold_protocol::{
 };
 use stripefold_raft::Group;
 use stripefold_rpc::ClusterClient;
-
-use crate::node::Shards;
 use stripefold_shard::{ImageResource, Reader, RecordStore, ShardState};
+
+use crate::shards::Shards;
 
 const FOLLOWER_TIMEOUT: Tunable = Tunable::from_secs(4);
 

@@ -3,51 +3,23 @@
 use std::collections::BTreeMap;
 use std::pin::pin;
 use std::sync::Arc;
-use std::time::Duration;
 
 use futures::future::join_all;
-use stripefold_platform::Instant;
 use stripefold_protocol::metadata::MAX_BATCH_LENGTH;
 use stripefold_protocol::timing::{SUMMARY_INTERVAL, Tunable};
 use stripefold_protocol::{Result, ShardId};
-
-use super::Leader;
-use super::index_clock::IndexClock;
-use crate::requests::PushSummaries;
 use stripefold_shard::{Command, Configuration};
 
-const MAINTENANCE_INTERVAL: Tunable = Tunable::from_millis(200);
-/// A tick that is this late means that the process was paused.
-const MIN_STALL: Tunable = Tunable::from_secs(1);
+use super::index_clock::IndexClock;
+use super::{Leader, MAINTENANCE_INTERVAL};
+use crate::requests::PushSummaries;
+
 /// A volatile file returns to its directory's lease after this time without a commit.
 const VOLATILE_PERIOD: Tunable = Tunable::from_secs(2);
 /// Short, so that one unavailable home shard does not delay the reports to the others.
 const SUMMARY_TIMEOUT: Tunable = Tunable::from_secs(1);
 /// An inode with two ACLs and 256 partitions has about 20 KiB, and a log entry at most 12 MiB.
 const ENTRY_INODE_COUNT: usize = 512;
-
-/// Sums the times for which this process did not run, and in which clients could not renew.
-#[derive(Default)]
-pub(super) struct StallDetector {
-    last_tick: Option<Instant>,
-    stall: Duration,
-}
-
-impl StallDetector {
-    /// Call it at least every `MAINTENANCE_INTERVAL`.
-    fn record_tick(&mut self, now: Instant) {
-        let interval = now - self.last_tick.replace(now).unwrap_or(now);
-        let delay = interval.saturating_sub(MAINTENANCE_INTERVAL.get_value());
-        if delay >= MIN_STALL.get_value() {
-            self.stall += delay;
-        }
-    }
-
-    pub(super) fn take_stall(&mut self, now: Instant) -> Duration {
-        self.record_tick(now);
-        std::mem::take(&mut self.stall)
-    }
-}
 
 impl Leader {
     pub(super) async fn run_maintenance(self: Arc<Self>) {
@@ -68,10 +40,9 @@ impl Leader {
                 self.end_abandoned_backups().await;
             })
             .await;
-            self.contention.lock().remove_idle_keys(self.runtime.now());
-            self.file_leases.remove_expired(self.runtime.now());
-            self.lock_queues.lock().recalls.remove_idle_polls();
-            self.quota_ledgers.lock().remove_expired_holders(self.runtime.now());
+            self.leases.remove_expired(self.runtime.now());
+            self.locks.remove_idle_polls();
+            self.usage.remove_expired_credits(self.runtime.now());
 
             let deadline = self.runtime.now() + MAINTENANCE_INTERVAL.get_value();
             let has_new_shards = async {
@@ -85,12 +56,8 @@ impl Leader {
 
     /// The ticks tell a pause during `round` from a slow commit, in which clients can renew.
     async fn run_with_ticks(&self, round: impl Future<Output = ()>) {
-        let record_tick = || {
-            let mut timers = self.timers.lock();
-            let now = self.runtime.now();
-            timers.stall_detector.record_tick(now);
-            now + MAINTENANCE_INTERVAL.get_value()
-        };
+        let record_tick =
+            || self.sessions.record_tick(&self.runtime) + MAINTENANCE_INTERVAL.get_value();
         let mut round = pin!(round);
         while self.runtime.run_until(record_tick(), round.as_mut()).await.is_err() {}
         record_tick();

@@ -5,15 +5,22 @@ use std::sync::Arc;
 use bytes::Bytes;
 use stripefold_protocol::history::get_timeline;
 use stripefold_protocol::metadata::Versioned;
-use stripefold_protocol::{Error, Result};
+use stripefold_protocol::{Error, Result, encode};
 use stripefold_raft::CapturedRange;
+use stripefold_shard::{BackupStatus, Command, KEY_RANGE, KeyPage, Reader};
 use tokio::sync::OwnedMutexGuard;
 
 use super::Leader;
 use crate::recovery::requests::{HashKeys, RecoveryDetails};
-use crate::recovery::routes::{hash_page, read_page};
 use crate::stripe_states::count_votes;
-use stripefold_shard::{BackupStatus, Command, KEY_RANGE, KeyPage};
+
+pub fn read_page(reader: Reader<'_>, start: Bytes) -> Result<KeyPage> {
+    KeyPage::read(|visitor| reader.store.store.scan(&start, KEY_RANGE.end, visitor))
+}
+
+pub fn hash_page(page: &KeyPage) -> u64 {
+    xxhash_rust::xxh3::xxh3_64(&encode(page))
+}
 
 impl Leader {
     /// Fails between a rollback or restore and the repair. A file can then have more names than
@@ -31,7 +38,7 @@ impl Leader {
 
     /// Logs a missing repair, after the end of a running restore or repair.
     pub(super) async fn observe_timeline(self: Arc<Self>) {
-        self.guard.record_timeline(self.shard, get_timeline(self.term));
+        self.node.guard.record_timeline(self.shard, get_timeline(self.term));
         while self.read(|reader| reader.state.get_rewrite().is_some()) {
             self.runtime.sleep(super::RETRY_DELAY.get_value()).await;
         }
@@ -101,7 +108,7 @@ impl Leader {
     }
 
     pub(super) async fn end_abandoned_backups(self: &Arc<Self>) {
-        let now = self.clock.choose_time_after(Default::default());
+        let now = self.node.clock.choose_time_after(Default::default());
         for (id, change) in self.read(|reader| reader.state.list_abandoned_backups(now)) {
             drop(self.propose(Command::ChangeBackup(id, change)).await);
         }

@@ -7,11 +7,11 @@ use std::time::Duration;
 use futures::future::{join_all, try_join_all};
 use stripefold_protocol::{Address, Error, Result, ShardId};
 use stripefold_rpc::ClusterClient;
+use stripefold_shard::{BackupChange, BackupStatus, BackupSummary, KEY_RANGE};
 
 use super::backup_file::{BackupFile, Manifest};
 use super::requests::{CaptureShard, ReadCapturedKeys, RecoveryChange, RecoveryState, ResumeShard};
 use super::{fetch_details, list_shards, update_shards};
-use stripefold_shard::{BackupChange, BackupStatus, BackupSummary, KEY_RANGE};
 
 const MAX_CAPTURE_COUNT: usize = 10;
 const CAPTURE_TIMEOUT: Duration = Duration::from_secs(1);
@@ -33,7 +33,7 @@ pub async fn create_backup(cluster: &ClusterClient, file: impl Write) -> Result<
 }
 
 /// A backup of rolled-back shards would be the newest one, although an older one can have more data.
-pub(super) fn check_backup_permitted(needs_repair: bool) -> Result<()> {
+pub fn check_backup_permitted(needs_repair: bool) -> Result<()> {
     if needs_repair {
         return Err(Error::Invalid(
             "the shards were rolled back or restored; run `stripefold admin repair` first".into(),

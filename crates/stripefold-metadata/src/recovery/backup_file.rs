@@ -10,9 +10,8 @@ use serde::{Deserialize, Serialize};
 use stripefold_protocol::{
     ClusterId, ClusterMap, Error, Feature, Result, ShardId, Timestamp, decode, encode,
 };
-use xxhash_rust::xxh3::xxh3_64_with_seed;
-
 use stripefold_shard::KeyPage;
+use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 /// The number is the protocol version whose records the file can have. An older program would ignore them.
 const MAGICS: [&[u8; 20]; 4] = [MAGIC_2, b"stripefold-backup-3\n", MAGIC_4, MAGIC_5];

@@ -1,14 +1,13 @@
 //! An operator's side of backups, restores and repairs. See docs/design/recovery.md.
 
 mod advice;
-mod backup;
+pub(crate) mod backup;
 mod backup_file;
 mod repair;
 pub(crate) mod requests;
 mod restore;
 mod rewriter;
 mod rollback;
-pub(crate) mod routes;
 mod staging;
 
 use std::time::Duration;
@@ -18,6 +17,7 @@ pub use stripefold_controller::recovery::{RecoveryOptions, RecoveryStep};
 use stripefold_protocol::controller::GetClusterStatus;
 use stripefold_protocol::{RaftGroupId, Request, Result, ShardId};
 use stripefold_rpc::ClusterClient;
+pub use stripefold_shard::{BackupStatus, BackupSummary};
 use tokio::sync::Semaphore;
 
 pub use self::advice::advise_recovery;
@@ -29,7 +29,6 @@ use self::requests::{
 };
 pub use self::restore::{RestoreResult, restore_backup};
 pub use self::rollback::accept_rollback;
-pub use stripefold_shard::{BackupStatus, BackupSummary};
 
 /// A shard that does not answer within this time counts as leaderless.
 const LEADER_TIMEOUT: Duration = Duration::from_secs(3);

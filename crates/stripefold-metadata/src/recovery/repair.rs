@@ -12,6 +12,8 @@ use stripefold_protocol::image::ImageId;
 use stripefold_protocol::{Error, Extent, InodeId, Result, ShardId};
 use stripefold_rpc::ClusterClient;
 use stripefold_scratch::Scratch;
+use stripefold_shard::RewriteChange;
+use stripefold_shard::repair::{KeyWrite, Repair, ShardCopy};
 use stripefold_stripes::{
     ImageReader, PackStore, StripeChecker, StripeHealth, visit_image_stripes,
 };
@@ -22,8 +24,6 @@ use super::staging::{commit_staged_changes, resolve_staged_changes, stage_change
 use super::{
     LEADER_TIMEOUT, call_leader, fetch_details, list_shards, run_for_shards, update_shards,
 };
-use stripefold_shard::RewriteChange;
-use stripefold_shard::repair::{KeyWrite, Repair, ShardCopy};
 
 /// An operation that makes no progress for this long waits for a step that a rollback has lost.
 const OPERATION_TIMEOUT: Duration = Duration::from_secs(20);

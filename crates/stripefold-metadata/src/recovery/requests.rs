@@ -6,7 +6,6 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use stripefold_protocol::metadata::Versioned;
 use stripefold_protocol::{NodeId, Role, ShardId, Timestamp, define_request};
-
 use stripefold_shard::{BackupChange, BackupSummary, KeyPage, Rewrite, RewriteChange};
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

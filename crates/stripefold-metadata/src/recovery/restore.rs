@@ -11,6 +11,9 @@ use stripefold_protocol::history::get_timeline;
 use stripefold_protocol::{Error, Membership, NodeKind, Result, ShardId, Stripe, StripeId};
 use stripefold_rpc::ClusterClient;
 use stripefold_scratch::{Scratch, ScratchMap};
+use stripefold_shard::{
+    BackupRecords, BackupStatus, RewriteChange, is_replaced_by_restore, list_referenced_stripes,
+};
 use stripefold_stripes::{FragmentState, StripeChecker, StripeHealth, StripeReport};
 
 use super::backup_file::{BackupFile, Manifest};
@@ -18,9 +21,6 @@ use super::requests::{RecoveryState, UpdateRecovery};
 use super::rewriter::Rewriter;
 use super::{
     LEADER_TIMEOUT, call_leader, list_shards, release_backup, run_for_shards, update_shards,
-};
-use stripefold_shard::{
-    BackupRecords, BackupStatus, RewriteChange, is_replaced_by_restore, list_referenced_stripes,
 };
 
 const MAX_CONCURRENT_CHECK_COUNT: usize = 32;

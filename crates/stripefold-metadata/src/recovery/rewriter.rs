@@ -7,9 +7,9 @@ use futures::future::try_join_all;
 use stripefold_controller::recovery::restart_group;
 use stripefold_protocol::{Request, Result, ShardId};
 use stripefold_rpc::ClusterClient;
+use stripefold_shard::{KEY_RANGE, KeyPage, RewriteChange};
 
 use super::requests::{ReadKeys, RecoveryChange, UpdateRecovery};
-use stripefold_shard::{KEY_RANGE, KeyPage, RewriteChange};
 
 const MAX_WRITE_BYTES: usize = 512 << 10;
 /// A rewrite writes faster than a store compacts, so the store suspends its writes for longer than

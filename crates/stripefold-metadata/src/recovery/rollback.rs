@@ -3,10 +3,10 @@
 use stripefold_controller::recovery::{RecoveryOptions, recover_groups};
 use stripefold_protocol::Result;
 use stripefold_rpc::ClusterClient;
+use stripefold_shard::RewriteChange;
 
 use super::requests::RecoveryChange;
 use super::{list_shards, update_shards};
-use stripefold_shard::RewriteChange;
 
 /// Gives every group a leader, and describes each change. It can be repeated after a failure.
 pub async fn accept_rollback(

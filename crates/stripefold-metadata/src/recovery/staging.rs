@@ -3,10 +3,10 @@
 
 use bytes::Bytes;
 use stripefold_protocol::{Result, decode, encode};
+use stripefold_shard::repair::STAGING_PREFIX;
 
 use super::rewriter::Rewriter;
 use super::run_for_shards;
-use stripefold_shard::repair::STAGING_PREFIX;
 
 /// Exists in shard 0 while the staged changes of all shards are complete.
 const COMMIT_KEY: Bytes = Bytes::from_static(STAGING_PREFIX);

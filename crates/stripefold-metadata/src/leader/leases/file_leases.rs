@@ -1,0 +1,152 @@
+//! Short leases of single files (I7). They are neither logged nor revoked: the reply to a change of
+//! the file waits for their end. See journal/file-leases.md.
+
+use std::sync::Arc;
+
+use parking_lot::Mutex;
+use rustc_hash::FxHashMap;
+use stripefold_platform::Instant;
+use stripefold_protocol::image::is_image_id;
+use stripefold_protocol::timing::{FILE_LEASE_TERM, Tunable, add_drift_margin};
+use stripefold_protocol::{CacheId, FileKind, Inode, InodeId, Result};
+use stripefold_shard::Reader;
+
+use crate::leader::Leader;
+
+/// After a lease has delayed a reply, the files of its directory get none for this long.
+const REFUSAL_PERIOD: Tunable = Tunable::from_secs(5);
+const MAX_LEASE_COUNT: usize = 65_536;
+
+struct Lease {
+    directory: InodeId,
+    /// `None` if there are several.
+    holder: Option<CacheId>,
+    end: Instant,
+}
+
+#[derive(Default)]
+struct State {
+    leases: FxHashMap<InodeId, Lease>,
+    refusal_ends: FxHashMap<InodeId, Instant>,
+    /// The latest log entry whose client can return before this node has applied it.
+    early_reply_index: u64,
+}
+
+pub struct FileLeases {
+    /// An earlier leader can have leased the files with ids up to this, until `inherited_end`.
+    last_inherited_id: InodeId,
+    inherited_end: Instant,
+    state: Mutex<State>,
+}
+
+impl FileLeases {
+    pub fn new(last_inherited_id: InodeId, now: Instant) -> Self {
+        let inherited_end = now + add_drift_margin(FILE_LEASE_TERM);
+        Self { last_inherited_id, inherited_end, state: Mutex::default() }
+    }
+
+    /// When no other cache than `cache` can use a lease of `inodes` any more.
+    fn find_end(
+        &self,
+        state: &mut State,
+        inodes: &[Inode],
+        cache: CacheId,
+        now: Instant,
+    ) -> Instant {
+        let files = inodes.iter().filter(|inode| inode.kind == FileKind::Regular);
+        let ends = files.map(|inode| match inode.id <= self.last_inherited_id {
+            true => state.record_change(inode.id, cache, now).max(self.inherited_end),
+            false => state.record_change(inode.id, cache, now),
+        });
+        ends.fold(now, Instant::max)
+    }
+
+    /// Returns false if the reply to the entry at `index`, which has changed `inodes`, has to wait.
+    pub fn admit_early_reply(
+        &self,
+        index: u64,
+        inodes: &[Inode],
+        cache: CacheId,
+        now: Instant,
+    ) -> bool {
+        let mut state = self.state.lock();
+        state.early_reply_index = index;
+        self.find_end(&mut state, inodes, cache, now) == now
+    }
+
+    pub fn remove_expired(&self, now: Instant) {
+        let mut state = self.state.lock();
+        state.leases.retain(|_, lease| now < lease.end);
+        state.refusal_ends.retain(|_, end| now < *end);
+    }
+}
+
+impl State {
+    /// Returns the earliest time for the reply to a change of `file` by `cache`.
+    fn record_change(&mut self, file: InodeId, cache: CacheId, now: Instant) -> Instant {
+        match self.leases.get(&file) {
+            Some(lease) if now < lease.end && lease.holder != Some(cache) => {
+                self.refusal_ends.insert(lease.directory, now + REFUSAL_PERIOD.get_value());
+                lease.end
+            }
+            _ => now,
+        }
+    }
+}
+
+impl Leader {
+    /// Fails like [`Self::check_no_logged_attributes`]. Returns true if `cache` has leased all `inodes`.
+    pub fn admit_inode_read<'a>(
+        self: &Arc<Self>,
+        reader: Reader<'_>,
+        mut inodes: impl Iterator<Item = &'a Inode> + Clone,
+        cache: CacheId,
+        should_lease: bool,
+    ) -> Result<bool> {
+        self.check_no_logged_attributes(reader, inodes.clone(), cache)?;
+        Ok(should_lease && inodes.all(|inode| self.grant_file_lease(reader, inode, cache)))
+    }
+
+    /// No entry is applied while `reader` exists, so each later change finds the lease.
+    fn grant_file_lease(&self, reader: Reader<'_>, inode: &Inode, cache: CacheId) -> bool {
+        let (mut state, now) = (self.leases.file_leases.state.lock(), self.runtime.now());
+        let is_granted = inode.kind == FileKind::Regular
+            && inode.link_count > 0
+            && !inode.is_volatile
+            && !is_image_id(inode.id)
+            && reader.index >= state.early_reply_index
+            && !state.refusal_ends.contains_key(&inode.parent)
+            && state.leases.len() < MAX_LEASE_COUNT;
+        if is_granted {
+            let lease = Lease { directory: inode.parent, holder: None, end: now };
+            let lease = state.leases.entry(inode.id).or_insert(lease);
+            lease.holder = (lease.end <= now || lease.holder == Some(cache)).then_some(cache);
+            lease.end = now + add_drift_margin(FILE_LEASE_TERM);
+        }
+        is_granted
+    }
+
+    /// Call it before the reply to a change of `inodes` by `cache`.
+    pub async fn wait_for_file_leases(&self, inodes: &[Inode], cache: CacheId) {
+        let (leases, now) = (&self.leases.file_leases, self.runtime.now());
+        let end = leases.find_end(&mut leases.state.lock(), inodes, cache, now);
+        self.delay_reply(end).await;
+    }
+
+    /// Call it before the reply that grants `cache` the write lease of `directory`.
+    pub async fn wait_for_directory_files(&self, directory: InodeId, cache: CacheId) {
+        let (leases, now) = (&self.leases.file_leases, self.runtime.now());
+        let is_affected =
+            |lease: &&Lease| lease.directory == directory && lease.holder != Some(cache);
+        let end =
+            leases.state.lock().leases.values().filter(is_affected).map(|lease| lease.end).max();
+        self.delay_reply(end.unwrap_or(now).max(leases.inherited_end)).await;
+    }
+
+    async fn delay_reply(&self, end: Instant) {
+        if self.runtime.now() < end {
+            metrics::counter!("stripefold_metadata_file_lease_waits_total").increment(1);
+            self.runtime.sleep_until(end).await;
+        }
+    }
+}

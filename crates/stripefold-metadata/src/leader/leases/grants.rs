@@ -1,0 +1,52 @@
+//! Grants the leases that no other client contends for.
+
+use std::sync::Arc;
+
+use stripefold_protocol::metadata::{AcquireLeases, Grant, LeaseKey};
+use stripefold_protocol::{FileKind, Result};
+use stripefold_shard::{Command, Reply};
+
+use crate::leader::Leader;
+
+impl Leader {
+    pub async fn grant_leases(
+        self: &Arc<Self>,
+        request: AcquireLeases,
+    ) -> Result<Vec<Option<Grant>>> {
+        let AcquireLeases { session, cache, keys: requested_keys, urgent_keys } = request;
+        let mut is_eligible: Vec<bool> = {
+            let (contention, now) = (self.leases.contention.lock(), self.runtime.now());
+            let is_eligible = |key: &LeaseKey| {
+                contention.should_grant(now, *key, cache, urgent_keys.contains(key))
+            };
+            requested_keys.iter().map(is_eligible).collect()
+        };
+        // A client with mapped pages needs the lease of a contended file most.
+        for (key, is_eligible) in requested_keys.iter().zip(&mut is_eligible) {
+            if let (LeaseKey::Contents(id), false) = (*key, *is_eligible)
+                && urgent_keys.contains(key)
+            {
+                let inode = self.read(|reader| reader.read_inode(id))?;
+                *is_eligible = inode.is_some_and(|inode| inode.kind == FileKind::Regular);
+            }
+        }
+        let keys: Vec<_> = requested_keys
+            .iter()
+            .zip(&is_eligible)
+            .filter_map(|(key, is_eligible)| is_eligible.then_some(*key))
+            .collect();
+        let mut grants = Vec::new().into_iter();
+        if !keys.is_empty()
+            && let Reply::Grants(granted) =
+                self.propose(Command::GrantLeases { session: session.id, cache, keys }).await?.reply
+        {
+            grants = granted.into_iter();
+        }
+        let mut grants: Vec<_> = is_eligible
+            .into_iter()
+            .map(|is_eligible| if is_eligible { grants.next()? } else { None })
+            .collect();
+        self.complete_write_grants(&requested_keys, &mut grants, cache).await?;
+        Ok(grants)
+    }
+}

@@ -1,0 +1,57 @@
+//! Decides which leases to grant, and recalls write leases.
+
+mod contention;
+mod file_leases;
+mod grants;
+mod write_leases;
+
+use std::collections::BTreeSet;
+
+use parking_lot::Mutex;
+use stripefold_platform::{Instant, Runtime};
+use stripefold_protocol::metadata::LeaseKey;
+use stripefold_protocol::{CacheId, InodeId};
+use stripefold_shard::Events;
+
+use self::contention::ContentionTracker;
+use self::file_leases::FileLeases;
+
+pub struct Leases {
+    contention: Mutex<ContentionTracker>,
+    /// The directories whose write lease is being recalled.
+    recalls: Mutex<BTreeSet<InodeId>>,
+    file_leases: FileLeases,
+}
+
+impl Leases {
+    pub fn new(last_inode_id: InodeId, now: Instant) -> Self {
+        let file_leases = FileLeases::new(last_inode_id, now);
+        Self { contention: Mutex::default(), recalls: Mutex::default(), file_leases }
+    }
+
+    pub fn handle_events(&self, events: &Events, runtime: &Runtime) {
+        if !events.contention.is_empty() {
+            self.contention.lock().record(runtime.now(), &events.contention);
+        }
+        if !events.entry_changes.is_empty() {
+            self.contention.lock().record_entry_changes(runtime.now(), &events.entry_changes);
+        }
+    }
+
+    pub fn get_file_leases(&self) -> &FileLeases {
+        &self.file_leases
+    }
+
+    pub fn is_contended(&self, now: Instant, key: LeaseKey, cache: CacheId) -> bool {
+        self.contention.lock().is_contended(now, key, cache)
+    }
+
+    pub fn list_recent_writers(&self, now: Instant, directory: InodeId) -> Vec<CacheId> {
+        self.contention.lock().list_recent_writers(now, directory)
+    }
+
+    pub fn remove_expired(&self, now: Instant) {
+        self.contention.lock().remove_idle_keys(now);
+        self.file_leases.remove_expired(now);
+    }
+}

@@ -1,0 +1,130 @@
+//! Copies what is left of sparse packs into new ones, so that their space returns.
+
+use std::sync::Arc;
+use std::sync::atomic::Ordering;
+
+use stripefold_protocol::timing::Tunable;
+use stripefold_protocol::{Errno, Error, Extent, ExtentData, Result, Stripe};
+use stripefold_shard::{FileRanges, GarbageItem, GarbageQueue, Reader};
+
+use super::packing::{MAX_PACK_EXTENT_COUNT, PACKING_INTERVAL, PackContent, Packer};
+use crate::leader::Leader;
+use crate::leader::garbage::Cursor;
+use crate::leader::index_clock::IndexClock;
+
+/// Lets the deletion of a tree reach the other files of a pack first.
+const MIN_SPARSE_AGE: Tunable = Tunable::from_secs(2);
+const MAX_BATCH_PACK_COUNT: usize = 64;
+
+impl Leader {
+    /// True if the compaction of a pack that was queued up to `index` will still return space.
+    pub async fn is_compacting(self: &Arc<Self>, cursor: &mut Cursor, index: u64) -> Result<bool> {
+        Ok(!self.packs.has_compaction_failed.load(Ordering::Relaxed)
+            && !self.read_queue::<Stripe>(cursor, index).await?.is_empty())
+    }
+
+    /// Returns the ranges that refer to `pack`, with their bytes inline.
+    async fn read_sparse_pack(self: &Arc<Self>, pack: Stripe) -> Result<Vec<FileRanges>> {
+        let list_extents = move |reader: Reader<'_>| reader.list_pack_extents(pack.id);
+        let files = self.read_with_disk(Arc::new(list_extents), true).await;
+        let mut files = self.stop_on_disk_error(files)?.value;
+        let get_range = |extent: &Extent| match extent.data {
+            ExtentData::Stripe { offset, length, .. } => offset..offset + length,
+            ExtentData::Inline(_) => unreachable!("the extents refer to the pack"),
+        };
+        let ranges = files.iter().flat_map(|file| &file.extents).map(get_range);
+        let span =
+            ranges.reduce(|left, right| left.start.min(right.start)..left.end.max(right.end));
+        let Some(span) = span else { return Ok(files) };
+        let data = self.packs.store.read_range(pack, span.start, span.end - span.start).await?;
+        for extent in files.iter_mut().flat_map(|file| &mut file.extents) {
+            let range = get_range(extent);
+            let bytes = &data[(range.start - span.start) as usize..][..range.len()];
+            // A slice would keep the whole span in memory.
+            extent.data = ExtentData::Inline(bytes.to_vec().into());
+        }
+        Ok(files)
+    }
+}
+
+/// Each part fits into one log entry.
+fn split_files(files: Vec<FileRanges>) -> Vec<Vec<FileRanges>> {
+    if files.iter().map(|file| file.extents.len()).sum::<usize>() <= MAX_PACK_EXTENT_COUNT {
+        return vec![files];
+    }
+    let mut parts = Vec::new();
+    for file in files {
+        let chunks = file.extents.chunks(MAX_PACK_EXTENT_COUNT);
+        parts.extend(chunks.map(|extents| vec![FileRanges { extents: extents.to_vec(), ..file }]));
+    }
+    parts
+}
+
+impl Packer {
+    pub async fn run_compaction(mut self) {
+        let leader = self.leader.clone();
+        let mut clock = IndexClock::new(MIN_SPARSE_AGE.get_value());
+        let mut cursor = Cursor { queue: GarbageQueue::SparsePacks, index: 0 };
+        let mut worker = leader.create_worker("compact a pack of shard");
+        let mut max_count = MAX_BATCH_PACK_COUNT;
+        loop {
+            let (index, has_garbage) = leader.read(|reader| (reader.index, reader.has_garbage()));
+            let old_index = clock.advance(leader.runtime.now(), index);
+            let last_index = if leader.garbage.is_urgent() { index } else { old_index };
+            let result = match has_garbage {
+                true => self.compact_batch(&mut cursor, last_index, max_count).await,
+                false => Ok(0),
+            };
+            self = self.fence_stripes().await;
+            // Nearly full nodes can have room for a shorter pack, which then frees more.
+            if result == Err(Errno::NoSpace.into()) && max_count > 1 {
+                max_count /= 2;
+                continue;
+            }
+            leader.packs.has_compaction_failed.store(result.is_err(), Ordering::Relaxed);
+            match worker.record_result(result) {
+                Some(count) if count == max_count => continue,
+                Some(_) => max_count = MAX_BATCH_PACK_COUNT,
+                None => {
+                    metrics::counter!("stripefold_metadata_pack_failures_total").increment(1);
+                }
+            }
+            leader.runtime.sleep(PACKING_INTERVAL.get_value()).await;
+        }
+    }
+
+    /// Compacts the first packs that were queued up to `last_index`, and returns their number.
+    async fn compact_batch(
+        &self,
+        cursor: &mut Cursor,
+        last_index: u64,
+        max_count: usize,
+    ) -> Result<usize> {
+        let mut items: Vec<GarbageItem<Stripe>> =
+            self.leader.read_queue(cursor, last_index).await?;
+        items.truncate(max_count);
+        let (mut open_pack, mut requeued_packs) = (PackContent::default(), PackContent::default());
+        requeued_packs.commit.is_incomplete = true;
+        let mut read_error: Option<Error> = None;
+        for item in &items {
+            match self.leader.read_sparse_pack(item.value).await {
+                Ok(files) => {
+                    let parts = split_files(files);
+                    // The last entry cannot tell whether an earlier one has met a conflict.
+                    let is_split = parts.len() > 1;
+                    for part in parts {
+                        self.commit_packs(Vec::from_iter(open_pack.add_files(part))).await?;
+                    }
+                    let pack = if is_split { &mut requeued_packs } else { &mut open_pack };
+                    pack.commit.sparse_packs.push(*item);
+                }
+                Err(error) => {
+                    requeued_packs.commit.sparse_packs.push(*item);
+                    read_error = Some(error);
+                }
+            }
+        }
+        self.commit_packs(vec![open_pack, requeued_packs]).await?;
+        read_error.map_or(Ok(items.len()), Err)
+    }
+}

@@ -1,0 +1,33 @@
+//! Moves staged file data into packs, compacts packs, and grants the credits for staging.
+
+mod compaction;
+mod packing;
+mod staging_credits;
+
+use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
+
+use parking_lot::Mutex;
+use stripefold_platform::Instant;
+use stripefold_protocol::timing::Tunable;
+use stripefold_stripes::PackStore;
+
+pub use self::staging_credits::StagingBudget;
+
+/// No credit is granted while staged data can be older than this.
+const MAX_PACKING_LAG: Tunable = Tunable::from_secs(2);
+
+pub struct Packs {
+    store: Arc<PackStore>,
+    staging_budget: Arc<StagingBudget>,
+    /// Staging credits are granted until then.
+    credit_end: Mutex<Instant>,
+    has_compaction_failed: AtomicBool,
+}
+
+impl Packs {
+    pub fn new(store: Arc<PackStore>, staging_budget: Arc<StagingBudget>, now: Instant) -> Self {
+        let credit_end = Mutex::new(now + MAX_PACKING_LAG.get_value());
+        Self { store, staging_budget, credit_end, has_compaction_failed: AtomicBool::new(false) }
+    }
+}

@@ -1,0 +1,205 @@
+//! Moves staged data into packs. See docs/design/data-path.md.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
+
+use futures::future::join_all;
+use metrics::counter;
+use stripefold_protocol::timing::Tunable;
+use stripefold_protocol::{Extent, ExtentData, Result, SessionId, StripeId};
+use stripefold_shard::{
+    Command, FileRanges, Output, PackCommit, PackSource, Reader, collect_reads,
+};
+use stripefold_stripes::PackStore;
+
+use super::MAX_PACKING_LAG;
+use crate::leader::Leader;
+
+/// Half the interval of checkpoints, so that most staged bytes never reach the store.
+pub const PACKING_INTERVAL: Tunable = Tunable::from_millis(500);
+/// These two limit the time for which one entry occupies the state machine.
+const MAX_PACK_FILE_COUNT: usize = 512;
+pub const MAX_PACK_EXTENT_COUNT: usize = 4096;
+const MAX_CONCURRENT_PACKS: usize = 4;
+/// Limits the time for which a read holds the shard's lock.
+const WINDOWS_PER_READ: usize = 32;
+
+/// The files of one pack, whose extents are still inline.
+#[derive(Default)]
+pub struct PackContent {
+    pub commit: PackCommit,
+    length: usize,
+    extent_count: usize,
+}
+
+impl PackContent {
+    /// Returns the present content if `files` do not fit beside it, and starts a new pack.
+    pub fn add_files(&mut self, files: Vec<FileRanges>) -> Option<Self> {
+        let extents = files.iter().flat_map(|file| &file.extents);
+        let length = extents.clone().map(|extent| extent.data.get_length() as usize).sum::<usize>();
+        let extent_count = extents.count();
+        let is_full = self.length + length > PackStore::MAX_PACK_LENGTH
+            || self.extent_count + extent_count > MAX_PACK_EXTENT_COUNT
+            || self.commit.files.len() + files.len() > MAX_PACK_FILE_COUNT;
+        let full_pack = is_full.then(|| std::mem::take(self));
+        self.length += length;
+        self.extent_count += extent_count;
+        self.commit.files.extend(files);
+        full_pack
+    }
+}
+
+/// Owns the stripe ids of one source.
+pub struct Packer {
+    pub leader: Arc<Leader>,
+    source: PackSource,
+    session: SessionId,
+    first_sequence: u64,
+    stripe_count: AtomicU64,
+}
+
+impl Leader {
+    /// Call before any client's command, which stages its extents only if the shard has a packer.
+    pub fn start_packers(self: &Arc<Self>) {
+        for source in [PackSource::StagedExtents, PackSource::SparsePacks] {
+            let (leader, proposal) = (self.clone(), self.propose(Command::BeginPacking(source)));
+            self.spawn(async move {
+                let packer = Packer::create(leader, source, proposal.await).await;
+                match source {
+                    PackSource::StagedExtents => packer.run_packing().await,
+                    PackSource::SparsePacks => packer.run_compaction().await,
+                }
+            });
+        }
+    }
+}
+
+impl Packer {
+    /// `output` is that of a first attempt to log `BeginPacking`.
+    async fn create(leader: Arc<Leader>, source: PackSource, output: Result<Output>) -> Self {
+        let propose = || leader.propose(Command::BeginPacking(source));
+        let session = SessionId(match output {
+            Ok(output) => output.index,
+            Err(_) => {
+                leader
+                    .create_worker("begin packing in shard")
+                    .retry_until_success(propose)
+                    .await
+                    .index
+            }
+        });
+        // A shard that was restored from a copy can assign a session id again (I1).
+        let random_bits = leader.runtime.generate_u64() % (StripeId::PACK_BIT / 2);
+        let first_sequence = StripeId::PACK_BIT + random_bits;
+        Self { leader, source, session, first_sequence, stripe_count: AtomicU64::new(0) }
+    }
+
+    /// Lets the storage nodes sweep the stripes of failed attempts (I5).
+    pub async fn fence_stripes(self) -> Self {
+        if self.stripe_count.load(Ordering::Relaxed) == 0 {
+            return self;
+        }
+        let output = self.leader.propose(Command::BeginPacking(self.source)).await;
+        Self::create(self.leader, self.source, output).await
+    }
+
+    async fn run_packing(mut self) {
+        let leader = self.leader.clone();
+        let mut worker = leader.create_worker("pack the staged data of shard");
+        loop {
+            let start_time = leader.runtime.now();
+            let is_packed = worker.record_result(self.pack_staged_windows().await).is_some();
+            if !is_packed {
+                counter!("stripefold_metadata_pack_failures_total").increment(1);
+            }
+            *leader.packs.credit_end.lock() =
+                if is_packed { start_time + MAX_PACKING_LAG.get_value() } else { start_time };
+            self = self.fence_stripes().await;
+            leader.runtime.sleep_until(start_time + PACKING_INTERVAL.get_value()).await;
+        }
+    }
+
+    async fn pack_staged_windows(&self) -> Result<()> {
+        let leader = &self.leader;
+        let mut windows = leader.read(|reader| reader.state.list_staged_windows());
+        // Inode numbers ascend in the order of creation.
+        windows.sort_unstable();
+        // Unlinked files get packs of their own, which need no compaction.
+        let mut open_packs: [PackContent; 2] = Default::default();
+        let mut full_packs = Vec::new();
+        for chunk in windows.chunks(WINDOWS_PER_READ) {
+            let chunk = chunk.to_vec();
+            let read_windows = move |reader: Reader<'_>| {
+                let files = chunk.iter();
+                collect_reads(files.map(|(_, id, window)| reader.read_staged_window(*id, *window)))
+            };
+            let files = leader.read_with_disk(Arc::new(read_windows), true).await;
+            for file in leader.stop_on_disk_error(files)?.value {
+                full_packs.extend(open_packs[usize::from(file.is_unlinked)].add_files(vec![file]));
+            }
+            if full_packs.len() >= MAX_CONCURRENT_PACKS {
+                self.commit_packs(std::mem::take(&mut full_packs)).await?;
+            }
+        }
+        full_packs.extend(open_packs);
+        self.commit_packs(full_packs).await
+    }
+
+    pub async fn commit_packs(&self, packs: Vec<PackContent>) -> Result<()> {
+        join_all(packs.into_iter().map(|pack| self.commit_pack(pack))).await.into_iter().collect()
+    }
+
+    async fn commit_pack(&self, PackContent { mut commit, length, .. }: PackContent) -> Result<()> {
+        if commit.files.is_empty() && commit.sparse_packs.is_empty() {
+            return Ok(());
+        }
+        if length > 0 {
+            self.store_files(&mut commit.files, length).await?;
+        }
+        let leader = &self.leader;
+        let output = leader.propose(Command::CommitPack(commit)).await?;
+        match self.source {
+            PackSource::StagedExtents => counter!("stripefold_metadata_packed_bytes_total"),
+            PackSource::SparsePacks => {
+                // The emptied packs belong to the garbage that a request waits for.
+                leader.garbage.extend_urgent_request(output.index);
+                counter!("stripefold_metadata_repacked_bytes_total")
+            }
+        }
+        .increment(length as u64);
+        Ok(())
+    }
+
+    /// Writes the `length` inline bytes of `files`, and makes their extents refer to the stripes.
+    async fn store_files(&self, files: &mut [FileRanges], length: usize) -> Result<()> {
+        let mut data = Vec::with_capacity(length);
+        for extent in files.iter().flat_map(|file| &file.extents) {
+            if let ExtentData::Inline(bytes) = &extent.data {
+                data.extend_from_slice(bytes);
+            }
+        }
+        let allocate_id = || StripeId {
+            shard: self.leader.shard,
+            session: self.session,
+            sequence: self.first_sequence + self.stripe_count.fetch_add(1, Ordering::Relaxed),
+        };
+        // A compaction frees at least twice what it writes. Staged data can wait for space.
+        let may_use_reserve = self.source == PackSource::SparsePacks;
+        let store = &self.leader.packs.store;
+        let stored = store.write_pack(&data.into(), allocate_id, may_use_reserve).await?;
+        let mut position = 0;
+        for file in files {
+            let sources = std::mem::take(&mut file.extents);
+            for run in sources.chunk_by(|left, right| left.get_end() == right.offset) {
+                let (mut offset, start) = (run[0].offset, position);
+                position += (run[run.len() - 1].get_end() - offset) as usize;
+                for data in stored.slice(start, position) {
+                    let extent = Extent { offset, data };
+                    offset = extent.get_end();
+                    file.extents.push(extent);
+                }
+            }
+        }
+        Ok(())
+    }
+}

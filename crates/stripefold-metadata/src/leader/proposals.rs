@@ -1,0 +1,106 @@
+//! Appends commands to the log, and passes the events of their entries to the owners of those.
+
+use std::pin::Pin;
+use std::sync::Arc;
+use std::task::{Context, Poll, ready};
+
+use futures::FutureExt;
+use futures::future::BoxFuture;
+use stripefold_protocol::clients::DirectoryLoad;
+use stripefold_protocol::{Result, Timestamp};
+use stripefold_raft::TicketRequest;
+use stripefold_shard::{Command, Output, Reply, ShardState, TimedCommand};
+
+use super::Leader;
+
+/// Continues in a task if it is dropped early. The entry is applied anyway, and without its events a
+/// transaction would get no driver and a session no notification.
+struct Proposal {
+    leader: Arc<Leader>,
+    completion: Option<BoxFuture<'static, Result<Output>>>,
+}
+
+impl Future for Proposal {
+    type Output = Result<Output>;
+
+    fn poll(mut self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<Self::Output> {
+        let completion = self.completion.as_mut().expect("the proposal has not completed");
+        let result = ready!(completion.poll_unpin(context));
+        self.completion = None;
+        Poll::Ready(result)
+    }
+}
+
+impl Drop for Proposal {
+    fn drop(&mut self) {
+        if let Some(completion) = self.completion.take() {
+            self.leader.spawn(completion.map(drop));
+        }
+    }
+}
+
+impl Leader {
+    /// Appends `command` to the log in call order. The events of the entry are handled even if the
+    /// future is dropped.
+    pub fn propose(
+        self: &Arc<Self>,
+        command: Command,
+    ) -> impl Future<Output = Result<Output>> + Send + use<> {
+        self.propose_after(Timestamp::default(), command)
+    }
+
+    /// Like [`Self::propose`], and gives the entry a time after `observed_time`.
+    pub fn propose_after(
+        self: &Arc<Self>,
+        observed_time: Timestamp,
+        command: Command,
+    ) -> impl Future<Output = Result<Output>> + Send + use<> {
+        self.propose_command(observed_time, command, None)
+    }
+
+    pub fn propose_command(
+        self: &Arc<Self>,
+        observed_time: Timestamp,
+        command: Command,
+        ticket: Option<TicketRequest<ShardState>>,
+    ) -> impl Future<Output = Result<Output>> + Send + use<> {
+        let time = self.node.clock.choose_time_after(observed_time);
+        let command = TimedCommand { time, command };
+        let proposal = self.is_current().then(|| self.executor.execute(command, ticket));
+        let leader = self.clone();
+        let completion = async move {
+            let mut output = proposal.ok_or_else(|| leader.create_not_leader_error())?.await?;
+            // The timers of this term say nothing about leases that another leader has renewed.
+            if !leader.is_current() {
+                return Err(leader.create_not_leader_error());
+            }
+            leader.handle_events(&mut output);
+            match output.reply {
+                Reply::Refused(error) => Err(error),
+                _ => Ok(output),
+            }
+        };
+        Proposal { leader: self.clone(), completion: Some(completion.boxed()) }
+    }
+
+    fn handle_events(self: &Arc<Self>, output: &mut Output) {
+        let events = std::mem::take(&mut output.events);
+        self.sessions.handle_events(&events, output.index);
+        self.leases.handle_events(&events, &self.runtime);
+        for (directory, _) in events.entry_changes {
+            self.reads.record_load(directory, DirectoryLoad::ONE_CHANGE);
+        }
+        if events.has_unlocked_entry {
+            self.reads.retry_blocked_reads();
+        }
+        for directory in events.recalled_directories {
+            self.start_recall(directory);
+        }
+        for item in events.lazy_items {
+            drop(self.materialize_item(item));
+        }
+        for number in events.started_transactions {
+            drop(self.drive_transaction(number));
+        }
+    }
+}

@@ -1,0 +1,40 @@
+//! The request handlers of a metadata node.
+
+mod clients;
+mod combining;
+mod images;
+mod locks;
+mod mutations;
+mod queries;
+mod recovery;
+mod registry;
+mod renewals;
+mod scopes;
+mod sessions;
+mod snapshots;
+mod space;
+mod usage;
+
+use std::sync::Arc;
+
+use stripefold_rpc::Router;
+
+use self::registry::Routes;
+use crate::shards::Shards;
+
+pub fn add_routes(shards: &Arc<Shards>, router: &mut Router) {
+    scopes::add_scope_routes(shards, router);
+    combining::add_combining_routes(shards.member.get_cluster().clone(), router);
+    let mut routes = Routes { shards, router };
+    sessions::add_session_routes(&mut routes);
+    renewals::add_renewal_routes(&mut routes);
+    clients::add_client_routes(&mut routes);
+    queries::add_query_routes(&mut routes);
+    snapshots::add_snapshot_routes(&mut routes);
+    mutations::add_mutation_routes(&mut routes);
+    usage::add_usage_routes(&mut routes);
+    locks::add_lock_routes(&mut routes);
+    space::add_space_routes(&mut routes);
+    images::add_image_routes(&mut routes);
+    recovery::add_recovery_routes(&mut routes);
+}

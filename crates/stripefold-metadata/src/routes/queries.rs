@@ -1,0 +1,195 @@
+//! Routes that read names, inodes, extents and the state of a shard.
+
+use std::sync::Arc;
+
+use stripefold_protocol::clients::DirectoryLoad;
+use stripefold_protocol::metadata::*;
+use stripefold_protocol::{Entry, Inode, InodeId, Peer, Result};
+use stripefold_shard::{Exposure, Prefetch, Reader, collect_reads};
+
+use super::registry::{Routes, check_length};
+use crate::leader::{Leader, fall_back_to_image};
+use crate::stripe_states::read_stripe_states;
+
+async fn look_up_name(
+    leader: Arc<Leader>,
+    peer: Peer,
+    Lookup { directory, name, cache, is_prefetch, .. }: Lookup,
+    should_lease: bool,
+) -> Result<Versioned<(Option<FoundEntry>, bool)>> {
+    leader.reads.record_load(directory, DirectoryLoad::ONE_READ);
+    let unstored =
+        leader.find_unstored_entry(peer, || Prefetch::Name(directory, name.clone())).await?;
+    let query_leader = leader.clone();
+    let read_entry = move |reader: Reader<'_>| {
+        query_leader.check_no_logged_changes(reader, directory, cache)?;
+        let result = reader.look_up(directory, name.clone());
+        let Exposure { value: found, index } =
+            fall_back_to_image(reader, result, unstored.as_deref(), |unstored| {
+                let entry = Entry { inode: unstored.inode.id, kind: unstored.inode.kind };
+                let inode = Some(unstored.inode.clone());
+                Exposure { value: Some(FoundEntry { entry, inode, is_hidden: false }), index: 0 }
+            })?;
+        let inodes = found.iter().flat_map(|found| &found.inode);
+        let is_leased = query_leader.admit_inode_read(reader, inodes, cache, should_lease)?;
+        Ok(Exposure { value: (found, is_leased), index })
+    };
+    let entry = match is_prefetch {
+        true => leader.query_in_background(read_entry).await?,
+        false => leader.query(read_entry).await?,
+    };
+    let mark_hidden = |(found, _): &mut (Option<FoundEntry>, bool)| {
+        found.iter_mut().for_each(|found| found.is_hidden = true);
+    };
+    leader.expose_entries(directory, entry, mark_hidden).await
+}
+
+/// Materializes the inodes on full disks too, because a client relies on that before it writes.
+async fn read_inodes(
+    leader: Arc<Leader>,
+    peer: Peer,
+    GetInodes { inodes: ids, cache, .. }: GetInodes,
+    should_lease: bool,
+) -> Result<Versioned<(Vec<Option<Inode>>, bool)>> {
+    check_length("inodes", ids.len(), MAX_PAGE_LENGTH)?;
+    let query_leader = leader.clone();
+    let query = leader.query(move |reader| {
+        let inodes = collect_reads(ids.iter().map(|id| reader.read_inode(*id)))?;
+        let is_leased =
+            query_leader.admit_inode_read(reader, inodes.iter().flatten(), cache, should_lease)?;
+        Ok((inodes, is_leased))
+    });
+    let mut reply = query.await?;
+    if peer.scope.root != InodeId::ROOT {
+        Box::pin(leader.node.guard.redact_ancestors(peer.scope, &mut reply.value.0)).await?;
+    }
+    Ok(reply)
+}
+
+pub fn add_query_routes(routes: &mut Routes<'_>) {
+    routes.add(
+        |request: &Lookup| request.shard,
+        |leader, peer, request| async move {
+            Ok(look_up_name(leader, peer, request, false).await?.map_value(|(found, _)| found))
+        },
+    );
+    routes.add(
+        |request: &LookupAndLease| request.0.shard,
+        |leader, peer, request| look_up_name(leader, peer, request.0, true),
+    );
+    routes.add(
+        |request: &WaitForRevocations| request.shard,
+        |leader, _, WaitForRevocations { directory, index, .. }| async move {
+            leader.confirm_leadership().await?;
+            leader.wait_for_directory_revocations(directory, index).await
+        },
+    );
+    routes.add(
+        |request: &GetInodes| request.shard,
+        |leader, peer, request| async move {
+            Ok(read_inodes(leader, peer, request, false).await?.map_value(|(inodes, _)| inodes))
+        },
+    );
+    routes.add(
+        |request: &GetInodesAndLease| request.0.shard,
+        |leader, peer, request| read_inodes(leader, peer, request.0, true),
+    );
+    routes.add(
+        |request: &GetPartitionReport| request.shard,
+        |leader, _, request| leader.report_partition(request),
+    );
+    let clock = routes.shards.resources.clock.clone();
+    routes.add(
+        |_: &ReadClock| InodeId::ROOT.get_shard(),
+        move |leader, _, _| {
+            let clock = clock.clone();
+            async move { leader.confirm_leadership().await.map(|()| clock.read_median_time()) }
+        },
+    );
+    routes.add(
+        |request: &GetExtents| request.inode.get_shard(),
+        |leader, _, GetExtents { inode, start, end }| async move {
+            leader.query(move |reader| reader.read_extents(inode, start, end)).await
+        },
+    );
+    routes.add(
+        |request: &ReadDirectory| request.shard,
+        |leader, _, request| async move {
+            let (directory, pool_leader) = (request.directory, leader.clone());
+            leader.reads.record_load(directory, DirectoryLoad::ONE_READ);
+            let page = leader.query_in_pool(move |reader| {
+                pool_leader.check_no_logged_changes(reader, directory, request.cache)?;
+                reader.read_directory(&request)
+            });
+            let mark_hidden = |page: &mut DirectoryPage| {
+                page.entries.iter_mut().for_each(|(_, found)| found.is_hidden = true);
+            };
+            leader.expose_entries(directory, page.await?, mark_hidden).await
+        },
+    );
+    routes.add(
+        |request: &ReadTree| request.shard,
+        |leader, peer, request| async move {
+            check_length("directories", request.directories.len(), MAX_BATCH_LENGTH)?;
+            leader.read_tree(peer.scope, request).await
+        },
+    );
+    routes.add(
+        |request: &RecordAccesses| request.shard,
+        |leader, peer, request| async move {
+            peer.scope.check_writable()?;
+            check_length("accesses", request.accesses.len(), MAX_BATCH_LENGTH)?;
+            leader.record_accesses(request.accesses).await
+        },
+    );
+    routes.add(
+        |request: &ListAccessTimes| request.session.shard,
+        |leader, peer, ListAccessTimes { session, after_index }| async move {
+            leader.authorize(session.id, peer.certificate_id).await?;
+            leader
+                .query_in_pool(move |reader| reader.list_access_times(session.id, after_index))
+                .await
+        },
+    );
+    routes.add(
+        |request: &GetXattrs| request.inode.get_shard(),
+        |leader, peer, request| async move { leader.query_xattrs(peer, request.inode).await },
+    );
+    routes.add(
+        |request: &ListXattrNames| request.inode.get_shard(),
+        |leader, peer, request| async move {
+            let xattrs = leader.query_xattrs(peer, request.inode).await?;
+            Ok(xattrs.map_value(|xattrs| xattrs.into_iter().map(|(name, _)| name).collect()))
+        },
+    );
+    routes.add(
+        |request: &DeleteRemovedTree| request.shard,
+        |leader, _, request| leader.delete_removed_tree(request.root),
+    );
+    routes.add(
+        |request: &GetStripeStates| request.shard,
+        |leader, _, GetStripeStates { stripes, .. }| async move {
+            check_length("stripes", stripes.len(), MAX_BATCH_LENGTH)?;
+            let ids = stripes.clone();
+            let states = leader.query_in_pool(move |reader| {
+                collect_reads(ids.iter().map(|stripe| reader.get_stripe_state(*stripe)))
+            });
+            leader.confirm_stripe_states(&stripes, states.await?).await
+        },
+    );
+    let shards = routes.shards.clone();
+    routes.router.route(move |_, request| read_stripe_states(shards.clone(), request));
+    routes.add(
+        |request: &ScanInodes| request.shard,
+        |leader, _, request| async move {
+            leader.query_in_pool(move |reader| reader.scan_inodes(request.after)).await
+        },
+    );
+    routes.add(
+        |request: &GetShardStatistics| request.shard,
+        |leader, _, _| async move {
+            let statistics = leader.query(move |reader| Ok(reader.get_statistics())).await?.value;
+            Ok(ShardStatistics { is_disk_full: leader.node.disks.is_full(), ..statistics })
+        },
+    );
+}

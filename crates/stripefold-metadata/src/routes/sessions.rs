@@ -1,0 +1,69 @@
+//! Routes that open and close sessions, and that acquire and release leases.
+
+use stripefold_protocol::Error;
+use stripefold_protocol::metadata::*;
+use stripefold_shard::{Command, Prefetch, Reply};
+
+use super::registry::{Routes, check_length};
+use super::scopes::grant_permitted_leases;
+
+pub fn add_session_routes(routes: &mut Routes<'_>) {
+    routes.add(
+        |request: &OpenSession| request.shard,
+        |leader, peer, request| async move {
+            leader.open_session(peer.certificate_id, request.client).await
+        },
+    );
+    routes.add(
+        |request: &CloseSession| request.session.shard,
+        |leader, peer, CloseSession { session }| async move {
+            match leader.authorize(session.id, peer.certificate_id).await {
+                Ok(()) => {
+                    leader.propose(Command::CloseSession { session: session.id }).await.map(drop)
+                }
+                Err(Error::SessionExpired) => Ok(()),
+                Err(error) => Err(error),
+            }
+        },
+    );
+    routes.add(
+        |request: &AcknowledgeRevocations| request.session.shard,
+        |leader, peer, request| async move {
+            leader.authorize(request.session.id, peer.certificate_id).await?;
+            leader.acknowledge_revocations(request.session.id, &request.revocations)
+        },
+    );
+    routes.add(
+        |request: &AcquireLeases| request.session.shard,
+        |leader, peer, request| async move {
+            check_length("keys", request.keys.len(), MAX_BATCH_LENGTH)?;
+            leader.authorize(request.session.id, peer.certificate_id).await?;
+            leader.prefetch(|| Prefetch::list_for_grants(&request.keys)).await;
+            if peer.scope.is_restricted() {
+                return Box::pin(grant_permitted_leases(leader, peer.scope, request)).await;
+            }
+            let written = request.keys.iter().filter(|key| matches!(key, LeaseKey::Exclusive(_)));
+            let written = written.map(|key| key.get_directory()).collect();
+            leader.materialize_for_write_leases(written).await;
+            leader.grant_leases(request).await
+        },
+    );
+    routes.add(
+        |request: &ReleaseLeases| request.session.shard,
+        |leader, peer, ReleaseLeases { session, leases }| async move {
+            check_length("leases", leases.len(), MAX_BATCH_LENGTH)?;
+            leader.authorize(session.id, peer.certificate_id).await?;
+            leader.propose(Command::ReleaseLeases { session: session.id, leases }).await.map(drop)
+        },
+    );
+    routes.add(
+        |request: &ReserveInodeNumbers| request.session.shard,
+        |leader, peer, request| async move {
+            leader.authorize(request.session.id, peer.certificate_id).await?;
+            match leader.propose(Command::ReserveInodeNumbers).await?.reply {
+                Reply::InodeNumbers(numbers) => Ok(numbers),
+                _ => Err(Error::Busy),
+            }
+        },
+    );
+}

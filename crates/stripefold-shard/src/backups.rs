@@ -14,6 +14,7 @@ use super::inodes::InodeRecord;
 use super::keys::{Prefix, build_key, parse_key};
 use super::stripes::ReferenceChanges;
 use super::{Applier, GarbageQueue, Reader, ShardState};
+use crate::store::define_tables;
 
 const MAX_BACKUP_COUNT: usize = 64;
 /// Limits the time for which one entry occupies the state machine.
@@ -129,34 +130,45 @@ pub fn list_referenced_stripes(shard: ShardId, key: &[u8], value: &[u8]) -> Resu
     Ok(stripes.filter(|stripe| stripe.id.shard == shard).collect())
 }
 
+define_tables! {
+    pub struct Backups {
+        records: Table<u64, Backup> = Backups,
+        /// When each backup without a complete file is released.
+        deadlines: Table<u64, Timestamp> = BackupDeadlines,
+    }
+}
+
 impl ShardState {
     /// A backup is listed as open until it is confirmed.
     pub fn list_backups(&self) -> BTreeMap<u64, BackupSummary> {
         let summarize = |(id, backup): (&u64, &Backup)| match backup.summary.status {
-            BackupStatus::Sealed if self.backup_deadlines.contains_key(id) => {
+            BackupStatus::Sealed if self.backups.deadlines.contains_key(id) => {
                 (*id, BackupSummary { status: BackupStatus::Open, ..backup.summary })
             }
             _ => (*id, backup.summary),
         };
-        self.backups.iter().map(summarize).collect()
+        self.backups.records.iter().map(summarize).collect()
     }
 
     /// The changes that end the backups of interrupted commands. Without a deadline, nothing tells
     /// whether a backup has a file.
     pub fn list_abandoned_backups(&self, now: Timestamp) -> Vec<(u64, BackupChange)> {
-        let find_change =
-            |(&id, Backup { summary, .. }): (&u64, &Backup)| match self.backup_deadlines.get(&id) {
-                Some(_) => self.has_backup_expired(id, now).then_some((id, BackupChange::Expire)),
-                None => (summary.status == BackupStatus::Open
-                    && summary.time.saturating_add(COMMAND_TIMEOUT) < now)
-                    .then_some((id, BackupChange::Seal)),
-            };
-        self.backups.iter().filter_map(find_change).collect()
+        let find_change = |(&id, Backup { summary, .. }): (&u64, &Backup)| match self
+            .backups
+            .deadlines
+            .get(&id)
+        {
+            Some(_) => self.has_backup_expired(id, now).then_some((id, BackupChange::Expire)),
+            None => (summary.status == BackupStatus::Open
+                && summary.time.saturating_add(COMMAND_TIMEOUT) < now)
+                .then_some((id, BackupChange::Seal)),
+        };
+        self.backups.records.iter().filter_map(find_change).collect()
     }
 
     /// A rollback can have lost the confirmation.
     fn has_backup_expired(&self, id: u64, now: Timestamp) -> bool {
-        self.backup_deadlines.get(&id).is_some_and(|deadline| *deadline < now)
+        self.backups.deadlines.get(&id).is_some_and(|deadline| *deadline < now)
             && !self.needs_repair()
     }
 }
@@ -170,7 +182,7 @@ impl Reader<'_> {
     /// Lacks the backups from before protocol version 4.
     pub fn list_backup_shard_counts(&self) -> Result<BTreeMap<u64, u16>> {
         let mut counts = BTreeMap::new();
-        for &id in self.state.backups.keys() {
+        for &id in self.state.backups.records.keys() {
             let count = self.store.get_record::<u16>(&build_shard_count_key(id))?;
             counts.extend(count.map(|count| (id, count)));
         }
@@ -178,7 +190,7 @@ impl Reader<'_> {
     }
 
     pub(super) fn has_backup_reference(&self, stripe: StripeId) -> Result<bool> {
-        for id in self.state.backups.keys() {
+        for id in self.state.backups.records.keys() {
             if self.store.get_record::<Stripe>(&build_reference_key(*id, stripe))?.is_some() {
                 return Ok(true);
             }
@@ -190,7 +202,7 @@ impl Reader<'_> {
 impl Applier<'_> {
     /// Returns false unless a backup that began before `end_index` has taken a reference.
     pub(super) fn retain_for_backup(&mut self, stripe: Stripe, end_index: u64) -> bool {
-        let backups = self.state.backups.iter();
+        let backups = self.state.backups.records.iter();
         let backups = backups
             .filter(|(_, backup)| backup.begin_index < end_index && backup.can_contain(stripe.id));
         let Some((id, _)) = backups.max_by_key(|(_, backup)| backup.begin_index) else {
@@ -211,18 +223,18 @@ impl Applier<'_> {
     /// A restored or rolled-back state can predate the confirmations.
     pub(super) fn retain_all_backups(&mut self) -> Result<()> {
         self.state.list_backups().into_keys().try_for_each(|id| {
-            self.state.backup_deadlines.remove(self.store, id);
+            self.state.backups.deadlines.remove(self.store, id);
             self.change_backup_status(id, BackupChange::Seal)
         })
     }
 
     pub(super) fn change_backup(&mut self, id: u64, change: BackupChange) -> Result<()> {
-        let status = self.state.backups.get(&id).map(|backup| backup.summary.status);
+        let status = self.state.backups.records.get(&id).map(|backup| backup.summary.status);
         let deadline = self.time.saturating_add(COMMAND_TIMEOUT);
         match (change, status) {
             (BackupChange::BeginUnconfirmed, None) => {
                 self.change_backup_status(id, BackupChange::Begin)?;
-                self.state.backup_deadlines.insert(self.store, id, deadline);
+                self.state.backups.deadlines.insert(self.store, id, deadline);
                 self.store.put(WATERMARK_KEY, encode(&self.time));
             }
             (BackupChange::Renew | BackupChange::Confirm, None | Some(BackupStatus::Releasing)) => {
@@ -230,13 +242,13 @@ impl Applier<'_> {
                     "backup {id:016x} was released, or made no progress for {COMMAND_TIMEOUT:?}"
                 )));
             }
-            (BackupChange::Renew, _) if self.state.backup_deadlines.contains_key(&id) => {
-                self.state.backup_deadlines.insert(self.store, id, deadline);
+            (BackupChange::Renew, _) if self.state.backups.deadlines.contains_key(&id) => {
+                self.state.backups.deadlines.insert(self.store, id, deadline);
             }
             (BackupChange::SetShardCount(count), Some(_)) => {
                 self.store.put(build_shard_count_key(id), encode(&count))
             }
-            (BackupChange::Confirm, _) => _ = self.state.backup_deadlines.remove(self.store, id),
+            (BackupChange::Confirm, _) => _ = self.state.backups.deadlines.remove(self.store, id),
             (BackupChange::Expire, _) if self.state.has_backup_expired(id, self.time) => {
                 self.change_backup_status(id, BackupChange::Release)?;
             }
@@ -246,8 +258,8 @@ impl Applier<'_> {
     }
 
     fn change_backup_status(&mut self, id: u64, change: BackupChange) -> Result<()> {
-        let backup = match (change, self.state.backups.get(&id).cloned()) {
-            (BackupChange::Begin, None) if self.state.backups.len() >= MAX_BACKUP_COUNT => {
+        let backup = match (change, self.state.backups.records.get(&id).cloned()) {
+            (BackupChange::Begin, None) if self.state.backups.records.len() >= MAX_BACKUP_COUNT => {
                 return Err(Error::Invalid(format!(
                     "the limit of {MAX_BACKUP_COUNT} backups is reached; release one"
                 )));
@@ -262,18 +274,16 @@ impl Applier<'_> {
                 if backup.summary.status == BackupStatus::Open =>
             {
                 (backup.summary.status, backup.seal_index) = (BackupStatus::Sealed, self.index);
-                for (&id, session) in self.state.sessions.iter() {
-                    let last =
-                        self.state.recent_stripes.range((id, 0)..=(id, u64::MAX)).next_back();
-                    let end = last.map_or(0, |((_, sequence), ())| sequence.saturating_add(1));
+                for (id, session) in self.state.sessions.list_records() {
+                    let end = self.state.stripe_sequences.get_end_sequence(id);
                     backup.sequence_ends.insert(id, end.max(session.stripe_watermark));
                 }
                 backup
             }
             (BackupChange::Release, Some(mut backup)) => {
                 if self.release_stripes(id, backup.begin_index)? < MAX_RELEASED_STRIPE_COUNT {
-                    self.state.backups.remove(self.store, id);
-                    self.state.backup_deadlines.remove(self.store, id);
+                    self.state.backups.records.remove(self.store, id);
+                    self.state.backups.deadlines.remove(self.store, id);
                     self.store.delete(build_shard_count_key(id));
                     return Ok(());
                 }
@@ -282,7 +292,7 @@ impl Applier<'_> {
             }
             _ => return Ok(()),
         };
-        self.state.backups.insert(self.store, id, backup);
+        self.state.backups.records.insert(self.store, id, backup);
         Ok(())
     }
 

@@ -15,6 +15,21 @@ use super::extents::{VersionedExtent, count_inline_bytes};
 use super::inodes::InodeRecord;
 use super::stripes::ReferenceChanges;
 use super::{Applier, GarbageQueue};
+use crate::store::define_tables;
+
+define_tables! {
+    pub struct VolatileInodes {
+        /// Files that no lease covers, with the index of their last commit.
+        commit_indexes: Table<InodeId, u64> = VolatileInodes,
+    }
+}
+
+impl VolatileInodes {
+    /// Each with the log index of its last commit.
+    pub fn list_inodes(&self) -> impl Iterator<Item = (InodeId, u64)> {
+        self.commit_indexes.iter().map(|(inode, index)| (*inode, *index))
+    }
+}
 
 impl Applier<'_> {
     pub(super) fn commit(
@@ -96,7 +111,7 @@ impl Applier<'_> {
                 self.revoke_holders(LeaseKey::Contents(inode.parent), None);
             }
             inode.is_volatile = true;
-            self.state.volatile_inodes.insert(self.store, inode.id, self.index);
+            self.state.volatile_inodes.commit_indexes.insert(self.store, inode.id, self.index);
         }
         self.write_inode(record);
         Ok(())
@@ -113,10 +128,12 @@ impl Applier<'_> {
     /// Returns each file to its directory's lease, unless it had a commit after the paired index.
     pub(super) fn clear_volatile(&mut self, inodes: Vec<(InodeId, u64)>) -> Result<()> {
         for (id, commit_index) in inodes {
-            if self.state.volatile_inodes.get(&id) != Some(&commit_index) || self.is_entry_full() {
+            if self.state.volatile_inodes.commit_indexes.get(&id) != Some(&commit_index)
+                || self.is_entry_full()
+            {
                 continue;
             }
-            self.state.volatile_inodes.remove(self.store, id);
+            self.state.volatile_inodes.commit_indexes.remove(self.store, id);
             if let Some(mut record) = self.get_reader().find_inode(id)? {
                 record.inode.is_volatile = false;
                 self.write_inode(record);
@@ -214,7 +231,7 @@ impl Applier<'_> {
                 "is below the session's watermark"
             } else if !references.declare_stripe(stripe) {
                 "has two geometries"
-            } else if self.state.recent_stripes.contains_key(&(session, id.sequence)) {
+            } else if self.state.stripe_sequences.is_committed(session, id.sequence) {
                 "is already committed"
             } else {
                 return Ok(());

@@ -349,12 +349,12 @@ impl Applier<'_> {
 
     pub(super) fn remove_partition(&mut self, directory: InodeId) -> Result<()> {
         self.store.delete(build_partition_key(directory));
-        self.state.dirty_partitions.remove(self.store, directory);
+        self.state.dirty_partitions.remove_summary(self.store, directory);
         self.unmark_hard_links(directory)?;
         if is_image_id(directory) && self.store.get(&build_tree_key(directory.0))?.is_some() {
             self.revoke_tree_lease(directory.0, directory)?;
         }
-        self.remove_tree(directory);
+        self.end_ownership(directory);
         self.revoke_lease(LeaseKey::Contents(directory));
         if directory.get_shard() == self.state.id {
             self.drop_link(directory)?;

@@ -75,7 +75,7 @@ impl Reader<'_> {
         let is_release = |workflow: &Workflow| {
             matches!(workflow, Workflow::DropLinks(_) | Workflow::Image(ImageWorkflow::Notify(_)))
         };
-        let mut transactions = self.state.transactions.values();
+        let mut transactions = self.state.transactions.get_running().values();
         Ok(self.state.list_detached_directories(Bound::Unbounded).next().is_some()
             || transactions.any(|transaction| is_release(transaction.get_workflow()))
             || self.has_garbage()
@@ -105,11 +105,11 @@ impl Reader<'_> {
     }
 
     pub fn has_pin(&self, inode: InodeId, session: SessionId) -> bool {
-        self.state.pins.contains_key(&(inode, session))
+        self.state.pins.has_pin(inode, session)
     }
 
     fn is_pinned(&self, inode: InodeId) -> bool {
-        self.state.pins.range((inode, SessionId(0))..=(inode, SessionId(u64::MAX))).next().is_some()
+        self.state.pins.is_pinned(inode)
     }
 }
 
@@ -157,14 +157,14 @@ impl Applier<'_> {
             if !is_pinned {
                 self.unpin_inode(inode, session)?;
             } else if self.get_reader().find_materialized_inode(inode)?.is_some() {
-                self.state.pins.insert(self.store, (inode, session), ());
+                self.state.pins.add_pin(self.store, inode, session);
             }
         }
         Ok(())
     }
 
     pub(super) fn unpin_inode(&mut self, inode: InodeId, session: SessionId) -> Result<()> {
-        if self.state.pins.remove(self.store, (inode, session)).is_some()
+        if self.state.pins.remove_pin(self.store, inode, session)
             && !self.get_reader().is_pinned(inode)
             && self
                 .get_reader()
@@ -213,7 +213,7 @@ impl Applier<'_> {
         self.end_copies(&mut record);
         self.state.header.inode_count -= 1;
         self.store.delete(build_inode_key(id));
-        self.remove_inode_locks(id);
+        self.state.locks.remove_inode_locks(self.store, id);
         self.release_attachment(&record)?;
         if record.inode.has_xattrs {
             self.store.delete(build_xattrs_key(id));

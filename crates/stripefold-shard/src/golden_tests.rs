@@ -1,8 +1,12 @@
 //! The value of each key prefix that holds more than integers and byte strings. A table's key is
 //! paired with its value.
 
-use stripefold_protocol::metadata::{LeaseKey, Revocation};
-use stripefold_protocol::{CacheId, Stripe};
+use std::time::Duration;
+
+use stripefold_protocol::clients::ClientIdentity;
+use stripefold_protocol::image::ImageId;
+use stripefold_protocol::metadata::{LeaseKey, Revocation, Snapshot, SnapshotSchedule};
+use stripefold_protocol::{CacheId, ClientId, SessionId, Stripe};
 
 use super::*;
 
@@ -20,13 +24,13 @@ stripefold_golden::define_golden_tests!(
     mutation_result: Progress,
     garbage_stripe: Stripe,
     hidden_extents: ExtentRange,
-    session: (SessionId, Session),
-    expired_log: (SessionId, replay::ExpiredLog),
+    session: (SessionId, sessions::Session),
+    expired_log: (SessionId, sessions::ExpiredLog),
     session_client: (SessionId, ClientIdentity),
     lease: ((LeaseKey, SessionId), leases::Holder),
     revocation: ((SessionId, Revocation), CacheId),
-    lock_grant: ((InodeId, SessionId), file_locks::SessionLocks),
-    expired_locks: ((InodeId, ClientId), expired_locks::ExpiredLocks),
+    lock_grant: ((InodeId, SessionId), locks::SessionLocks),
+    expired_locks: ((InodeId, ClientId), locks::ExpiredLocks),
     session_silence: (SessionId, Duration),
     transaction: (u64, Transaction),
     snapshot: (u64, Snapshot),

@@ -18,6 +18,7 @@ use super::stripes::ReferenceChanges;
 use super::transactions::{Execution, WorkflowResult};
 use super::workflows::Workflow;
 use super::{Applier, GarbageItem, GarbageQueue, Reader, Step, StepValue};
+use crate::store::define_tables;
 
 /// Images that are being built, per shard.
 const MAX_OPEN_IMAGE_COUNT: usize = 65_536;
@@ -98,6 +99,13 @@ pub(super) fn build_encoded_end(key: &[u8]) -> Vec<u8> {
     [key, &[u8::MAX; 10]].concat()
 }
 
+define_tables! {
+    pub struct Images {
+        /// The images that their sessions still pin.
+        open_images: Table<ImageId, ()> = OpenImages,
+    }
+}
+
 impl Reader<'_> {
     pub fn get_image_extents(&self, image: ImageId) -> Result<Vec<Extent>> {
         let state: Option<ImageState> =
@@ -108,7 +116,7 @@ impl Reader<'_> {
     /// This replica's view. Only a majority proves that `resource` is unused (I10).
     pub fn is_in_use(&self, resource: ImageResource) -> Result<bool> {
         let start = match resource {
-            ImageResource::Image(image) if self.state.open_images.contains_key(&image) => {
+            ImageResource::Image(image) if self.state.images.open_images.contains_key(&image) => {
                 return Ok(true);
             }
             ImageResource::Image(image) => build_encoded_key(Prefix::ImagePins, image),
@@ -136,11 +144,13 @@ impl Applier<'_> {
         }
         let key = build_encoded_key(Prefix::Images, image);
         let state: Option<ImageState> = self.get_reader().store.get_record(&key)?;
-        let is_open = self.state.open_images.contains_key(&image);
+        let is_open = self.state.images.open_images.contains_key(&image);
         match (change, state) {
             (ImageChange::Release, _) => self.close_image(image)?,
-            (ImageChange::Begin, None) if self.state.open_images.len() < MAX_OPEN_IMAGE_COUNT => {
-                self.state.open_images.insert(self.store, image, ());
+            (ImageChange::Begin, None)
+                if self.state.images.open_images.len() < MAX_OPEN_IMAGE_COUNT =>
+            {
+                self.state.images.open_images.insert(self.store, image, ());
                 self.store.put_new(key, encode(&ImageState::default()));
             }
             (ImageChange::Begin, None) => return Err(Errno::Busy.into()),
@@ -207,12 +217,12 @@ impl Applier<'_> {
 
     /// Removes the pins of a session that has ended.
     pub(super) fn close_session_images(&mut self, session: SessionId) -> Result<()> {
-        let images = self.state.open_images.find_keys(|image, ()| image.session == session);
+        let images = self.state.images.open_images.find_keys(|image, ()| image.session == session);
         images.into_iter().try_for_each(|image| self.close_image(image))
     }
 
     fn close_image(&mut self, image: ImageId) -> Result<()> {
-        match self.state.open_images.remove(self.store, image) {
+        match self.state.images.open_images.remove(self.store, image) {
             Some(()) => self.enqueue_if_unused(ImageResource::Image(image)),
             None => Ok(()),
         }

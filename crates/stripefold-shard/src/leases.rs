@@ -12,7 +12,8 @@ use stripefold_protocol::{CacheId, InodeId, Result, SessionId, Timestamp, decode
 use stripefold_raft::GroupStore;
 
 use super::keys::Prefix;
-use super::{Applier, Contention, Reader, Table};
+use super::store::Table;
+use super::{Applier, Contention, Reader};
 
 const MAX_RECENT_CHANGES: usize = 8192;
 const FIRST_REVOCATION: Revocation = Revocation { index: 0, key: LeaseKey::Contents(InodeId(0)) };
@@ -350,7 +351,7 @@ impl Applier<'_> {
 
     fn end_lease(&mut self, key: LeaseKey) {
         if let LeaseKey::Exclusive(directory) = key {
-            self.state.owned_leases.remove(self.store, directory);
+            self.state.ownership.remove_lease(self.store, directory);
         }
     }
 

@@ -8,34 +8,33 @@ mod attachments;
 mod backups;
 mod capability_key;
 mod captures;
-mod clients;
 mod command;
 mod commits;
 mod cycle_checks;
+mod diagnostics;
 mod directories;
 mod exclusive;
-mod expired_locks;
 mod extent_generations;
 mod extents;
-mod file_locks;
 mod garbage;
 mod images;
 mod inodes;
 mod keys;
 mod lazy_runs;
 mod leases;
+mod locks;
 mod log;
 mod materialization;
 mod mutations;
 mod ownership;
 mod packs;
+mod pins;
 mod placement;
 mod prefetch;
 mod queries;
 mod reference_scan;
 mod removal;
 pub mod repair;
-mod replay;
 mod rewrite;
 mod savepoints;
 mod sessions;
@@ -46,6 +45,7 @@ mod staging;
 mod steps;
 mod store;
 mod stored_inode;
+mod stripe_sequences;
 mod stripes;
 mod temporary_trees;
 mod transactions;
@@ -72,17 +72,13 @@ mod transaction_tests;
 mod write_lease_tests;
 
 use std::collections::BTreeSet;
-use std::time::Duration;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use stripefold_protocol::clients::ClientIdentity;
 use stripefold_protocol::history::get_timeline_start;
-use stripefold_protocol::image::ImageId;
-use stripefold_protocol::metadata::{Effects, LeaseKey, Snapshot, SnapshotSchedule};
+use stripefold_protocol::metadata::{Effects, LeaseKey};
 use stripefold_protocol::{
-    CacheId, ClientId, Error, InodeId, RaftGroupId, Result, SessionId, ShardId, Timestamp, decode,
-    encode,
+    CacheId, Error, InodeId, RaftGroupId, Result, ShardId, Timestamp, decode, encode,
 };
 use stripefold_raft::{CacheMisses, Executable, GroupStore, StateMachine, Upgrade};
 
@@ -94,12 +90,12 @@ pub use self::command::*;
 pub use self::cycle_checks::MAX_DIRECTORY_DEPTH;
 pub use self::exclusive::find_covering_directory;
 pub use self::extent_generations::ExtentRange;
-pub use self::file_locks::{LockChange, LockConflict};
 pub use self::garbage::{GarbageItem, GarbageQueue};
 pub use self::images::ImageResource;
 use self::keys::Prefix;
 pub use self::lazy_runs::{LazyItem, LazyRun};
 use self::leases::Leases;
+pub use self::locks::{LockChange, LockConflict};
 pub use self::materialization::{DirectoryRecords, ImageSource};
 pub use self::mutations::needs_space;
 pub use self::packs::{FileRanges, PackCommit, PackSource};
@@ -107,11 +103,9 @@ pub use self::prefetch::Prefetch;
 pub use self::queries::{Exposure, Reader};
 pub use self::removal::{MAX_FENCE_COUNT, RemovalCheck, WalkItem, WalkPage};
 pub use self::rewrite::{KEY_RANGE, KeyPage, Rewrite, RewriteChange, is_replaced_by_restore};
-use self::sessions::Session;
 pub use self::snapshots::list_page;
 pub use self::splits::PartitionSummary;
 pub use self::steps::{ExecuteStep, Step, StepId, StepOutput, StepValue};
-use self::store::Table;
 pub use self::store::{RecordStore, collect_reads};
 pub use self::transactions::{Transaction, merge_effects};
 pub use self::usage::{ImageCharge, UsageBatch};
@@ -136,60 +130,34 @@ struct Header {
 }
 
 /// The part of a shard that is kept in memory. Files and directories are only in the store.
+/// The tables of each field are private to the module that declares its type.
 #[derive(Clone)]
 pub struct ShardState {
     id: ShardId,
     /// The first log index after the last accepted rollback.
     timeline_start: u64,
     header: Header,
-    pub sessions: Table<SessionId, Session>,
-    /// Separate from `sessions`, whose rows each mutation rewrites.
-    pub session_clients: Table<SessionId, ClientIdentity>,
-    /// A lower limit of the time since the last renewal, from which a new leader continues.
-    pub session_silences: Table<SessionId, Duration>,
-    expired_logs: Table<SessionId, replay::ExpiredLog>,
-    expired_locks: Table<(InodeId, ClientId), expired_locks::ExpiredLocks>,
-    /// The log index of each eviction.
-    evicted_clients: Table<ClientId, u64>,
-    /// The committed stripe sequences at or above their session's watermark. Refusing a second
-    /// commit with this table saves a store lookup per stripe.
-    recent_stripes: Table<(SessionId, u64), ()>,
-    /// One row: the number of stripes that are kept because their reference count was wrong.
-    miscounted_stripe_count: Table<(), u64>,
     pub leases: Leases,
-    lock_grants: Table<(InodeId, SessionId), file_locks::SessionLocks>,
-    /// By root.
-    pub temporary_trees: Table<InodeId, stripefold_protocol::metadata::TemporaryTree>,
-    pub owned_trees: Table<InodeId, ownership::Owner>,
-    /// The root of the tree for each write lease that its owner holds.
-    pub owned_leases: Table<InodeId, InodeId>,
-    fences: Table<InodeId, removal::Fence>,
-    pins: Table<(InodeId, SessionId), ()>,
-    pub transactions: Table<u64, Transaction>,
-    /// By the log index of their creation.
-    pub snapshots: Table<u64, Snapshot>,
-    pub snapshot_schedules: Table<u64, SnapshotSchedule>,
+    pub sessions: sessions::Sessions,
+    pub locks: locks::Locks,
+    pub ownership: ownership::Ownership,
+    pins: pins::Pins,
+    pub transactions: transactions::Transactions,
+    steps: steps::RemoteSteps,
+    dirty_partitions: splits::DirtyPartitions,
+    pub volatile_inodes: commits::VolatileInodes,
+    stripes: stripes::Stripes,
+    stripe_sequences: stripe_sequences::StripeSequences,
+    staging: staging::Staging,
+    images: images::Images,
+    pub snapshots: snapshots::Snapshots,
+    pub temporary_trees: temporary_trees::TemporaryTrees,
+    removals: removal::Removals,
+    pub usage: usage::UsageTables,
+    backups: backups::Backups,
+    recovery: rewrite::RecoveryTables,
     pub captures: Captures,
     pub absent_items: lazy_runs::AbsentItems,
-    step_results: Table<StepId, Outcome>,
-    /// Each coordinator's `finished_below`.
-    coordinators: Table<ShardId, u64>,
-    /// Partitions whose latest change has not reached their home shard.
-    dirty_partitions: Table<InodeId, PartitionSummary>,
-    pub usage: usage::UsageTables,
-    /// Files that no lease covers, with the index of their last commit.
-    pub volatile_inodes: Table<InodeId, u64>,
-    /// The file and number of each window that can have staged extents, with the file's directory.
-    staged_windows: Table<(InodeId, u64), InodeId>,
-    /// The session id in the stripe ids that each of the leader's packers can still commit.
-    packers: Table<PackSource, SessionId>,
-    /// The images that their sessions still pin.
-    open_images: Table<ImageId, ()>,
-    backups: Table<u64, backups::Backup>,
-    /// When each backup without a complete file is released.
-    backup_deadlines: Table<u64, Timestamp>,
-    /// One row.
-    recovery: Table<(), rewrite::Recovery>,
 }
 
 impl ShardState {
@@ -232,72 +200,52 @@ impl ShardState {
         let Self {
             id: _,
             timeline_start: _,
-            absent_items: _,
             header,
-            sessions,
-            session_clients,
-            session_silences,
-            expired_logs,
-            expired_locks,
-            evicted_clients,
-            recent_stripes,
-            miscounted_stripe_count,
             leases,
-            lock_grants,
-            temporary_trees,
-            owned_trees,
-            owned_leases,
-            fences,
+            sessions,
+            locks,
+            ownership,
             pins,
             transactions,
-            snapshots,
-            snapshot_schedules,
-            captures,
-            step_results,
-            coordinators,
+            steps,
             dirty_partitions,
-            usage,
             volatile_inodes,
-            staged_windows,
-            packers,
-            open_images,
+            stripes,
+            stripe_sequences,
+            staging,
+            images,
+            snapshots,
+            temporary_trees,
+            removals,
+            usage,
             backups,
-            backup_deadlines,
             recovery,
+            captures,
+            absent_items: _,
         } = self;
         if key == [Prefix::Header as u8] {
             *header = decode(value.unwrap_or_default())?;
         }
-        sessions.observe_change(key, value)?;
-        session_clients.observe_change(key, value)?;
-        session_silences.observe_change(key, value)?;
-        expired_logs.observe_change(key, value)?;
-        expired_locks.observe_change(key, value)?;
-        evicted_clients.observe_change(key, value)?;
-        recent_stripes.observe_change(key, value)?;
-        miscounted_stripe_count.observe_change(key, value)?;
         leases.observe_change(key, value)?;
-        lock_grants.observe_change(key, value)?;
-        temporary_trees.observe_change(key, value)?;
-        owned_trees.observe_change(key, value)?;
-        owned_leases.observe_change(key, value)?;
-        fences.observe_change(key, value)?;
+        sessions.observe_change(key, value)?;
+        locks.observe_change(key, value)?;
+        ownership.observe_change(key, value)?;
         pins.observe_change(key, value)?;
         transactions.observe_change(key, value)?;
-        snapshots.observe_change(key, value)?;
-        snapshot_schedules.observe_change(key, value)?;
-        captures.observe_change(key, value)?;
-        step_results.observe_change(key, value)?;
-        coordinators.observe_change(key, value)?;
+        steps.observe_change(key, value)?;
         dirty_partitions.observe_change(key, value)?;
-        usage.observe_change(key, value)?;
         volatile_inodes.observe_change(key, value)?;
-        staged_windows.observe_change(key, value)?;
-        packers.observe_change(key, value)?;
-        open_images.observe_change(key, value)?;
+        stripes.observe_change(key, value)?;
+        stripe_sequences.observe_change(key, value)?;
+        staging.observe_change(key, value)?;
+        images.observe_change(key, value)?;
+        snapshots.observe_change(key, value)?;
+        temporary_trees.observe_change(key, value)?;
+        removals.observe_change(key, value)?;
+        usage.observe_change(key, value)?;
         backups.observe_change(key, value)?;
-        backup_deadlines.observe_change(key, value)?;
         recovery.observe_change(key, value)?;
+        captures.observe_change(key, value)?;
         Ok(())
     }
 }
@@ -343,37 +291,27 @@ impl StateMachine for ShardState {
             header: RecordStore::new(store)
                 .get_record(&[Prefix::Header as u8])?
                 .unwrap_or_default(),
-            sessions: Table::load(Prefix::Sessions, store)?,
-            session_clients: Table::load(Prefix::SessionClients, store)?,
-            session_silences: Table::load(Prefix::SessionSilences, store)?,
-            expired_logs: Table::load(Prefix::ExpiredLogs, store)?,
-            expired_locks: Table::load(Prefix::ExpiredLocks, store)?,
-            evicted_clients: Table::load(Prefix::EvictedClients, store)?,
-            recent_stripes: Table::load(Prefix::RecentStripes, store)?,
-            miscounted_stripe_count: Table::load(Prefix::MiscountedStripeCount, store)?,
             leases: Leases::load(store, applied_index)?,
-            lock_grants: Table::load(Prefix::LockGrants, store)?,
-            temporary_trees: Table::load(Prefix::TemporaryTrees, store)?,
-            owned_trees: Table::load(Prefix::OwnedTrees, store)?,
-            owned_leases: Table::load(Prefix::OwnedLeases, store)?,
-            fences: Table::load(Prefix::Fences, store)?,
-            pins: Table::load(Prefix::Pins, store)?,
-            transactions: Table::load(Prefix::Transactions, store)?,
-            snapshots: Table::load(Prefix::Snapshots, store)?,
-            snapshot_schedules: Table::load(Prefix::SnapshotSchedules, store)?,
+            sessions: sessions::Sessions::load(store)?,
+            locks: locks::Locks::load(store)?,
+            ownership: ownership::Ownership::load(store)?,
+            pins: pins::Pins::load(store)?,
+            transactions: transactions::Transactions::load(store)?,
+            steps: steps::RemoteSteps::load(store)?,
+            dirty_partitions: splits::DirtyPartitions::load(store)?,
+            volatile_inodes: commits::VolatileInodes::load(store)?,
+            stripes: stripes::Stripes::load(store)?,
+            stripe_sequences: stripe_sequences::StripeSequences::load(store)?,
+            staging: staging::Staging::load(store)?,
+            images: images::Images::load(store)?,
+            snapshots: snapshots::Snapshots::load(store)?,
+            temporary_trees: temporary_trees::TemporaryTrees::load(store)?,
+            removals: removal::Removals::load(store)?,
+            usage: usage::UsageTables::load(store)?,
+            backups: backups::Backups::load(store)?,
+            recovery: rewrite::RecoveryTables::load(store)?,
             captures: Captures::default(),
             absent_items: Default::default(),
-            step_results: Table::load(Prefix::StepResults, store)?,
-            coordinators: Table::load(Prefix::Coordinators, store)?,
-            dirty_partitions: Table::load(Prefix::DirtyPartitions, store)?,
-            usage: usage::UsageTables::load(store)?,
-            volatile_inodes: Table::load(Prefix::VolatileInodes, store)?,
-            staged_windows: Table::load(Prefix::StagedWindows, store)?,
-            packers: Table::load(Prefix::Packers, store)?,
-            open_images: Table::load(Prefix::OpenImages, store)?,
-            backups: Table::load(Prefix::Backups, store)?,
-            backup_deadlines: Table::load(Prefix::BackupDeadlines, store)?,
-            recovery: Table::load(Prefix::Recovery, store)?,
         })
     }
 

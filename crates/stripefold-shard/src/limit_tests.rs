@@ -79,7 +79,7 @@ fn packer_finds_the_windows_that_were_staged_beyond_the_limit() {
 /// Returns the number of log entries.
 fn expire_session(cluster: &mut TestCluster, session: SessionId) -> usize {
     let mut entry_count = 0;
-    while cluster.get_reader(SHARD).state.sessions.contains_key(&session) {
+    while cluster.get_reader(SHARD).state.sessions.contains(session) {
         cluster.apply(SHARD, Command::ExpireSession { session });
         assert!(cluster.get_reader(SHARD).state.get_session(session).is_err());
         entry_count += 1;
@@ -174,15 +174,9 @@ fn volatile_files_with_large_records_are_cleared_in_several_entries() {
         let revocations = revocations.map(|revocation| (SESSIONS[1], revocation)).collect();
         cluster.apply(SHARD, Command::ForgetRevocations(revocations));
     }
-    assert_eq!(cluster.get_reader(SHARD).state.volatile_inodes.len(), inodes.len());
-    while let rows @ [_, ..] = &Vec::from_iter(
-        cluster
-            .get_reader(SHARD)
-            .state
-            .volatile_inodes
-            .iter()
-            .map(|(inode, index)| (*inode, *index)),
-    )[..]
+    assert_eq!(cluster.get_reader(SHARD).state.volatile_inodes.list_inodes().count(), inodes.len());
+    while let rows @ [_, ..] =
+        &Vec::from_iter(cluster.get_reader(SHARD).state.volatile_inodes.list_inodes())[..]
     {
         cluster.apply(SHARD, Command::ClearVolatile(rows.to_vec()));
     }

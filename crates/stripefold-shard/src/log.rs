@@ -53,7 +53,7 @@ impl Applier<'_> {
             applier.apply_logged_operation(operation, operation.time)
         })?;
         session.log.is_refused = result == Err(Errno::Stale.into());
-        self.state.sessions.insert(self.store, id, session);
+        self.state.sessions.update_record(self.store, id, session);
         result?;
         let ApplyLog { start, operations, report_start, mutation, .. } = request;
         let mutation = mutation.map(|request| self.mutate(owner, is_disk_full, request));

@@ -92,10 +92,7 @@ struct PackChanges {
 
 impl Applier<'_> {
     pub(super) fn begin_packing(&mut self, source: PackSource) {
-        if let Some(&id) = self.state.packers.get(&source) {
-            self.state.recent_stripes.remove_range(self.store, (id, 0)..(id, u64::MAX));
-        }
-        self.state.packers.insert(self.store, source, SessionId(self.index));
+        self.state.stripe_sequences.replace_packer(self.store, source, SessionId(self.index));
     }
 
     pub(super) fn commit_pack(&mut self, pack: PackCommit) -> Result<()> {
@@ -104,8 +101,8 @@ impl Applier<'_> {
             pack.files.iter().flat_map(|file| &file.extents).filter_map(Extent::find_stripe)
         {
             let StripeId { session, sequence, .. } = stripe.id;
-            if !self.state.packers.values().any(|id| *id == session)
-                || self.state.recent_stripes.contains_key(&(session, sequence))
+            if !self.state.stripe_sequences.is_packer(session)
+                || self.state.stripe_sequences.is_committed(session, sequence)
             {
                 return Err(Error::Invalid(format!("pack {} is fenced or committed", stripe.id)));
             }

@@ -174,12 +174,12 @@ impl Reader<'_> {
             inode_count: state.header.inode_count,
             stripe_count: state.header.stripe_count,
             miscounted_stripe_count: self.count_miscounted_stripes(),
-            staged_window_count: state.staged_windows.len() as u64,
-            session_count: state.sessions.len() as u64,
+            staged_window_count: state.staging.get_window_count() as u64,
+            session_count: state.sessions.get_count() as u64,
             lease_count: state.leases.count_leases() as u64,
             pending_removal_count: (state.list_detached_directories(Unbounded).count()
                 + state.count_link_drops()) as u64,
-            transaction_count: state.transactions.len() as u64,
+            transaction_count: state.transactions.get_running().len() as u64,
         }
     }
 }

@@ -9,6 +9,7 @@ use stripefold_protocol::{Error, Result};
 
 use super::keys::Prefix;
 use super::{Applier, Command, Header, Reader, ShardState};
+use crate::store::define_tables;
 
 /// The keys outside belong to Raft.
 pub const KEY_RANGE: Range<&[u8]> = &[1]..&[u8::MAX];
@@ -101,13 +102,20 @@ pub fn is_replaced_by_restore(key: &[u8]) -> bool {
         .all(|prefix| key.first() != Some(&(*prefix as u8)))
 }
 
+define_tables! {
+    pub struct RecoveryTables {
+        /// One row.
+        record: Table<(), Recovery> = Recovery,
+    }
+}
+
 impl ShardState {
     fn get_recovery(&self) -> Recovery {
         // A shard that was recreated for a restore must not pass for an empty one (I10).
         let is_recreated = self.timeline_start > 0 && self.header.clock == Default::default();
         let restore = Rewrite { is_restore: true, has_changes: true, ..Rewrite::default() };
         let initial = Recovery { rewrite: is_recreated.then_some(restore), ..Recovery::default() };
-        self.recovery.get(&()).copied().unwrap_or(initial)
+        self.recovery.record.get(&()).copied().unwrap_or(initial)
     }
 
     pub fn get_rewrite(&self) -> Option<Rewrite> {
@@ -206,7 +214,7 @@ impl Applier<'_> {
                 )));
             }
         }
-        self.state.recovery.insert(self.store, (), recovery);
+        self.state.recovery.record.insert(self.store, (), recovery);
         Ok(())
     }
 

@@ -49,24 +49,24 @@ mod tests {
         let mut state = ShardState::load(ShardId(0).into(), 0, &store).unwrap();
         let configuration = Configuration { shard_count: 1, directory_split_entries: 100 };
         Applier::new(&mut state, &mut store, 1).configure(configuration).unwrap();
-        let [kept_pin, new_pin] = [1, 2].map(|id| (InodeId::ROOT, SessionId(id)));
-        state.pins.insert(&mut store, kept_pin, ());
+        let sessions @ [old_session, new_session] = [1, 2].map(SessionId);
+        state.pins.add_pin(&mut store, InodeId::ROOT, old_session);
         let create_file = |applier: &mut Applier| {
             let inode = NewInode::new(FileKind::Regular, 0o644, 0, 0);
             applier.create_local_inode(InodeId::ROOT, Name::new(b"file")?, inode)
         };
         let (result, write_set) = store.record_write_set(|store| {
             Applier::new(&mut state, store, 2).run_atomically(|applier| {
-                applier.state.pins.remove(applier.store, kept_pin);
-                applier.state.pins.insert(applier.store, new_pin, ());
+                applier.state.pins.remove_pin(applier.store, InodeId::ROOT, old_session);
+                applier.state.pins.add_pin(applier.store, InodeId::ROOT, new_session);
                 create_file(applier).and_then(|_| create_file(applier))
             })
         });
         assert_eq!(result, Ok(Err(Errno::Exists.into())));
         assert_eq!(write_set, store.record_write_set(|_| ()).1);
         assert_eq!(
-            (state.pins.find_keys(|_, _| true), state.header.inode_count),
-            (vec![kept_pin], 1)
+            (sessions.map(|id| state.pins.list_inodes(id)), state.header.inode_count),
+            ([vec![InodeId::ROOT], Vec::new()], 1)
         );
         create_file(&mut Applier::new(&mut state, &mut store, 3)).unwrap();
     }

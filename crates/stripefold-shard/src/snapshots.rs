@@ -21,6 +21,7 @@ use super::keys::Prefix;
 use super::transactions::{Execution, WorkflowResult};
 use super::workflows::Workflow;
 use super::{Applier, Reader, ShardState, Step};
+use crate::store::define_tables;
 
 /// Of snapshots, and of schedules.
 const MAX_ROW_COUNT: usize = 16_384;
@@ -45,6 +46,25 @@ pub enum SnapshotWorkflow {
         name: Name,
         root: InodeId,
     },
+}
+
+define_tables! {
+    /// Empty except in the shard of the root directory.
+    pub struct Snapshots {
+        /// By the log index of their creation.
+        records: Table<u64, Snapshot> = Snapshots,
+        schedules: Table<u64, SnapshotSchedule> = SnapshotSchedules,
+    }
+}
+
+impl Snapshots {
+    pub fn get_records(&self) -> &BTreeMap<u64, Snapshot> {
+        &self.records
+    }
+
+    pub fn get_schedules(&self) -> &BTreeMap<u64, SnapshotSchedule> {
+        &self.schedules
+    }
 }
 
 impl Execution<'_, '_> {
@@ -74,10 +94,10 @@ pub fn list_page<V: Clone>(rows: &BTreeMap<u64, V>, after: Option<u64>) -> Vec<(
 impl ShardState {
     /// The schedules without a snapshot in their interval that contains `now`.
     pub fn list_due_schedules(&self, now: Timestamp) -> Vec<u64> {
-        let latest_times: FxHashMap<_, _> = (self.snapshots.values())
+        let latest_times: FxHashMap<_, _> = (self.snapshots.records.values())
             .filter_map(|row| Some(((&row.key.source, row.schedule.as_ref()?), row.time)))
             .collect();
-        self.snapshot_schedules.find_keys(|_, SnapshotSchedule { key, policy, .. }| {
+        self.snapshots.schedules.find_keys(|_, SnapshotSchedule { key, policy, .. }| {
             let get_period = |time: &Timestamp| time.0 / policy.interval.as_nanos() as i128;
             latest_times.get(&(&key.source, &key.name)).map(get_period) < Some(get_period(&now))
         })
@@ -92,7 +112,7 @@ impl Reader<'_> {
 
     pub fn find_snapshot(&self, query: &SnapshotQuery) -> Result<Option<Snapshot>> {
         let SnapshotQuery { root, key: SnapshotKey { source, name }, owner_uid, user } = query;
-        for (&number, row) in self.state.snapshots.iter().rev() {
+        for (&number, row) in self.state.snapshots.records.iter().rev() {
             if (row.key.name == *name || row.key.find_series() == Some(name.as_bytes()))
                 && [0, user.uid, *owner_uid].contains(&row.creator_uid)
                 && let Some(root_path) = row.key.source.strip_suffix(&source[..])
@@ -153,7 +173,7 @@ impl Applier<'_> {
     fn create_snapshot(&mut self, snapshot: Snapshot, tree: ImageTree) -> Result<SnapshotWorkflow> {
         snapshot.key.validate()?;
         let (directory, name) = (snapshot.directory, snapshot.get_entry_name()?);
-        let snapshots = self.state.snapshots.values();
+        let snapshots = self.state.snapshots.records.values();
         if snapshots.clone().any(|other| other.key == snapshot.key) {
             return Err(Errno::Exists.into());
         }
@@ -173,7 +193,7 @@ impl Applier<'_> {
         let (image, home_shard) = (attachment.tree.image, self.choose_home_shard(directory, &name));
         self.execute_image_step(ImageStep::Pin { image, pin: attachment.pin, shard: home_shard })?;
         self.write_name(state, None, true)?;
-        self.state.snapshots.insert(self.store, self.index, snapshot);
+        self.state.snapshots.records.insert(self.store, self.index, snapshot);
         Ok(SnapshotWorkflow::Attach { name, attachment, home_shard })
     }
 
@@ -219,7 +239,7 @@ impl Applier<'_> {
         key: &SnapshotKey,
         user: &UserCredentials,
     ) -> Result<Option<SnapshotWorkflow>> {
-        let row = self.state.snapshots.iter().find(|(_, snapshot)| snapshot.key == *key);
+        let row = self.state.snapshots.records.iter().find(|(_, snapshot)| snapshot.key == *key);
         let (&number, snapshot) = row.ok_or(Errno::NotFound)?;
         if !user.is_owner(snapshot.creator_uid) {
             return Err(Errno::NotPermitted.into());
@@ -231,7 +251,7 @@ impl Applier<'_> {
             Ok(state) if state.record.is_locked => return Err(Error::Conflict),
             result => result?.record.entry,
         };
-        self.state.snapshots.remove(self.store, number);
+        self.state.snapshots.records.remove(self.store, number);
         if self.get_reader().find_path_ids(number)?.is_some() {
             self.store.delete(build_encoded_key(Prefix::SnapshotPathIds, number));
         }
@@ -246,7 +266,7 @@ impl Applier<'_> {
         policy: Option<SchedulePolicy>,
     ) -> Result<()> {
         key.validate()?;
-        let schedules = &mut self.state.snapshot_schedules;
+        let schedules = &mut self.state.snapshots.schedules;
         let previous = schedules.iter().find(|(_, schedule)| schedule.key == key);
         if previous.is_some_and(|(_, schedule)| !creator.is_owner(schedule.creator.uid)) {
             return Err(Errno::NotPermitted.into());

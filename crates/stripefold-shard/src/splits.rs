@@ -7,12 +7,14 @@ use stripefold_protocol::metadata::{AttributeChanges, LeaseKey};
 use stripefold_protocol::{
     CacheId, Entry, Error, InodeId, Name, Result, ShardId, Timestamp, encode, get_entry_shard,
 };
+use stripefold_raft::GroupStore;
 
 use super::directories::{EntryRecord, Partition, PartitionStatus, is_directory};
 use super::inodes::InodeRecord;
 use super::keys::{Prefix, build_entry_key, build_key};
 use super::workflows::Workflow;
 use super::{Applier, Reader, ShardState};
+use crate::store::define_tables;
 
 const ACTIVITY_WINDOW: Duration = Duration::from_secs(1);
 /// So many clients can overload one shard, so their directory splits while there is little to move.
@@ -78,9 +80,26 @@ impl PartitionSummary {
     }
 }
 
+define_tables! {
+    pub struct DirtyPartitions {
+        /// Partitions whose latest change has not reached their home shard.
+        summaries: Table<InodeId, PartitionSummary> = DirtyPartitions,
+    }
+}
+
+impl DirtyPartitions {
+    pub fn find_summary(&self, directory: InodeId) -> Option<PartitionSummary> {
+        self.summaries.get(&directory).copied()
+    }
+
+    pub fn remove_summary(&mut self, store: &mut GroupStore, directory: InodeId) {
+        self.summaries.remove(store, directory);
+    }
+}
+
 impl ShardState {
     pub fn list_dirty_partitions(&self) -> impl Iterator<Item = (InodeId, PartitionSummary)> {
-        self.dirty_partitions.iter().map(|(directory, summary)| (*directory, *summary))
+        self.dirty_partitions.summaries.iter().map(|(directory, summary)| (*directory, *summary))
     }
 }
 
@@ -224,14 +243,14 @@ impl Applier<'_> {
 
     pub(super) fn mark_partition_dirty(&mut self, directory: InodeId, partition: &Partition) {
         let summary = PartitionSummary::new(self.state.id, partition);
-        self.state.dirty_partitions.insert(self.store, directory, summary);
+        self.state.dirty_partitions.summaries.insert(self.store, directory, summary);
     }
 
     pub(super) fn mark_partitions_clean(&mut self, partitions: Vec<(InodeId, u64)>) {
         for (directory, change_count) in partitions {
-            let summary = self.state.dirty_partitions.get(&directory);
+            let summary = self.state.dirty_partitions.summaries.get(&directory);
             if summary.is_some_and(|summary| summary.change_count == change_count) {
-                self.state.dirty_partitions.remove(self.store, directory);
+                self.state.dirty_partitions.summaries.remove(self.store, directory);
             }
         }
     }

@@ -13,6 +13,7 @@ use super::extents::is_inline;
 use super::inodes::InodeRecord;
 use super::keys::{Prefix, build_key, build_prefix_end, parse_key};
 use super::{Applier, FileRanges, Reader, ShardState};
+use crate::store::define_tables;
 
 const WINDOW_LENGTH: u64 = 1 << 20;
 /// The other extents of a window wait for the next pack.
@@ -30,10 +31,23 @@ fn build_overflow_key(inode: InodeId, window: u64) -> Vec<u8> {
     build_key(Prefix::OverflowWindows, &[inode.0, window], &[])
 }
 
+define_tables! {
+    pub struct Staging {
+        /// The file and number of each window that can have staged extents, with the file's directory.
+        windows: Table<(InodeId, u64), InodeId> = StagedWindows,
+    }
+}
+
+impl Staging {
+    pub fn get_window_count(&self) -> usize {
+        self.windows.len()
+    }
+}
+
 impl ShardState {
     /// False while the replicas execute the commands of format 1, which must stage nothing.
     fn has_packer(&self) -> bool {
-        !self.packers.is_empty()
+        self.stripe_sequences.has_packers()
     }
 
     pub(super) fn get_embedded_inline_limit(&self) -> u64 {
@@ -42,7 +56,7 @@ impl ShardState {
 
     /// The directory, file and number of each window.
     pub fn list_staged_windows(&self) -> Vec<(InodeId, InodeId, u64)> {
-        let rows = self.staged_windows.iter();
+        let rows = self.staging.windows.iter();
         rows.map(|((inode, window), directory)| (*directory, *inode, *window)).collect()
     }
 }
@@ -66,7 +80,7 @@ impl Reader<'_> {
     ) -> Result<()> {
         let id = record.inode.id;
         if (2 * changes.len() * MAX_INLINE_LENGTH) as u64 <= MAX_SPLIT_BYTES
-            || self.state.staged_windows.range((id, 0)..(id, u64::MAX)).next().is_none()
+            || self.state.staging.windows.range((id, 0)..(id, u64::MAX)).next().is_none()
                 && !self
                     .store
                     .has_keys(&build_overflow_key(id, 0), &build_overflow_key(id, u64::MAX))?
@@ -121,7 +135,7 @@ impl Applier<'_> {
             return;
         }
         for window in extent.offset / WINDOW_LENGTH..extent.get_end().div_ceil(WINDOW_LENGTH) {
-            let windows = &mut self.state.staged_windows;
+            let windows = &mut self.state.staging.windows;
             match windows.contains_key(&(inode.id, window)) {
                 true => {}
                 false if windows.len() < MAX_WINDOW_COUNT => {
@@ -136,7 +150,7 @@ impl Applier<'_> {
 
     /// Call it after the release of windows.
     pub(super) fn load_overflow_windows(&mut self) -> Result<()> {
-        let free_count = MAX_WINDOW_COUNT.saturating_sub(self.state.staged_windows.len());
+        let free_count = MAX_WINDOW_COUNT.saturating_sub(self.state.staging.windows.len());
         let (prefix, mut rows) = (Prefix::OverflowWindows, Vec::new());
         if free_count > 0 {
             let store = self.get_reader().store;
@@ -148,7 +162,7 @@ impl Applier<'_> {
         }
         for (inode, window, directory) in rows {
             self.store.delete(build_overflow_key(inode, window));
-            self.state.staged_windows.insert(self.store, (inode, window), directory);
+            self.state.staging.windows.insert(self.store, (inode, window), directory);
         }
         Ok(())
     }
@@ -163,7 +177,7 @@ impl Applier<'_> {
     ) -> Result<()> {
         let extents = record.map(|record| self.get_reader().list_staged_extents(record, window, 1));
         if extents.transpose()?.is_none_or(|extents| extents.is_empty()) {
-            self.state.staged_windows.remove(self.store, (inode, window));
+            self.state.staging.windows.remove(self.store, (inode, window));
         }
         Ok(())
     }

@@ -12,6 +12,7 @@ use stripefold_protocol::{
 use super::directories::is_directory;
 use super::images::ImageStep;
 use super::{Applier, Outcome, PartitionSummary, RemovalCheck, separate_fatal_error};
+use crate::store::define_tables;
 
 /// Executes one step of another shard's transaction, exactly once. The inner result is the step's
 /// recorded outcome. After an outer error the coordinator sends the request again.
@@ -154,27 +155,36 @@ pub struct StepOutput {
     pub effects: Effects,
 }
 
+define_tables! {
+    /// What makes the steps of other shards take effect once.
+    pub struct RemoteSteps {
+        results: Table<StepId, Outcome> = StepResults,
+        /// Each coordinator's `finished_below`.
+        coordinators: Table<ShardId, u64> = Coordinators,
+    }
+}
+
 impl Applier<'_> {
     pub(super) fn execute_remote_step(&mut self, request: ExecuteStep) -> Result<Outcome> {
         let ExecuteStep { id, finished_below, cache, step, .. } = request;
         let known_finished_below =
-            self.state.coordinators.get(&id.coordinator).copied().unwrap_or(0);
+            self.state.steps.coordinators.get(&id.coordinator).copied().unwrap_or(0);
         if id.transaction < known_finished_below {
             return Err(Error::Invalid(format!("transaction of step {id:?} has finished")));
         }
         if finished_below > known_finished_below {
-            self.state.coordinators.insert(self.store, id.coordinator, finished_below);
+            self.state.steps.coordinators.insert(self.store, id.coordinator, finished_below);
             let first = StepId { coordinator: id.coordinator, ..StepId::default() };
             let end = StepId { transaction: finished_below, ..first };
-            self.state.step_results.remove_range(self.store, first..end);
+            self.state.steps.results.remove_range(self.store, first..end);
         }
-        if let Some(outcome) = self.state.step_results.get(&id) {
+        if let Some(outcome) = self.state.steps.results.get(&id) {
             return Ok(outcome.clone());
         }
         self.cache = cache;
         let outcome =
             Outcome { result: self.execute_step(step)?, lease_keys: take(&mut self.lease_keys) };
-        self.state.step_results.insert(self.store, id, outcome.clone());
+        self.state.steps.results.insert(self.store, id, outcome.clone());
         Ok(outcome)
     }
 
@@ -248,7 +258,7 @@ impl Applier<'_> {
                 self.finish_split(directory, shard_count, is_counted)?
             }
             Step::ReadSummary(directory) => {
-                let summary = self.state.dirty_partitions.get(&directory).copied();
+                let summary = self.state.dirty_partitions.find_summary(directory);
                 return Ok(summary.map_or(StepValue::None, StepValue::Summary));
             }
             Step::SetDirectoryAttributes { directory, summaries, attributes } => {

@@ -70,6 +70,36 @@ pub fn collect_reads<T>(reads: impl Iterator<Item = Result<T>>) -> Result<Vec<T>
     Vec::from_iter(reads).into_iter().collect()
 }
 
+/// Declares a struct of [`Table`]s, each with the [`Prefix`] of its keys. The fields are private to the
+/// declaring module, which so owns those rows.
+macro_rules! define_tables {
+    ($(#[$documentation:meta])* pub struct $name:ident {
+        $($(#[$field_documentation:meta])* $field:ident: Table<$key:ty, $value:ty> = $prefix:ident,)+
+    }) => {
+        $(#[$documentation])*
+        #[derive(Clone)]
+        pub struct $name {
+            $($(#[$field_documentation])* $field: $crate::store::Table<$key, $value>,)+
+        }
+
+        impl $name {
+            pub(crate) fn load(store: &stripefold_raft::GroupStore) -> stripefold_protocol::Result<Self> {
+                Ok(Self { $($field: $crate::store::Table::load($crate::keys::Prefix::$prefix, store)?,)+ })
+            }
+
+            pub(crate) fn observe_change(
+                &mut self,
+                key: &[u8],
+                value: Option<&[u8]>,
+            ) -> stripefold_protocol::Result<()> {
+                $(self.$field.observe_change(key, value)?;)+
+                Ok(())
+            }
+        }
+    };
+}
+pub(crate) use define_tables;
+
 /// A map that is held in memory and written through to the store. For state that grows with the
 /// number of clients, not with the number of files.
 #[derive(Clone)]

@@ -18,6 +18,7 @@ use xxhash_rust::xxh3::xxh3_64_with_seed;
 use super::keys::{Prefix, build_key, build_stripe_key};
 use super::packs::build_members_key;
 use super::{Applier, GarbageQueue, Reader};
+use crate::store::define_tables;
 
 /// A stored count has a checksum in its low bits. The leader alone computes the next count, and the
 /// followers would confirm a zero that came from damage in its store.
@@ -94,6 +95,13 @@ impl ReferenceChanges {
     }
 }
 
+define_tables! {
+    pub struct Stripes {
+        /// One row: the number of stripes that are kept because their reference count was wrong.
+        miscounted_count: Table<(), u64> = MiscountedStripeCount,
+    }
+}
+
 impl Reader<'_> {
     /// Also returns the index of the count's marker.
     fn read_count(&self, stripe: StripeId) -> Result<(StoredCount, Option<u64>)> {
@@ -136,10 +144,10 @@ impl Reader<'_> {
                 self.state.id
             )));
         }
-        let session = self.state.sessions.get(&stripe.session);
+        let session = self.state.sessions.find_record(stripe.session);
         // A session id is a log index, so a session beyond this index can still be opened.
         let can_commit = stripe.session.0 > self.index
-            || self.state.packers.values().any(|session| *session == stripe.session)
+            || self.state.stripe_sequences.is_packer(stripe.session)
             || session.is_some_and(|session| stripe.sequence >= session.stripe_watermark);
         Ok(match self.read_count(stripe)?.0 {
             StoredCount::Bytes(1..) | StoredCount::Damaged => StripeState::Committed,
@@ -168,7 +176,7 @@ impl Reader<'_> {
     }
 
     pub(super) fn count_miscounted_stripes(&self) -> u64 {
-        self.state.miscounted_stripe_count.get(&()).copied().unwrap_or(0)
+        self.state.stripes.miscounted_count.get(&()).copied().unwrap_or(0)
     }
 }
 
@@ -240,7 +248,7 @@ impl Applier<'_> {
             if is_new {
                 self.state.header.stripe_count += 1;
                 let id = (stripe.id.session, stripe.id.sequence);
-                self.state.recent_stripes.insert(self.store, id, ());
+                self.state.stripe_sequences.record_commit(self.store, id);
                 self.store.put_new(key, value);
             } else {
                 self.store.put(key, value);
@@ -270,7 +278,7 @@ impl Applier<'_> {
     fn report_wrong_count(&mut self, stripe: StripeId, count: StoredCount, change: i64) -> u64 {
         tracing::error!(%stripe, ?count, change, "keeping a stripe whose reference count is wrong");
         let total = self.get_reader().count_miscounted_stripes() + 1;
-        self.state.miscounted_stripe_count.insert(self.store, (), total);
+        self.state.stripes.miscounted_count.insert(self.store, (), total);
         UNKNOWN_COUNT
     }
 

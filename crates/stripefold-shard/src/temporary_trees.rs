@@ -9,6 +9,7 @@ use stripefold_protocol::{Errno, FileKind, InodeId, Result, ShardId};
 use super::Applier;
 use super::attachments::NewAttachment;
 use super::workflows::Workflow;
+use crate::store::define_tables;
 
 const MAX_TEMPORARY_TREE_COUNT: usize = 65_536;
 
@@ -40,6 +41,22 @@ impl TreeCreation {
     }
 }
 
+define_tables! {
+    pub struct TemporaryTrees {
+        by_root: Table<InodeId, TemporaryTree> = TemporaryTrees,
+    }
+}
+
+impl TemporaryTrees {
+    pub fn find_tree(&self, root: InodeId) -> Option<&TemporaryTree> {
+        self.by_root.get(&root)
+    }
+
+    pub fn list_roots(&self) -> Vec<InodeId> {
+        self.by_root.keys().copied().collect()
+    }
+}
+
 impl Applier<'_> {
     pub(super) fn start_temporary_tree(
         &self,
@@ -47,7 +64,7 @@ impl Applier<'_> {
         content: TreeContent,
     ) -> Result<Workflow> {
         check_name_not_reserved(tree.directory, &tree.name)?;
-        if self.state.temporary_trees.len() >= MAX_TEMPORARY_TREE_COUNT {
+        if self.state.temporary_trees.by_root.len() >= MAX_TEMPORARY_TREE_COUNT {
             return Err(Errno::NoSpace.into());
         }
         let root = match content {
@@ -71,7 +88,11 @@ impl Applier<'_> {
         match workflow {
             Workflow::CreateTemporaryTree(creation) => {
                 if let Some(root) = effects.entries.iter().find_map(|change| change.entry) {
-                    self.state.temporary_trees.insert(self.store, root.inode, creation.tree);
+                    self.state.temporary_trees.by_root.insert(
+                        self.store,
+                        root.inode,
+                        creation.tree,
+                    );
                 }
             }
             Workflow::RemoveTree { root, .. } => self.forget_temporary_tree(root),
@@ -80,6 +101,6 @@ impl Applier<'_> {
     }
 
     pub(super) fn forget_temporary_tree(&mut self, root: InodeId) {
-        self.state.temporary_trees.remove(self.store, root);
+        self.state.temporary_trees.by_root.remove(self.store, root);
     }
 }

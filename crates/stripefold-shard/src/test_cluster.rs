@@ -123,6 +123,7 @@ impl TestCluster {
             replica
                 .state
                 .transactions
+                .get_running()
                 .keys()
                 .map(|number| (replica.state.id, *number))
                 .collect::<Vec<_>>()
@@ -137,8 +138,10 @@ impl TestCluster {
         number: u64,
     ) -> (usize, Vec<Result<StepOutput>>) {
         let state = self.get_reader(coordinator).state;
-        let (transaction, finished_below) =
-            (state.transactions[&number].clone(), state.get_oldest_transaction_number());
+        let (transaction, finished_below) = (
+            state.transactions.get_running()[&number].clone(),
+            state.get_oldest_transaction_number(),
+        );
         let round = transaction.get_round();
         let mut results = Vec::new();
         for ((shard, step), position) in transaction.outbox.iter().cloned().zip(0..) {

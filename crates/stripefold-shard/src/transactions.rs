@@ -8,6 +8,7 @@
 //! Steps never wait for each other: one that meets another transaction fails with `Conflict`, the
 //! workflow undoes its locks and the client retries. There is therefore no deadlock.
 
+use std::collections::BTreeMap;
 use std::mem::take;
 
 use serde::{Deserialize, Serialize};
@@ -16,6 +17,7 @@ use stripefold_protocol::{CacheId, Errno, Error, Result, SessionId, ShardId, Tim
 
 use super::workflows::Workflow;
 use super::{Applier, Outcome, Progress, Reader, ShardState, Step, StepOutput, StepValue};
+use crate::store::define_tables;
 
 #[derive(Clone, Serialize, Deserialize)]
 pub struct Transaction {
@@ -70,16 +72,35 @@ impl Transaction {
     }
 }
 
+define_tables! {
+    /// The transactions that this shard coordinates.
+    pub struct Transactions {
+        running: Table<u64, Transaction> = Transactions,
+    }
+}
+
+impl Transactions {
+    /// By number.
+    pub fn get_running(&self) -> &BTreeMap<u64, Transaction> {
+        &self.running
+    }
+}
+
 impl ShardState {
     /// The numbers of the transactions whose session has ended or is evicted.
     pub fn list_orphaned_transactions(&self) -> Vec<u64> {
-        self.transactions.find_keys(|_, transaction| {
+        self.transactions.running.find_keys(|_, transaction| {
             transaction.origin.is_some_and(|(session, _)| self.get_session(session).is_err())
         })
     }
 
     pub fn get_oldest_transaction_number(&self) -> u64 {
-        self.transactions.keys().next().copied().unwrap_or(self.header.next_transaction_number)
+        self.transactions
+            .running
+            .keys()
+            .next()
+            .copied()
+            .unwrap_or(self.header.next_transaction_number)
     }
 }
 
@@ -222,12 +243,14 @@ impl Applier<'_> {
         if self
             .state
             .transactions
+            .running
             .get(&number)
             .is_none_or(|transaction| transaction.get_round() != round)
         {
             return Ok(());
         }
-        let Some(mut transaction) = self.state.transactions.remove(self.store, number) else {
+        let Some(mut transaction) = self.state.transactions.running.remove(self.store, number)
+        else {
             return Ok(());
         };
         transaction.rounds[round - 1].extend(results);
@@ -266,7 +289,7 @@ impl Applier<'_> {
             Err(Stop::Fatal(error)) => return Err(error),
             Err(Stop::Suspended) => {
                 transaction.lease_keys = take(&mut self.lease_keys);
-                self.state.transactions.insert(self.store, number, transaction);
+                self.state.transactions.running.insert(self.store, number, transaction);
                 return Ok(Progress::Running(number));
             }
         };

@@ -40,5 +40,5 @@ fn stored_owner_without_a_session_is_found_and_removed() {
     let session = cluster.get_reader(SHARD).state.find_expired_owner().unwrap();
     cluster.apply(SHARD, Command::CloseSession { session });
     create_file(cluster, 0, &name).unwrap();
-    assert!(cluster.get_reader(SHARD).state.owned_leases.is_empty());
+    assert!(!cluster.get_reader(SHARD).state.ownership.is_lease_owned(InodeId::ROOT));
 }

@@ -23,9 +23,9 @@ const ENTRY_INODE_COUNT: usize = 512;
 
 impl Leader {
     pub(super) async fn run_maintenance(self: Arc<Self>) {
-        for number in
-            self.read(|reader| reader.state.transactions.keys().copied().collect::<Vec<_>>())
-        {
+        for number in self.read(|reader| {
+            reader.state.transactions.get_running().keys().copied().collect::<Vec<_>>()
+        }) {
             drop(self.drive_transaction(number));
         }
         let mut volatile_clock = IndexClock::new(VOLATILE_PERIOD.get_value());
@@ -79,7 +79,7 @@ impl Leader {
     async fn clear_volatile_inodes(self: &Arc<Self>, clock: &mut IndexClock) -> Result<()> {
         let inodes: Vec<_> = self.read(|reader| {
             let old_index = clock.advance(self.runtime.now(), reader.index);
-            let inodes = reader.state.volatile_inodes.iter().map(|(inode, index)| (*inode, *index));
+            let inodes = reader.state.volatile_inodes.list_inodes();
             inodes.filter(|(_, index)| *index <= old_index).take(MAX_BATCH_LENGTH).collect()
         });
         let commands =

@@ -27,7 +27,9 @@ pub fn add_snapshot_routes(routes: &mut Routes<'_>) {
     routes.add(
         |_| InodeId::ROOT.get_shard(),
         |leader, _, ListSnapshots { after }| async move {
-            leader.query(move |reader| Ok(list_page(&reader.state.snapshots, after))).await
+            leader
+                .query(move |reader| Ok(list_page(reader.state.snapshots.get_records(), after)))
+                .await
         },
     );
     routes.add(
@@ -46,7 +48,9 @@ pub fn add_snapshot_routes(routes: &mut Routes<'_>) {
     routes.add(
         |_| InodeId::ROOT.get_shard(),
         |leader, _, ListSnapshotSchedules { after }| async move {
-            leader.query(move |reader| Ok(list_page(&reader.state.snapshot_schedules, after))).await
+            leader
+                .query(move |reader| Ok(list_page(reader.state.snapshots.get_schedules(), after)))
+                .await
         },
     );
     routes.add(

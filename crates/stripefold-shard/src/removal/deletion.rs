@@ -20,7 +20,7 @@ impl ShardState {
         &self,
         end: Bound<InodeId>,
     ) -> impl Iterator<Item = (InodeId, u64)> {
-        self.fences.range((Bound::Unbounded, end)).rev().filter_map(
+        self.removals.fences.range((Bound::Unbounded, end)).rev().filter_map(
             |(directory, fence)| match fence {
                 Fence::Frozen => None,
                 Fence::Detached { next_hash } | Fence::DetachedInTree { next_hash, .. } => {
@@ -35,12 +35,12 @@ impl ShardState {
         let is_in_tree = |fence: &Fence| {
             *fence != Fence::Frozen && fence.get_root().is_none_or(|other| other == root)
         };
-        self.fences.iter().rev().find(|(_, fence)| is_in_tree(fence)).map(|(id, _)| *id)
+        self.removals.fences.iter().rev().find(|(_, fence)| is_in_tree(fence)).map(|(id, _)| *id)
     }
 
     /// The numbers of the transactions that [`Self::count_link_drops`] counts, in ascending order.
     pub fn list_link_drops(&self) -> impl Iterator<Item = u64> {
-        let transactions = self.transactions.iter();
+        let transactions = self.transactions.get_running().iter();
         transactions
             .filter(|(_, transaction)| transaction.is_link_drop())
             .map(|(number, _)| *number)
@@ -82,7 +82,7 @@ impl Applier<'_> {
         if let Some(
             fence @ (Fence::Detached { next_hash: 1.. }
             | Fence::DetachedInTree { next_hash: 1.., .. }),
-        ) = self.state.fences.get(&directory)
+        ) = self.state.removals.fences.get(&directory)
         {
             self.detach_trees([directory], fence.get_root());
         }
@@ -101,7 +101,7 @@ impl Applier<'_> {
             names.extend(record.entry.map(|entry| (name, entry)));
             names.len() < max_count
         })?;
-        let root = self.state.fences.get(&directory).and_then(Fence::get_root);
+        let root = self.state.removals.fences.get(&directory).and_then(Fence::get_root);
         for (name, entry) in &names {
             let inode = self.get_reader().read_inode(entry.inode)?;
             self.write_name(self.get_reader().read_name(directory, name.clone())?, None, false)?;
@@ -117,9 +117,9 @@ impl Applier<'_> {
         }
         if let Some((name, _)) = names.get(max_count - 1) {
             let fence = Fence::from_position(name.compute_hash(directory), root);
-            self.state.fences.insert(self.store, directory, fence);
+            self.state.removals.fences.insert(self.store, directory, fence);
         } else {
-            self.state.fences.remove(self.store, directory);
+            self.state.removals.fences.remove(self.store, directory);
             if self.get_reader().find_partition(directory)?.is_some() {
                 self.remove_partition(directory)?;
             }

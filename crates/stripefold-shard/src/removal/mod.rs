@@ -17,6 +17,7 @@ pub use self::checks::{RemovalCheck, WalkItem, WalkPage};
 use super::keys::{Prefix, build_key};
 use super::transactions::{Execution, WorkflowResult};
 use super::{Applier, Reader, Step, StepValue};
+use crate::store::define_tables;
 
 /// How many levels below its directory a fence reaches. Deeper directories get their own.
 const MAX_FENCE_DEPTH: u8 = 32;
@@ -42,6 +43,12 @@ impl Fence {
 
     fn get_root(&self) -> Option<InodeId> {
         if let Self::DetachedInTree { root, .. } = self { Some(*root) } else { None }
+    }
+}
+
+define_tables! {
+    pub struct Removals {
+        fences: Table<InodeId, Fence> = Fences,
     }
 }
 
@@ -94,9 +101,9 @@ impl Reader<'_> {
         mut directory: InodeId,
     ) -> Result<Option<(Fence, Vec<InodeId>)>> {
         let mut path = Vec::new();
-        while !self.state.fences.is_empty() && path.len() <= MAX_FENCE_DEPTH.into() {
+        while !self.state.removals.fences.is_empty() && path.len() <= MAX_FENCE_DEPTH.into() {
             path.push(directory);
-            if let Some(fence) = self.state.fences.get(&directory) {
+            if let Some(fence) = self.state.removals.fences.get(&directory) {
                 return Ok(Some((*fence, path)));
             }
             if directory == InodeId::ROOT || directory.get_shard() != self.state.id {
@@ -135,14 +142,14 @@ impl Applier<'_> {
     /// The leader runs the checks after this entry, in `Leader::execute_step`.
     pub(super) fn freeze_trees(&mut self, checks: &[RemovalCheck]) -> Result<()> {
         for directory in checks.iter().filter_map(RemovalCheck::get_directory) {
-            self.state.fences.insert(self.store, directory, Fence::Frozen);
+            self.state.removals.fences.insert(self.store, directory, Fence::Frozen);
         }
         self.record_mark_start()
     }
 
     pub(super) fn unfreeze_trees(&mut self, directories: Vec<InodeId>) {
         for directory in directories {
-            self.state.fences.remove(self.store, directory);
+            self.state.removals.fences.remove(self.store, directory);
         }
     }
 
@@ -152,7 +159,7 @@ impl Applier<'_> {
         root: Option<InodeId>,
     ) {
         for directory in directories {
-            self.state.fences.insert(self.store, directory, Fence::from_position(0, root));
+            self.state.removals.fences.insert(self.store, directory, Fence::from_position(0, root));
         }
     }
 }

@@ -15,16 +15,16 @@ mod tests;
 use serde::{Deserialize, Serialize};
 use stripefold_protocol::usage::{TreeUsage, Usage};
 use stripefold_protocol::{Errno, FileKind, InodeId, Result, ShardId, encode};
-use stripefold_raft::GroupStore;
 
 pub use self::propagation::UsageBatch;
 pub use self::retention::ImageCharge;
+
 #[cfg(test)]
 pub use self::retention::{ChargedImage, ChargedStripe};
 pub use self::snapshot_charges::SnapshotCharge;
 use super::inodes::InodeRecord;
 use super::keys::{Prefix, build_key, parse_key};
-use super::store::Table;
+use super::store::define_tables;
 use super::{Applier, Reader};
 
 /// The part of an inode record that belongs to this module.
@@ -59,41 +59,23 @@ pub enum ChangeKind {
     HeldBytes,
 }
 
-#[derive(Clone)]
-pub struct UsageTables {
-    changes: Table<(InodeId, ChangeKind), TreeUsage>,
-    /// The changes that each other shard has to confirm.
-    outbox: Table<ShardId, UsageBatch>,
-    /// The index of the last batch from each other shard.
-    received_indexes: Table<ShardId, u64>,
-    /// One row: the directory and name hash from which entries of format 1 are not counted yet.
-    backfill_position: Table<(), [u64; 2]>,
-    /// In the root directory's shard, by the number of the snapshot.
-    snapshot_charges: Table<u64, SnapshotCharge>,
+define_tables! {
+    pub struct UsageTables {
+        changes: Table<(InodeId, ChangeKind), TreeUsage> = UsageChanges,
+        /// The changes that each other shard has to confirm.
+        outbox: Table<ShardId, UsageBatch> = UsageOutbox,
+        /// The index of the last batch from each other shard.
+        received_indexes: Table<ShardId, u64> = UsageReceivedIndexes,
+        /// One row: the directory and name hash from which entries of format 1 are not counted yet.
+        backfill_position: Table<(), [u64; 2]> = UsageBackfillPosition,
+        /// In the root directory's shard, by the number of the snapshot.
+        snapshot_charges: Table<u64, SnapshotCharge> = SnapshotCharges,
+    }
 }
 
 impl UsageTables {
-    pub(super) fn load(store: &GroupStore) -> Result<Self> {
-        Ok(Self {
-            changes: Table::load(Prefix::UsageChanges, store)?,
-            outbox: Table::load(Prefix::UsageOutbox, store)?,
-            received_indexes: Table::load(Prefix::UsageReceivedIndexes, store)?,
-            backfill_position: Table::load(Prefix::UsageBackfillPosition, store)?,
-            snapshot_charges: Table::load(Prefix::SnapshotCharges, store)?,
-        })
-    }
-
     fn get_queued_contents(&self, directory: InodeId) -> TreeUsage {
         self.changes.get(&(directory, ChangeKind::Contents)).copied().unwrap_or_default()
-    }
-
-    pub(super) fn observe_change(&mut self, key: &[u8], value: Option<&[u8]>) -> Result<()> {
-        let Self { changes, outbox, received_indexes, backfill_position, snapshot_charges } = self;
-        snapshot_charges.observe_change(key, value)?;
-        changes.observe_change(key, value)?;
-        outbox.observe_change(key, value)?;
-        received_indexes.observe_change(key, value)?;
-        backfill_position.observe_change(key, value).map(drop)
     }
 }
 

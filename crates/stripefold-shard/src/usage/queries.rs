@@ -55,8 +55,13 @@ impl Reader<'_> {
         let key = build_entry_key(InodeId::ROOT, &Name::new(SNAPSHOT_DIRECTORY_NAME)?);
         let entry = self.store.get_record::<EntryRecord>(&key)?.and_then(|record| record.entry);
         // The entry of a split root can be in another shard.
-        let registered_id =
-            self.state.snapshots.values().next_back().map(|snapshot| snapshot.directory);
+        let registered_id = self
+            .state
+            .snapshots
+            .get_records()
+            .values()
+            .next_back()
+            .map(|snapshot| snapshot.directory);
         let Some(id) = registered_id.or(entry.map(|entry| entry.inode)) else {
             return Ok(TreeUsage::ZERO);
         };

@@ -19,7 +19,8 @@ pub struct SnapshotCharge {
 
 impl ShardState {
     pub fn list_uncharged_snapshots(&self) -> Vec<u64> {
-        self.snapshots.find_keys(|number, _| !self.usage.snapshot_charges.contains_key(number))
+        let numbers = self.snapshots.get_records().keys().copied();
+        numbers.filter(|number| !self.usage.snapshot_charges.contains_key(number)).collect()
     }
 }
 
@@ -67,7 +68,7 @@ impl Applier<'_> {
         image: ImageId,
         mut directories: Vec<InodeId>,
     ) -> Result<()> {
-        if !self.state.snapshots.contains_key(&number) {
+        if !self.state.snapshots.get_records().contains_key(&number) {
             directories.clear();
         }
         let mut hold_charge = HoldCharge { directories, is_snapshot_only: true };
@@ -96,7 +97,7 @@ impl Applier<'_> {
     /// A deleted snapshot's row stays while a late clone can still end its `is_snapshot_only`.
     fn remove_finished_charge(&mut self, number: u64) -> Result<()> {
         let row = self.state.usage.snapshot_charges.get(&number);
-        let is_deleted = !self.state.snapshots.contains_key(&number);
+        let is_deleted = !self.state.snapshots.get_records().contains_key(&number);
         let Some(SnapshotCharge { charge, .. }) = row.filter(|row| row.is_confirmed && is_deleted)
         else {
             return Ok(());

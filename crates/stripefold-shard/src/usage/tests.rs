@@ -6,6 +6,7 @@ use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use stripefold_protocol::metadata::{AttributeChanges, FileChange, Mutate, Operation};
 use stripefold_protocol::{Entry, ExtentData, Name};
+use stripefold_raft::GroupStore;
 
 use super::*;
 use crate::Command;

@@ -151,8 +151,8 @@ impl Leader {
             self.spawn(async move {
                 let mut sender = Some(sender);
                 let mut worker = leader.create_worker("continue a transaction of shard");
-                while let Some(transaction) =
-                    leader.read(|reader| reader.state.transactions.get(&number).cloned())
+                while let Some(transaction) = leader
+                    .read(|reader| reader.state.transactions.get_running().get(&number).cloned())
                 {
                     let result = leader.run_round(number, transaction, &mut sender).await;
                     worker.finish_attempt(result).await;

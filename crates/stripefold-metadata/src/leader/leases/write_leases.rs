@@ -71,7 +71,7 @@ impl Leader {
         cache: CacheId,
     ) -> Result<()> {
         match self.check_no_logged_changes(reader, directory, cache) {
-            Err(Error::Posix(Errno::Busy)) if reader.state.owned_trees.contains_key(&directory) => {
+            Err(Error::Posix(Errno::Busy)) if reader.state.ownership.is_tree_root(directory) => {
                 Ok(())
             }
             result => result,
@@ -133,7 +133,7 @@ impl Leader {
             self.wait_for_key(revocation.key, revocation.index, None).await?;
         }
         // The blocked requests are refused as soon as the end of the owner's term is logged.
-        if self.read(|reader| reader.state.owned_leases.contains_key(&directory))
+        if self.read(|reader| reader.state.ownership.is_lease_owned(directory))
             && !revocations
                 .iter()
                 .all(|(session, revocation)| self.is_acknowledged(*session, *revocation))

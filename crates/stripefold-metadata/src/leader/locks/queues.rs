@@ -98,7 +98,7 @@ impl Pass<'_> {
         if waiter.reply.is_canceled() || self.now - arrival_time >= LONG_POLL_DURATION {
             return Decision::Reply(Ok(LockReply::Queued { ticket }));
         }
-        if let Some(conflict) = self.state.find_lock_conflict(session, self.inode, lock) {
+        if let Some(conflict) = self.state.locks.find_lock_conflict(session, self.inode, lock) {
             return self.recall_conflict(waiter, conflict);
         }
         if kind == LockRequestKind::Test {
@@ -111,7 +111,7 @@ impl Pass<'_> {
         let is_deferred = kind == LockRequestKind::Wait
             && !waiter.has_offer
             && self.now - arrival_time < MAX_LOCK_DEFERRAL
-            && !self.state.has_lock_grant(session, self.inode)
+            && !self.state.locks.has_lock_grant(session, self.inode)
             && has_conflict(&self.blocked);
         let is_offered_elsewhere = self
             .offers
@@ -145,7 +145,7 @@ impl Pass<'_> {
             self.blocked.push((session, lock));
         }
         let (mut held, mut is_pending, mut is_own_lock_held) = (None, false, false);
-        for (holder, index, granted) in self.state.list_lock_holders(self.inode, demand) {
+        for (holder, index, granted) in self.state.locks.list_lock_holders(self.inode, demand) {
             if holder == session && !conflict.is_claim {
                 continue;
             }
@@ -154,7 +154,8 @@ impl Pass<'_> {
                 self.recalls.add_recall(self.term, grant, is_waiting.then_some(demand))
             });
             // A silent client can hold any lock of its grant.
-            let is_silent = self.state.sessions.get(&holder).is_some_and(|holder| holder.is_lapsed);
+            let is_silent =
+                self.state.sessions.find_record(holder).is_some_and(|holder| holder.is_lapsed);
             if self.recalls.is_pending(holder, id) && !is_silent {
                 is_pending = true;
             } else {

@@ -35,8 +35,8 @@ impl Leader {
         if index > state.pinned_index
             && state.request.as_ref().is_none_or(|request| is_urgent && !request.is_urgent)
         {
-            let pending_sessions =
-                self.read(|reader| reader.state.sessions.keys().copied().collect());
+            let pending_sessions = self
+                .read(|reader| reader.state.sessions.list_records().map(|(id, _)| id).collect());
             state.request = Some(PinRequest { index, is_urgent, pending_sessions });
         }
     }
@@ -55,9 +55,7 @@ impl Leader {
     pub fn update_pinned_index(&self) -> u64 {
         let mut state = self.sessions.pin_requests.0.lock();
         let is_fulfilled = |PinRequest { pending_sessions, .. }: &mut PinRequest| {
-            self.read(|reader| {
-                pending_sessions.retain(|id| reader.state.sessions.contains_key(id))
-            });
+            self.read(|reader| pending_sessions.retain(|id| reader.state.sessions.contains(*id)));
             pending_sessions.is_empty()
         };
         if let Some(request) = state.request.take_if(is_fulfilled) {

@@ -20,8 +20,8 @@ impl Leader {
     /// The longest retention that a client can be relying on.
     pub fn get_garbage_retention(&self) -> Duration {
         self.read(|reader| {
-            (reader.state.sessions.values())
-                .map(|session| session.timeouts.garbage_retention)
+            (reader.state.sessions.list_records())
+                .map(|(_, session)| session.timeouts.garbage_retention)
                 .fold(self.cluster.get_settings().garbage_retention, Duration::max)
         })
     }
@@ -57,7 +57,7 @@ impl Leader {
     ) -> Result<SessionTerms> {
         client.check_lengths()?;
         self.check_configured()?;
-        if self.read(|reader| reader.state.sessions.len()) >= MAX_SESSION_COUNT {
+        if self.read(|reader| reader.state.sessions.get_count()) >= MAX_SESSION_COUNT {
             return Err(Error::Busy);
         }
         let timeouts = self.cluster.get_settings().get_shared().session;
@@ -77,7 +77,7 @@ impl Leader {
     }
 
     pub fn get_session_rank(&self, id: SessionId) -> u64 {
-        self.read(|reader| reader.state.sessions.range(..=id).count() as u64)
+        self.read(|reader| reader.state.sessions.get_rank(id))
     }
 
     pub async fn renew_session(

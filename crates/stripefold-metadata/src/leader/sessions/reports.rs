@@ -1,7 +1,6 @@
 //! Evicts clients, and reports on sessions and on the blockers of an inode.
 
 use std::collections::BTreeMap;
-use std::ops::Bound::{Excluded, Unbounded};
 use std::sync::Arc;
 
 use stripefold_platform::Instant;
@@ -57,19 +56,17 @@ impl Leader {
         let mut timers = self.sessions.timers.lock();
         Ok(self.read(|reader| {
             let (state, now) = (reader.state, self.runtime.now());
-            let locked_file_counts = state.count_locked_files();
-            let reports =
-                state.sessions.range((Excluded(after), Unbounded)).filter_map(|(&id, _)| {
-                    let (read_lease_count, write_lease_count) =
-                        state.leases.count_session_leases(id);
-                    Some(SessionReport {
-                        id,
-                        status: timers.describe_session(state, id, now)?,
-                        locked_file_count: locked_file_counts.get(&id).copied().unwrap_or(0),
-                        read_lease_count,
-                        write_lease_count,
-                    })
-                });
+            let locked_file_counts = state.locks.count_locked_files();
+            let reports = state.sessions.list_ids_after(after).filter_map(|id| {
+                let (read_lease_count, write_lease_count) = state.leases.count_session_leases(id);
+                Some(SessionReport {
+                    id,
+                    status: timers.describe_session(state, id, now)?,
+                    locked_file_count: locked_file_counts.get(&id).copied().unwrap_or(0),
+                    read_lease_count,
+                    write_lease_count,
+                })
+            });
             reports.take(MAX_ROW_COUNT).collect()
         }))
     }

@@ -135,9 +135,9 @@ impl SessionTimers {
         now: Instant,
     ) -> Result<&mut SessionTimer> {
         // Includes an evicted session, whose revocations still delay mutations (I7).
-        let session = state.sessions.get(&id).ok_or(Error::SessionExpired)?;
+        let session = state.sessions.find_record(id).ok_or(Error::SessionExpired)?;
         let (is_lapsed, timeouts) = (session.is_lapsed, session.timeouts);
-        let get_silence = || state.session_silences.get(&id).copied().unwrap_or_default();
+        let get_silence = || state.sessions.get_silence(id);
         Ok(self.sessions.entry(id).or_insert_with(|| SessionTimer {
             lease_term: add_drift_margin(timeouts.lease_term),
             session_timeout: add_drift_margin(timeouts.session_timeout),
@@ -166,10 +166,11 @@ impl SessionTimers {
         now: Instant,
     ) -> Option<SessionStatus> {
         let max_idle_silence = self.idle_renewal_interval * 3 / 2;
-        let (session, timer) = (state.sessions.get(&id)?, self.get_timer(state, id, now).ok()?);
+        let (session, timer) =
+            (state.sessions.find_record(id)?, self.get_timer(state, id, now).ok()?);
         let renewal_age = now - timer.contact_time + timer.inherited_silence;
         Some(SessionStatus {
-            client: state.session_clients.get(&id).cloned().unwrap_or_default(),
+            client: state.sessions.find_client(id).cloned().unwrap_or_default(),
             certificate_id: session.owner,
             state: match (session.is_evicted, session.is_lapsed && renewal_age > max_idle_silence) {
                 (true, _) => SessionState::Evicted,
@@ -223,12 +224,12 @@ impl SessionTimers {
     ) -> Vec<Command> {
         let stall = self.stall_detector.take_stall(now);
         let (mut commands, mut acknowledged, mut silences) = (Vec::new(), Vec::new(), Vec::new());
-        self.sessions.retain(|id, _| state.sessions.contains_key(id));
+        self.sessions.retain(|id, _| state.sessions.contains(*id));
         self.cursors.retain(|key, _| state.leases.has_revocations(*key));
         self.idle_renewal_interval = idle_interval;
-        let lock_counts = state.count_locked_files();
-        let owners = BTreeSet::from_iter(state.owned_trees.values().map(|owner| owner.session));
-        for (&session, record) in state.sessions.iter() {
+        let lock_counts = state.locks.count_locked_files();
+        let owners = BTreeSet::from_iter(state.ownership.list_owners());
+        for (session, record) in state.sessions.list_records() {
             let Ok(timer) = self.get_timer(state, session, now) else { continue };
             timer.deadlines.retain(|revocation, _| state.leases.is_pending(session, *revocation));
             let acknowledgements =

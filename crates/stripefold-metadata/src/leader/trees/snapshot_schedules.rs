@@ -42,7 +42,7 @@ impl Leader {
             self.runtime.sleep(CHECK_INTERVAL.get_value()).await;
             retry_times.retain(|_, time| *time > self.runtime.now());
             let due_numbers = self.read(|reader| {
-                let schedules = &reader.state.snapshot_schedules;
+                let schedules = reader.state.snapshots.get_schedules();
                 self.trees
                     .schedule_failures
                     .lock()
@@ -50,8 +50,8 @@ impl Leader {
                 reader.state.list_due_schedules(context.choose_time())
             });
             for number in due_numbers {
-                let schedule =
-                    self.read(|reader| reader.state.snapshot_schedules.get(&number).cloned());
+                let schedule = self
+                    .read(|reader| reader.state.snapshots.get_schedules().get(&number).cloned());
                 let Some(schedule) = schedule.filter(|_| !retry_times.contains_key(&number)) else {
                     continue;
                 };
@@ -82,7 +82,7 @@ impl Leader {
         publish_snapshot(context, prepared).await?;
         self.confirm_leadership().await?;
         let keys: Vec<_> = self.read(|reader| {
-            (reader.state.snapshots.values().rev())
+            (reader.state.snapshots.get_records().values().rev())
                 .filter(|snapshot| snapshot.schedule.as_ref() == Some(&key.name))
                 .filter(|snapshot| {
                     snapshot.key.source == key.source && snapshot.creator_uid == creator.uid

@@ -24,7 +24,7 @@ impl Leader {
     pub async fn renew_temporary_tree(self: &Arc<Self>, root: InodeId) -> Result<Versioned<()>> {
         self.trees.unrenewed_counts.lock().remove(&root);
         self.query(move |reader| {
-            reader.state.temporary_trees.get(&root).map(|_| ()).ok_or(Errno::NotFound.into())
+            reader.state.temporary_trees.find_tree(root).map(|_| ()).ok_or(Errno::NotFound.into())
         })
         .await
     }
@@ -38,7 +38,7 @@ impl Leader {
         loop {
             let timeout = self.cluster.get_settings().get_temporary_tree_timeout();
             self.runtime.sleep(timeout / CHECKS_PER_TIMEOUT).await;
-            let roots = self.read(|reader| reader.state.temporary_trees.find_keys(|_, _| true));
+            let roots = self.read(|reader| reader.state.temporary_trees.list_roots());
             {
                 let mut counts = self.trees.unrenewed_counts.lock();
                 let increment_count = |root| (root, counts.get(&root).map_or(0, |count| count + 1));
@@ -69,7 +69,7 @@ impl Leader {
         {
             return Ok(());
         }
-        let Some(tree) = self.read(|reader| reader.state.temporary_trees.get(&root).cloned())
+        let Some(tree) = self.read(|reader| reader.state.temporary_trees.find_tree(root).cloned())
         else {
             return Ok(());
         };

@@ -63,7 +63,9 @@ impl Leader {
         number: u64,
     ) -> Result<()> {
         let found = self.query_in_background(move |reader| {
-            let Some(snapshot) = reader.state.snapshots.get(&number) else { return Ok(None) };
+            let Some(snapshot) = reader.state.snapshots.get_records().get(&number) else {
+                return Ok(None);
+            };
             let found = reader.look_up(snapshot.directory, snapshot.get_entry_name()?)?.value;
             let path_ids = reader.find_path_ids(number)?;
             Ok(found.map(|found| (snapshot.key.source.clone(), path_ids, found.entry.inode)))

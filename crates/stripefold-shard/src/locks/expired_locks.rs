@@ -4,9 +4,10 @@
 use serde::{Deserialize, Serialize};
 use stripefold_protocol::metadata::{FileLock, LockClass};
 use stripefold_protocol::{ClientId, Errno, Error, InodeId, Result, SessionId};
+use stripefold_raft::GroupStore;
 
-use super::file_locks::SessionLocks;
-use super::{Applier, ShardState};
+use super::{Locks, SessionLocks};
+use crate::Applier;
 
 /// Beyond this count the rows of the sessions that have expired first are forgotten.
 const MAX_EXPIRED_GRANT_COUNT: usize = 65_536;
@@ -20,20 +21,35 @@ pub struct ExpiredLocks {
     locks: SessionLocks,
 }
 
-impl ShardState {
+impl Locks {
     pub(super) fn list_expired_conflicts(&self, inode: InodeId, lock: FileLock) -> Vec<ClientId> {
         let has_conflict = |SessionLocks { grant, claims }: &SessionLocks| {
             grant.locks.iter().any(|granted| granted.conflicts_with(&lock))
                 || lock.class == LockClass::Range
                     && claims.iter().any(|claim| claim.overlaps(&lock))
         };
-        let rows = self.expired_locks.range((inode, ClientId(0))..=(inode, ClientId(u64::MAX)));
+        let rows = self.expired_grants.range((inode, ClientId(0))..=(inode, ClientId(u64::MAX)));
         rows.filter(|(_, row)| has_conflict(&row.locks)).map(|((_, client), _)| *client).collect()
     }
 
-    /// The client and the certificate of `session`.
-    fn find_session_client(&self, session: SessionId) -> Option<(ClientId, u64)> {
-        Some((self.session_clients.get(&session)?.id, self.sessions.get(&session)?.owner))
+    pub(super) fn limit_expired_locks(&mut self, store: &mut GroupStore) {
+        let table = &mut self.expired_grants;
+        if let Some(excess_count @ 1..) = table.len().checked_sub(MAX_EXPIRED_GRANT_COUNT) {
+            let mut keys = Vec::from_iter(table.iter().map(|(key, row)| (row.expiry_index, *key)));
+            keys.sort_unstable();
+            keys[..excess_count].iter().for_each(|(_, key)| _ = table.remove(store, *key));
+        }
+    }
+
+    pub(super) fn remove_expired_conflicts(
+        &mut self,
+        store: &mut GroupStore,
+        inode: InodeId,
+        lock: FileLock,
+    ) {
+        for client in self.list_expired_conflicts(inode, lock) {
+            self.expired_grants.remove(store, (inode, client));
+        }
     }
 }
 
@@ -44,24 +60,9 @@ impl Applier<'_> {
         inode: InodeId,
         locks: SessionLocks,
     ) {
-        if let Some((client, owner)) = self.state.find_session_client(session) {
+        if let Some((client, owner)) = self.state.sessions.find_credentials(session) {
             let row = ExpiredLocks { session, owner, expiry_index: self.index, locks };
-            self.state.expired_locks.insert(self.store, (inode, client), row);
-        }
-    }
-
-    pub(super) fn limit_expired_locks(&mut self) {
-        let table = &mut self.state.expired_locks;
-        if let Some(excess_count @ 1..) = table.len().checked_sub(MAX_EXPIRED_GRANT_COUNT) {
-            let mut keys = Vec::from_iter(table.iter().map(|(key, row)| (row.expiry_index, *key)));
-            keys.sort_unstable();
-            keys[..excess_count].iter().for_each(|(_, key)| _ = table.remove(self.store, *key));
-        }
-    }
-
-    pub(super) fn remove_expired_conflicts(&mut self, inode: InodeId, lock: FileLock) {
-        for client in self.state.list_expired_conflicts(inode, lock) {
-            self.state.expired_locks.remove(self.store, (inode, client));
+            self.state.locks.expired_grants.insert(self.store, (inode, client), row);
         }
     }
 
@@ -72,19 +73,24 @@ impl Applier<'_> {
         inode: InodeId,
     ) -> Result<SessionLocks> {
         let state = &mut *self.state;
-        let (client, owner) = state.find_session_client(session).ok_or(Errno::Stale)?;
+        let (client, owner) = state.sessions.find_credentials(session).ok_or(Errno::Stale)?;
         // The expiry of a session with many rows takes several entries.
-        if state.list_lock_rows(inode).any(|(holder, row)| {
+        if state.locks.list_lock_rows(inode).any(|(holder, row)| {
             !row.grant.locks.is_empty()
-                && state.find_session_client(holder) == Some((client, owner))
+                && state.sessions.find_credentials(holder) == Some((client, owner))
         }) {
             return Err(Error::Busy);
         }
-        let row = state.expired_locks.get(&(inode, client)).filter(|row| row.owner == owner);
+        let row = state.locks.expired_grants.get(&(inode, client)).filter(|row| row.owner == owner);
         let ExpiredLocks { session: expired_session, locks, .. } = row.ok_or(Errno::Stale)?.clone();
-        state.expired_locks.remove(self.store, (inode, client));
+        state.locks.expired_grants.remove(self.store, (inode, client));
         // Its claims have outlasted it if they overlap another session's grant.
-        self.write_lock_row(inode, expired_session, SessionLocks::default());
+        self.state.locks.write_lock_row(
+            self.store,
+            inode,
+            expired_session,
+            SessionLocks::default(),
+        );
         Ok(locks)
     }
 }

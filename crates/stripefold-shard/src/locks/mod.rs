@@ -1,5 +1,7 @@
 //! The lock grants of sessions, and their claims on mapped ranges.
 
+mod expired_locks;
+
 use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
@@ -9,14 +11,18 @@ use stripefold_protocol::metadata::{
 };
 use stripefold_protocol::{Errno, InodeId, Result, SessionId};
 
-use super::{Applier, ShardState};
+pub(crate) use self::expired_locks::ExpiredLocks;
+use crate::Applier;
+use crate::store::define_tables;
+use stripefold_protocol::ClientId;
+use stripefold_raft::GroupStore;
 
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub struct SessionLocks {
-    pub(super) grant: LockGrant,
+    grant: LockGrant,
     /// Exclusive ranges. Each lasts, also beyond its session, while any grant overlaps it: the other
     /// holders would continue with shared memory that lacks the last stores.
-    pub(super) claims: Vec<FileLock>,
+    claims: Vec<FileLock>,
 }
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -43,16 +49,20 @@ pub struct LockConflict {
     pub is_claim: bool,
 }
 
-impl ShardState {
-    pub(super) fn list_lock_rows(
-        &self,
-        inode: InodeId,
-    ) -> impl Iterator<Item = (SessionId, &SessionLocks)> {
-        let rows = self.lock_grants.range((inode, SessionId(0))..=(inode, SessionId(u64::MAX)));
+define_tables! {
+    pub struct Locks {
+        grants: Table<(InodeId, SessionId), SessionLocks> = LockGrants,
+        expired_grants: Table<(InodeId, ClientId), ExpiredLocks> = ExpiredLocks,
+    }
+}
+
+impl Locks {
+    fn list_lock_rows(&self, inode: InodeId) -> impl Iterator<Item = (SessionId, &SessionLocks)> {
+        let rows = self.grants.range((inode, SessionId(0))..=(inode, SessionId(u64::MAX)));
         rows.map(|((_, session), row)| (*session, row))
     }
 
-    pub(super) fn list_lock_blockers(
+    pub(crate) fn list_lock_blockers(
         &self,
         inode: InodeId,
     ) -> impl Iterator<Item = (SessionId, BlockerKind)> {
@@ -65,14 +75,14 @@ impl ShardState {
 
     pub fn count_locked_files(&self) -> BTreeMap<SessionId, u64> {
         let mut counts = BTreeMap::new();
-        for ((_, session), row) in self.lock_grants.iter() {
+        for ((_, session), row) in self.grants.iter() {
             *counts.entry(*session).or_default() += u64::from(!row.grant.locks.is_empty());
         }
         counts
     }
 
     pub fn has_lock_grant(&self, session: SessionId, inode: InodeId) -> bool {
-        self.lock_grants.contains_key(&(inode, session))
+        self.grants.contains_key(&(inode, session))
     }
 
     /// Each session whose grant conflicts with `lock`, with the grant's index and that lock.
@@ -113,6 +123,35 @@ impl ShardState {
         let rows = self.list_lock_rows(inode).filter(|(holder, _)| *holder != session);
         rows.flat_map(|(_, row)| &row.claims).find(|claim| claim.overlaps(&lock)).copied()
     }
+
+    pub(crate) fn remove_inode_locks(&mut self, store: &mut GroupStore, inode: InodeId) {
+        let keys = (inode, SessionId(0))..(inode, SessionId(u64::MAX));
+        self.grants.remove_range(store, keys);
+    }
+
+    fn remove_ended_claims(&mut self, store: &mut GroupStore, inode: InodeId) {
+        let is_active = |claim: &FileLock| self.list_lock_holders(inode, *claim).next().is_some();
+        let rows = self.list_lock_rows(inode).filter(|(_, row)| !row.claims.iter().all(is_active));
+        let rows = Vec::from_iter(rows.map(|(session, row)| {
+            let claims = row.claims.iter().copied().filter(is_active).collect();
+            (session, SessionLocks { claims, grant: row.grant.clone() })
+        }));
+        rows.into_iter().for_each(|(session, row)| self.write_lock_row(store, inode, session, row));
+    }
+
+    fn write_lock_row(
+        &mut self,
+        store: &mut GroupStore,
+        inode: InodeId,
+        session: SessionId,
+        row: SessionLocks,
+    ) {
+        if row.grant.locks.is_empty() && row.claims.is_empty() {
+            self.grants.remove(store, (inode, session));
+        } else {
+            self.grants.insert(store, (inode, session), row);
+        }
+    }
 }
 
 /// Adds `lock` to the sorted `locks`, and removes those that it makes redundant.
@@ -125,7 +164,7 @@ fn add_lock(locks: &mut Vec<FileLock>, lock: FileLock) -> Result<()> {
 }
 
 impl Applier<'_> {
-    pub(super) fn change_locks(
+    pub(crate) fn change_locks(
         &mut self,
         session: SessionId,
         inode: InodeId,
@@ -137,24 +176,25 @@ impl Applier<'_> {
             claims: Vec::new(),
         };
         let mut row =
-            self.state.lock_grants.get(&(inode, session)).cloned().unwrap_or_else(absent_row);
+            self.state.locks.grants.get(&(inode, session)).cloned().unwrap_or_else(absent_row);
         let mut result = Ok(());
         match change {
             LockChange::Grant { lock, can_widen } => {
                 row.grant.inode_version = self.get_reader().get_inode(inode)?.inode.version;
-                let is_free = |lock| self.state.find_lock_conflict(session, inode, lock).is_none();
+                let is_free =
+                    |lock| self.state.locks.find_lock_conflict(session, inode, lock).is_none();
                 let whole_file = FileLock::for_range(lock.mode, 0, u64::MAX);
                 let should_widen = can_widen
                     && lock.class == LockClass::Range
                     && row.grant.locks.iter().any(|granted| granted.class == LockClass::Range)
                     && is_free(whole_file)
-                    && self.state.list_expired_conflicts(inode, whole_file).is_empty();
+                    && self.state.locks.list_expired_conflicts(inode, whole_file).is_empty();
                 if !is_free(lock) {
                     return Err(Errno::WouldBlock.into());
                 }
                 add_lock(&mut row.grant.locks, if should_widen { whole_file } else { lock })?;
                 row.grant.index = self.index;
-                self.remove_expired_conflicts(inode, lock);
+                self.state.locks.remove_expired_conflicts(self.store, inode, lock);
             }
             // The reply to an earlier attempt was lost.
             LockChange::Reclaim if !row.grant.locks.is_empty() => return Ok(row.grant),
@@ -169,60 +209,40 @@ impl Applier<'_> {
             LockChange::Claim { start, end } => {
                 let claim = FileLock::for_range(LockMode::Exclusive, start, end);
                 add_lock(&mut row.claims, claim)?;
-                self.remove_expired_conflicts(inode, claim);
-                if self.state.find_other_claim(session, inode, claim).is_some() {
+                self.state.locks.remove_expired_conflicts(self.store, inode, claim);
+                if self.state.locks.find_other_claim(session, inode, claim).is_some() {
                     result = Err(Errno::Io.into());
                 }
             }
         }
         let grant = row.grant.clone();
-        self.write_lock_row(inode, session, row);
-        self.remove_ended_claims(inode);
+        self.state.locks.write_lock_row(self.store, inode, session, row);
+        self.state.locks.remove_ended_claims(self.store, inode);
         result.map(|()| grant)
     }
 
     /// Stops when the entry is full. With `should_keep`, the session's client can reclaim the locks.
-    pub(super) fn release_session_locks(&mut self, session: SessionId, should_keep: bool) {
+    pub(crate) fn release_session_locks(&mut self, session: SessionId, should_keep: bool) {
         let is_granted = |(_, holder): &(InodeId, SessionId), row: &SessionLocks| {
             *holder == session && !row.grant.locks.is_empty()
         };
-        for key in self.state.lock_grants.find_keys(is_granted) {
+        for key in self.state.locks.grants.find_keys(is_granted) {
             if self.is_entry_full() {
                 break;
             }
-            let row = self.state.lock_grants[&key].clone();
+            let row = self.state.locks.grants[&key].clone();
             let claims = row.claims.clone();
-            self.write_lock_row(key.0, session, SessionLocks { claims, ..SessionLocks::default() });
-            self.remove_ended_claims(key.0);
+            self.state.locks.write_lock_row(
+                self.store,
+                key.0,
+                session,
+                SessionLocks { claims, ..SessionLocks::default() },
+            );
+            self.state.locks.remove_ended_claims(self.store, key.0);
             if should_keep {
                 self.keep_expired_locks(session, key.0, row);
             }
         }
-        self.limit_expired_locks();
-    }
-
-    pub(super) fn remove_inode_locks(&mut self, inode: InodeId) {
-        let keys = (inode, SessionId(0))..(inode, SessionId(u64::MAX));
-        self.state.lock_grants.remove_range(self.store, keys);
-    }
-
-    fn remove_ended_claims(&mut self, inode: InodeId) {
-        let is_active =
-            |claim: &FileLock| self.state.list_lock_holders(inode, *claim).next().is_some();
-        let rows =
-            self.state.list_lock_rows(inode).filter(|(_, row)| !row.claims.iter().all(is_active));
-        let rows = Vec::from_iter(rows.map(|(session, row)| {
-            let claims = row.claims.iter().copied().filter(is_active).collect();
-            (session, SessionLocks { claims, grant: row.grant.clone() })
-        }));
-        rows.into_iter().for_each(|(session, row)| self.write_lock_row(inode, session, row));
-    }
-
-    pub(super) fn write_lock_row(&mut self, inode: InodeId, session: SessionId, row: SessionLocks) {
-        if row.grant.locks.is_empty() && row.claims.is_empty() {
-            self.state.lock_grants.remove(self.store, (inode, session));
-        } else {
-            self.state.lock_grants.insert(self.store, (inode, session), row);
-        }
+        self.state.locks.limit_expired_locks(self.store);
     }
 }

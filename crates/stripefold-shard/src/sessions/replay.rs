@@ -4,8 +4,8 @@ use serde::{Deserialize, Serialize};
 use stripefold_protocol::metadata::{LoggedOperation, Preconditions, ReplayLog};
 use stripefold_protocol::{ClientId, Errno, Error, InodeId, Result, SessionId, Timestamp};
 
-use super::log::{LogState, list_existing_inodes};
-use super::{Applier, Reader, Reply};
+use crate::log::{LogState, list_existing_inodes};
+use crate::{Applier, Reader, Reply};
 
 /// Beyond this count the session that has expired first is forgotten.
 const MAX_EXPIRED_LOG_COUNT: usize = 16_384;
@@ -31,7 +31,7 @@ impl Reader<'_> {
     /// The log of the live session `id`, as if that expired now.
     fn describe_live_log(&self, id: SessionId) -> Option<ExpiredLog> {
         let (session, client) =
-            (self.state.sessions.get(&id)?, self.state.session_clients.get(&id)?);
+            (self.state.sessions.records.get(&id)?, self.state.sessions.clients.get(&id)?);
         Some(ExpiredLog {
             owner: session.owner,
             client: client.id,
@@ -42,9 +42,9 @@ impl Reader<'_> {
 }
 
 impl Applier<'_> {
-    pub(super) fn expire_session(&mut self, id: SessionId) -> Result<()> {
+    pub(crate) fn expire_session(&mut self, id: SessionId) -> Result<()> {
         let (record, logs) =
-            (self.get_reader().describe_live_log(id), &mut self.state.expired_logs);
+            (self.get_reader().describe_live_log(id), &mut self.state.sessions.expired_logs);
         record.inspect(|record| logs.insert(self.store, id, *record));
         if logs.len() > MAX_EXPIRED_LOG_COUNT
             && let Some((&oldest, _)) = logs.iter().min_by_key(|(_, record)| record.expiry_index)
@@ -54,14 +54,14 @@ impl Applier<'_> {
         self.close_session(id, true)
     }
 
-    pub(super) fn replay_log(&mut self, owner: u64, request: ReplayLog) -> Result<Reply> {
+    pub(crate) fn replay_log(&mut self, owner: u64, request: ReplayLog) -> Result<Reply> {
         let ReplayLog { log: request, cache, preconditions } = request;
         let id = request.session.id;
         let mut record = (self.get_reader().describe_live_log(id))
-            .or_else(|| self.state.expired_logs.get(&id).copied())
+            .or_else(|| self.state.sessions.expired_logs.get(&id).copied())
             .filter(|record| record.owner == owner && id.0 >= self.state.timeline_start)
             .ok_or(Error::SessionExpired)?;
-        if self.state.evicted_clients.contains_key(&record.client) {
+        if self.state.sessions.evicted_clients.contains_key(&record.client) {
             return Err(Error::Evicted);
         }
         record.log.admit_request(&request)?;
@@ -76,12 +76,12 @@ impl Applier<'_> {
             // A delayed copy of the request must not succeed after the client has given up.
             record.log.epoch = u64::MAX;
         }
-        match self.state.sessions.get(&id).copied() {
+        match self.state.sessions.records.get(&id).copied() {
             Some(mut session) => {
                 session.log = record.log;
-                self.state.sessions.insert(self.store, id, session);
+                self.state.sessions.records.insert(self.store, id, session);
             }
-            None => self.state.expired_logs.insert(self.store, id, record),
+            None => self.state.sessions.expired_logs.insert(self.store, id, record),
         }
         result?;
         Ok(Reply::Log(self.get_reader().report_operations(&request.operations)?, None))

@@ -65,11 +65,11 @@ pub(super) struct LogQueue {
     /// The end of the last operation that, unlike the create of a regular file, no `close` confirms.
     ordered_end: u64,
     /// Like `ordered_end`, and includes the creates that exclude other clients.
-    pub barrier_end: u64,
+    barrier_end: u64,
     /// The end of the last operation that excludes other clients.
-    pub claim_end: u64,
+    claim_end: u64,
     /// The end of the last operation whose lease can time out.
-    pub unowned_end: u64,
+    unowned_end: u64,
     /// The requests in flight without a mutation.
     batch_count: usize,
     /// When the last request was sent that reports all of its operations.
@@ -99,7 +99,7 @@ impl LogQueue {
     }
 
     /// True if a recall can make the shard refuse the next operation, as part of a lost suffix.
-    pub fn has_unowned_operations(&self) -> bool {
+    fn has_unowned_operations(&self) -> bool {
         self.unowned_end > self.start
     }
 
@@ -107,8 +107,20 @@ impl LogQueue {
         self.entries.len() >= MAX_LOG_LENGTH
     }
 
-    pub fn can_append(&self) -> bool {
-        !self.is_full() && !self.is_replaying
+    /// Returns the end position of the next operation, which the caller has to append. `is_excluding`
+    /// if that excludes other clients, and `is_owned` if its leases cannot time out.
+    pub fn reserve_position(&mut self, is_excluding: bool, is_owned: bool) -> Option<u64> {
+        if self.is_full() || self.is_replaying || is_excluding && self.has_unowned_operations() {
+            return None;
+        }
+        let end = self.get_end() + 1;
+        if is_excluding {
+            (self.barrier_end, self.claim_end) = (end, end);
+        }
+        if !is_owned {
+            self.unowned_end = end;
+        }
+        Some(end)
     }
 }
 

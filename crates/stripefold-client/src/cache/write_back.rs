@@ -25,18 +25,10 @@ impl ShardCache {
             is_owned &= self.is_owned_grant(grant);
             self.is_overlay_valid(directory).then_some(())?;
         }
-        if !is_owned && (is_excluding || !self.context.has_unowned_write_back)
-            || is_excluding && self.log.has_unowned_operations()
-        {
+        if !is_owned && (is_excluding || !self.context.has_unowned_write_back) {
             return None;
         }
-        let end = Some(self.log.get_end() + 1).filter(|_| self.log.can_append())?;
-        if is_excluding {
-            (self.log.barrier_end, self.log.claim_end) = (end, end);
-        }
-        if !is_owned {
-            self.log.unowned_end = end;
-        }
+        let end = self.log.reserve_position(is_excluding, is_owned)?;
         for &directory in directories {
             let grants = self.find_read_grants(directory);
             self.log.overlay.add_directory(directory, grants, end);

@@ -137,7 +137,7 @@ fn holder_that_lost_its_session_cannot_commit() {
         assert_eq!(stale.close().await.unwrap_err().to_errno(), Errno::Io);
         assert_eq!(b.read_file(inode).await.unwrap(), "b");
 
-        let a = &restarts::restart_mount(scenario, a).await;
+        let a = &restarts::restart_without_fence(scenario, a).await;
         assert_eq!(a.read_file(inode).await.unwrap(), "b");
         let file = a.open_for_writing(inode).await.unwrap();
         set_lock(a, &file, class, LockMode::Exclusive).await.unwrap();

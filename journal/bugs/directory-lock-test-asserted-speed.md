@@ -18,3 +18,11 @@ resolution of deadlocks removed, a step takes 27 to 51 s.
 
 **Failed attempt.** The first replacement subtracted a run of both mounts without cached names. An independent review, run by a model,
 found that it would hide any stall that both runs share.
+
+## Why the step `with-fstat` of a split directory is the slowest
+
+It took 1.1 to 1.9 s in 17 runs of a debug build on a loaded machine, and 0.6 to 1.2 s on one mount. No run waited for an entry timeout.
+Each `fstat` of a split directory that is changing asks the other partitions for their times, and the step's four threads repeat that without a pause.
+With release 0.4.0, 64 `mkdir` calls on two mounts were accompanied by 1,883 `GetPartitionReport` requests, against 191 on one mount and none without
+`fstat`. The other request counts stayed about the same. That load competes with the serialized `mkdir` calls for the CPU, and the baseline has a tenth of it,
+so the ratio can grow on a starved machine. Neither the test nor the product was changed.

@@ -17,9 +17,7 @@ use stripefold_platform::{Instant, Runtime};
 use stripefold_protocol::metadata::{ApplyLog, FileChange, LoggedChange, Operation, SessionHandle};
 use stripefold_protocol::space::{MAX_RECLAMATION_WAIT, compute_share};
 use stripefold_protocol::timing::Tunable;
-use stripefold_protocol::{
-    ClusterMap, Errno, Error, ExtentData, Membership, NodeId, NodeKind, Result, ShardId,
-};
+use stripefold_protocol::{Errno, Error, ExtentData, Membership, NodeId, NodeKind, Result};
 use stripefold_shard::needs_space;
 use tokio::sync::Notify;
 
@@ -40,6 +38,8 @@ const EXTENT_BYTES: usize = 128;
 /// The time in which a deletion reaches the store and the store starts to return its space.
 const RECLAMATION_DELAY: Tunable = Tunable::from_secs(4);
 
+type Reports = BTreeMap<NodeId, MetadataSpace>;
+
 pub struct DiskSpaces {
     runtime: Runtime,
     limits: RwLock<Limits>,
@@ -50,6 +50,8 @@ pub struct DiskSpaces {
     last_deletion_time: Mutex<Option<Instant>>,
     /// When each recent mutation first had to wait, by its session and sequence number.
     wait_start_times: Mutex<BTreeMap<(SessionHandle, u64), Instant>>,
+    /// The latest report of each node that is up.
+    last_reports: Mutex<Reports>,
     round_requested: Notify,
     round_finished: Notify,
 }
@@ -59,6 +61,8 @@ pub struct DiskSpaces {
 struct Limits {
     start_time: Instant,
     available_bytes: u64,
+    /// What all nodes together may admit in this round.
+    budget_bytes: u64,
     /// The reserve for granted commits, per shard.
     grant_bytes: u64,
     /// This node's part of the reserve for deletions, for lazy directories.
@@ -81,8 +85,15 @@ impl Limits {
             .map(|report| report.host.grant_reserve_bytes / report.shard_count.max(1));
         let reserve_bytes = reports.iter().map(|report| report.host.grant_reserve_bytes).min()?;
         let exhausted_count = reports.iter().filter(|report| report.host.is_exhausted).count();
+        let available_bytes = own_sizes.min()?.min(*sizes.get(tolerated_count).or(sizes.last())?);
+        // A tolerated disk is needed as soon as another node fails, so no round may fill it at once.
+        let usable_hosts =
+            reports.iter().map(|report| report.host).filter(|host| !host.is_exhausted);
+        let usable_sizes =
+            usable_hosts.map(|host| host.available_bytes.max(host.grant_reserve_bytes));
         Some(Self {
-            available_bytes: own_sizes.min()?.min(*sizes.get(tolerated_count).or(sizes.last())?),
+            available_bytes,
+            budget_bytes: usable_sizes.fold(available_bytes, u64::min).div_ceil(BUDGET_DIVISOR),
             // A byte of data needs room for its compaction too.
             grant_bytes: reserves.min()? / 2,
             materialization_bytes: reserve_bytes / (MATERIALIZATION_DIVISOR * reports.len() as u64),
@@ -92,15 +103,14 @@ impl Limits {
     }
 }
 
-/// Returns the number of full disks that leave every group a majority. A replica that is down reports
-/// no space and is already missing from the majority. The node `own_id` always reports.
-fn count_tolerated_disks(map: &ClusterMap, own_id: NodeId) -> usize {
-    let is_down =
-        |id: &&NodeId| **id != own_id && map.nodes.get(id).is_some_and(|node| !node.is_up);
-    let down_counts =
-        map.raft_groups.iter().map(|replicas| replicas.iter().filter(is_down).count());
-    let minority_count = map.get_replicas(ShardId(0).into()).len().saturating_sub(1) / 2;
-    minority_count.saturating_sub(down_counts.max().unwrap_or(0))
+/// Returns the number of full disks that leave every group a majority, or `None` if `reports` lack
+/// the majority of a group. A replica without a report can have failed, whatever the map says.
+fn count_tolerated_disks(groups: &[Vec<NodeId>], reports: &Reports) -> Option<usize> {
+    let mut counts = groups.iter().map(|replicas| {
+        let silent_count = replicas.iter().filter(|id| !reports.contains_key(id)).count();
+        (replicas.len().saturating_sub(1) / 2).checked_sub(silent_count)
+    });
+    counts.try_fold(usize::MAX, |min_count, count| Some(min_count.min(count?)))
 }
 
 impl DiskSpaces {
@@ -114,6 +124,7 @@ impl DiskSpaces {
             materialized_bytes: AtomicU64::new(0),
             last_deletion_time,
             wait_start_times: Mutex::default(),
+            last_reports: Mutex::default(),
             round_requested,
             round_finished,
         }
@@ -247,6 +258,16 @@ impl DiskSpaces {
         Ok(())
     }
 
+    /// `reports` are those of this round. Without a majority among them, the earlier reports of the
+    /// other nodes that are up count too, since one of those nodes has to store the changes.
+    fn compute_limits(&self, groups: &[Vec<NodeId>], reports: &Reports) -> Option<Limits> {
+        let mut last_reports = self.last_reports.lock();
+        last_reports.extend(reports);
+        let tolerated_count = count_tolerated_disks(groups, reports);
+        let reports = if tolerated_count.is_some() { reports } else { &last_reports };
+        Limits::combine(&Vec::from_iter(reports.values().copied()), tolerated_count.unwrap_or(0))
+    }
+
     fn finish_round(&self, mut limits: Limits, is_deleting: bool, node_count: usize) {
         let (now, max_age) = (self.runtime.now(), 2 * MAX_RECLAMATION_WAIT.get_value());
         self.wait_start_times.lock().retain(|_, start_time| now < *start_time + max_age);
@@ -261,7 +282,7 @@ impl DiskSpaces {
         if limits.available_bytes > 0 {
             self.materialized_bytes.store(0, Ordering::Relaxed);
         }
-        let budget_bytes = limits.available_bytes.div_ceil(BUDGET_DIVISOR * node_count as u64);
+        let budget_bytes = limits.budget_bytes.div_ceil(node_count as u64);
         self.budget_bytes.store(budget_bytes as i64, Ordering::Relaxed);
         drop(current);
         self.round_finished.notify_waiters();
@@ -323,13 +344,13 @@ impl Shards {
     }
 
     /// Also samples the clocks of `nodes`.
-    pub async fn query_peers(&self, nodes: Vec<NodeId>, timeout: Duration) -> Vec<MetadataSpace> {
+    pub async fn query_peers(&self, nodes: Vec<NodeId>, timeout: Duration) -> Reports {
         let (cluster, request_time) =
             (self.member.get_cluster(), self.resources.disks.runtime.now());
         let query_peer = |node| async move {
             let report = cluster.call_node(node, &GetMetadataSpace, timeout).await.ok()?;
             self.resources.clock.record_sample(node, report.wall_time, request_time);
-            Some(report)
+            Some((node, report))
         };
         let own_id = self.member.get_node_id();
         let reports =
@@ -347,27 +368,30 @@ impl Shards {
     /// Returns the number of nodes that have answered, or `None` if this node has no shard.
     async fn run_space_round(&self) -> Option<usize> {
         let (cluster, start_time) = (self.member.get_cluster(), self.resources.disks.runtime.now());
-        let mut reports = vec![self.report_space().await.ok()?];
-        let map = cluster.get_map();
-        let tolerated_count = count_tolerated_disks(&map, self.member.get_node_id());
-        let finish_round = |reports: &[MetadataSpace]| {
-            let limits = Limits { start_time, ..Limits::combine(reports, tolerated_count)? };
-            let is_deleting = reports.iter().any(|report| report.is_deleting);
+        let (own_report, map) = (self.report_space().await.ok()?, cluster.get_map());
+        let mut reports = Reports::from([(self.member.get_node_id(), own_report)]);
+        let nodes = map.nodes.values().filter(|node| node.kind == NodeKind::Metadata && node.is_up);
+        let node_ids = Vec::from_iter(nodes.map(|node| node.id));
+        self.resources.disks.last_reports.lock().retain(|id, _| node_ids.contains(id));
+        let finish_round = |reports: &Reports| {
+            let limits = Limits {
+                start_time,
+                ..self.resources.disks.compute_limits(&map.raft_groups, reports)?
+            };
+            let is_deleting = reports.values().any(|report| report.is_deleting);
             self.resources.disks.finish_round(limits, is_deleting, reports.len());
             Some(limits)
         };
         // A node that has just started does not wait for a silent peer.
         if self.resources.disks.limits.read().grant_bytes == 0
-            && reports[0].host.available_bytes > 0
+            && own_report.host.available_bytes > 0
         {
             finish_round(&reports);
         }
-        let nodes = map.nodes.values().filter(|node| node.kind == NodeKind::Metadata && node.is_up);
-        let node_ids = Vec::from_iter(nodes.map(|node| node.id));
         reports.extend(self.query_peers(node_ids, QUERY_TIMEOUT.get_value()).await);
         let limits = finish_round(&reports)?;
         // Less than the reserves is left.
-        if limits.available_bytes / reports[0].shard_count <= 4 * limits.grant_bytes {
+        if limits.available_bytes / own_report.shard_count <= 4 * limits.grant_bytes {
             let shards = Vec::from_iter(self.member.watch_shards().borrow().keys().copied());
             self.find_leaders(&shards)
                 .iter()
@@ -381,9 +405,56 @@ impl Shards {
 mod tests {
     use futures::future::join;
     use stripefold_protocol::metadata::NewInode;
-    use stripefold_protocol::{FileKind, InodeId, SessionId};
+    use stripefold_protocol::{FileKind, InodeId, SessionId, ShardId};
+    use stripefold_raft::HostSpace;
 
     use super::*;
+
+    const RESERVE_BYTES: u64 = 80;
+    const LARGE_BYTES: u64 = 1 << 30;
+
+    /// Runs a round for each element of `rounds`, which has the available bytes of three replicas, or
+    /// `None` for one that does not answer. Returns the available bytes and the budget after the last.
+    fn run_rounds(rounds: &[[Option<u64>; 3]]) -> (u64, u64) {
+        let tokio = tokio::runtime::Builder::new_current_thread().build().unwrap();
+        let disks = DiskSpaces::new(Runtime::from_tokio(tokio.handle().clone()));
+        let build_report = |available_bytes| MetadataSpace {
+            host: HostSpace {
+                capacity_bytes: LARGE_BYTES,
+                available_bytes,
+                own_available_bytes: LARGE_BYTES,
+                grant_reserve_bytes: RESERVE_BYTES,
+                is_exhausted: available_bytes == 0,
+            },
+            shard_count: 1,
+            is_deleting: false,
+            wall_time: Default::default(),
+        };
+        let groups = [Vec::from_iter((0..3).map(NodeId))];
+        let all_limits = Vec::from_iter(rounds.iter().map(|sizes| {
+            let reports = groups[0].iter().zip(sizes);
+            let reports = reports.filter_map(|(id, size)| Some((*id, build_report((*size)?))));
+            disks.compute_limits(&groups, &reports.collect()).unwrap()
+        }));
+        all_limits.last().map(|limits| (limits.available_bytes, limits.budget_bytes)).unwrap()
+    }
+
+    #[test]
+    fn full_disk_is_tolerated_only_while_the_other_replicas_answer() {
+        let large = Some(LARGE_BYTES);
+        let (all_answer, unlimited) = ([large, Some(0), large], (LARGE_BYTES, LARGE_BYTES / 8));
+        assert_eq!(run_rounds(&[all_answer]), unlimited);
+        assert_eq!(run_rounds(&[all_answer, [large, None, large]]), unlimited);
+        assert_eq!(run_rounds(&[all_answer, [None, Some(0), large]]), (0, 0));
+        assert_eq!(run_rounds(&[all_answer, [None, None, large]]), (0, 0));
+    }
+
+    #[test]
+    fn no_round_fills_a_tolerated_disk_at_once() {
+        let large = Some(LARGE_BYTES);
+        assert_eq!(run_rounds(&[[large, Some(800), large]]), (LARGE_BYTES, 100));
+        assert_eq!(run_rounds(&[[large, Some(1), large]]), (LARGE_BYTES, RESERVE_BYTES / 8));
+    }
 
     #[test]
     fn attempts_of_one_mutation_share_their_wait_for_space() {
@@ -395,8 +466,12 @@ mod tests {
         let operation = Operation::CreateUnlinked { directory: InodeId::ROOT, inode };
         let return_one_byte = async || {
             runtime.sleep(MAX_RECLAMATION_WAIT.get_value() / 4).await;
-            let limits =
-                Limits { start_time: runtime.now(), available_bytes: 1, ..Limits::default() };
+            let limits = Limits {
+                start_time: runtime.now(),
+                available_bytes: 1,
+                budget_bytes: 1,
+                ..Limits::default()
+            };
             disks.finish_round(limits, false, 1);
         };
         let run_attempt = |sequence| {

@@ -55,3 +55,23 @@ denied each permission event of a marked mount. That stopped an overwrite, but `
 
 Tests: `command_keeps_its_contract_for_root_and_another_user_needs_root`, and for the open part
 `known_issue_job_changes_the_replacement_of_a_local_path`.
+
+## Why the two cases stay
+
+**The race needs no Stripefold.** `unshare --mount`, a bind mount and two `mv` calls show it on ext4, in
+`plain_bind_mount_on_a_local_disk_also_exposes_the_replacement_of_its_path_needs_root`. `vfs_rename` refuses only if `is_local_mountpoint`, which
+tests the renaming process's own namespace. Otherwise it calls `detach_mounts` for the target and `d_move` for the source. All mounts of a file system
+share its dentries, so no arrangement of bind mounts gives the job another meaning for the name. A second file system for the parent does, with the wrong answers above.
+
+**A mount cannot single out a hidden job.** `fuse_get_req` sets the process id with `pid_nr_ns` in the connection's namespace, which gives 0 for every process outside
+it. A request names no mount, and on a connection that allows id-mapped mounts it has a user id only if it creates an inode. So each answer to the job is also the
+answer to all other hidden processes.
+
+None of these further constructions was built:
+
+| Construction | Why not |
+|---|---|
+| Hold all hidden changes until the supervisor has ended the job | A held `mv` has the parent's lock, for which a killed job can wait uninterruptibly. The wait has to fail then, with the base missing. A stopped supervisor blocks every hidden user |
+| Refuse to give the name another inode while a hidden job runs, with `EBUSY` as for a local mount point | It is right without a timer. But any user's job could then block the replacement of a base, which `detachment_of_a_hidden_job_refuses_no_other_process_needs_root` forbids |
+| `F_SETSIG` with `SIGKILL` on the inotify instance, so that the rename itself kills | It reaches one process group. The job shares the caller's, and build tools create more |
+| A FUSE connection of its own for each job's view of the whole mount | It would close the hidden case, at the price of cold kernel caches outside the workspace for each job |

@@ -2,7 +2,7 @@
 
 use std::path::Path;
 
-use super::support::{require_root, run_cli_script};
+use super::support::{require_root, run_cli_script, run_script};
 use crate::harness::{TestCluster, create_directory, wait_until};
 
 /// Runs the script `name` in a new directory on mount 0, after the command prefix `launcher`.
@@ -247,6 +247,17 @@ fn squashed_root_publishes_the_xattrs_of_read_only_files_needs_root() {
 fn commands_permit_no_more_than_system_calls_needs_root() {
     require_root();
     run_fixture(&TestCluster::start(), "permissions", "");
+}
+
+#[test]
+fn plain_bind_mount_on_a_local_disk_also_exposes_the_replacement_of_its_path_needs_root() {
+    require_root();
+    let script = r#"
+        mkdir path workspace next; echo next >next/file; mkfifo mounted replaced
+        unshare --mount sh -ec 'mount --bind workspace path; echo >mounted; read _ <replaced; echo job >path/file' &
+        read _ <mounted; mv path previous; mv next path; echo >replaced; wait $!
+        test "$(cat path/file)" = job"#;
+    run_script(create_directory().path(), script);
 }
 
 #[test]

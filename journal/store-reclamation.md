@@ -26,6 +26,15 @@ We did not record which of them the 61 runs had.
 Each step removes a level or shrinks the upper levels, so the drain ends. Only free space limits a step, and a refused one is tried again at the next estimate.
 The largest step rewrites the level above the wide tables. Its delay of writes in a large store was not measured.
 
+### Without `PullDown`
+
+`lsm-tree` reserves that strategy for its unit tests, and its leveled strategy asserts that the level below the one it compacts has tables.
+The drain now closes such gaps first, so the library's assertions are on in all tests. Two upper levels are merged by moving the first to level 0, which
+the leveled strategy merges as a whole. Flushes wait while level 0 is emptied for that. Both layouts above remain tests.
+
+`MoveDown` is hidden from the documentation too, and stays. The only documented call that reaches a level above a gap, or divides a table, is `major_compact`,
+which needs the store's size in free space. Version 3.1.14 is the latest.
+
 ## Wrong guesses
 
 - The limit of 64 tables looked sufficient, because wide tables are at most a fiftieth of the store. But it also counted the levels that they blocked.

@@ -22,9 +22,47 @@ A background pass adds checksums to the values from before version 4. Nothing re
 **Cost.** 12 bytes per stored value before compression, and a hash per read and per change; the time was not measured. The store gets
 checksums only once protocol version 4 is active. One damaged value that a leader reads replaces all replicas of its node.
 
-**Left.** A checksum cannot show that a key is missing, which would need an
-authenticated index or a second replica's read: `known_issue_leader_does_not_replicate_the_loss_of_a_record`. Decoded tables in memory,
-such as the sessions, are not covered.
+## Lost keys
+
+A value's checksum cannot show that a key is missing. But a key goes missing only if something that a search has compared or tested was damaged,
+and the disk's blocks have checksums. So each structure in memory now verifies what a result rests on, and no insertion needs a further search.
+
+| Structure | Before | Now |
+|---|---|---|
+| Overlays and their cached empty ranges | One damaged key misdirected every search that passed it | `CheckedKey`: a fourth word completes the sum of the head, and the tail has a hash. Each comparison verifies both keys |
+| Memtable | The same, and the flush gave the damage a valid checksum | Our own, on `CheckedKey`. It is flushed through the library's ingestion |
+| Index blocks, key ranges of tables | Unverified after the read from the disk | Decoded to `CheckedKey` |
+| Bloom filters | One cleared bit hid a key | A checksum per 56 bytes, verified only for the answer "absent" |
+| Cached data blocks | Unverified | CRC-32C at each use |
+
+A wrong checksum panics, which ends the process. The disk is intact then, so replacing the replicas would only add risk, and `Ord` cannot return an error.
+
+| Rejected without building | Why |
+|---|---|
+| Verify only the two neighbors at which a search ends | Enough for an immutable array. In a map, a misdirected insertion leaves intact keys out of order, so each insertion would need a second search |
+| A set of key hashes beside each map | It says nothing about scans |
+| Hash each cached block at each use | A lookup uses up to five blocks per run, and the whole filter of a flushed table had hundreds of kilobytes |
+
+**Cost.** Instructions per operation in the calling thread, from `examples/measure_store.rs` of the Raft crate under callgrind, with the two crates at
+opt-level 3 and glibc's allocator. The overlay has 50,000 keys and the store 600,000, all of them directory entries, which have a tail.
+
+| Operation | Before | After |
+|---|---|---|
+| Overlay: put | 1,620 | 1,972 |
+| Overlay: get of a present key | 1,228 | 1,757 |
+| Overlay: get of an absent key | 1,017 | 1,447 |
+| Overlay: scan of 4 keys | 6,671 | 9,831 |
+| Store: put | 7,505 | 5,299 |
+| Store: get of a present key | 15,799 | 13,776 |
+| Store: get of an absent key | 6,425 | 6,514 |
+| Store: scan of 4 keys | 94,398 | 39,541 |
+
+The store's figures depend on the number of runs that its background threads had left, which was not controlled. In one pair of native runs on a loaded
+machine, the overlay's times differed by at most 10%, and each operation of the store was faster. Flushed tables now have the options of level 1: LZ4,
+partitioned filters, and 10 bits per key instead of 19. An overlay's key takes 48 bytes instead of 40, and its tail 8 more.
+
+**Left.** Pointers and lengths in these structures, a table's buffers while it is written, decoded tables such as the sessions, and a bug of the store
+itself. `known_issue_leader_does_not_replicate_the_loss_of_a_record` stands for those: it removes keys below all checksums.
 
 **Failed attempt for lost keys.** Before the leader called a name absent, it counted the directory's stored entries, and stopped its replicas
 if the directory's record had a higher count. In the simulator, the next leader then refused the duplicate name, and the expected failure passed.
@@ -37,6 +75,7 @@ It was not adopted:
 A fix for all keys needs evidence of each absence, such as a link from every record to its successor. That changes the stored format, and adds
 a search and a write to every insertion and deletion. It was not built.
 
-**Tests.** `leader_does_not_replicate_a_damaged_record`, which was an expected failure, `leader_does_not_answer_from_a_damaged_record`,
+**Tests.** `leader_with_a_damaged_key_does_not_replace_its_name_needs_root` on a real process, the unit tests of each structure above,
+`leader_does_not_replicate_a_damaged_record`, which was an expected failure, `leader_does_not_answer_from_a_damaged_record`,
 `equal_damage_of_two_replicas_does_not_outvote_the_intact_one`, `damaged_value_of_an_overlay_is_not_read`,
 `values_from_before_version_4_get_checksums` and `no_flipped_bit_yields_another_value`.

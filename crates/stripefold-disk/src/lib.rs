@@ -3,12 +3,14 @@
 //! Everything here can block on the disk, so it belongs on a thread from `Runtime::spawn_thread`
 //! or in `Runtime::run_blocking`.
 
+mod checked_key;
 mod log;
 mod permissions;
 mod record_file;
 mod store;
 mod system_disk;
 
+pub use checked_key::CheckedKey;
 pub use log::*;
 pub use permissions::PRIVATE_UMASK;
 pub use record_file::{

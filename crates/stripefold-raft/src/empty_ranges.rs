@@ -8,6 +8,7 @@ use std::ops::{ControlFlow, Range};
 use parking_lot::Mutex;
 use stripefold_protocol::Result;
 
+use crate::group_store::OverlayKey;
 use crate::value_checksum::CheckedVisitor;
 
 /// More than the number of key ranges between which the scans of one command alternate.
@@ -15,11 +16,7 @@ const MAX_RANGE_COUNT: usize = 8;
 
 /// Disjoint ranges without a live key. The most recently used one is last.
 #[derive(Default)]
-pub(crate) struct EmptyRanges(Mutex<Vec<Range<Vec<u8>>>>);
-
-fn contains_key(range: &Range<Vec<u8>>, key: &[u8]) -> bool {
-    (&*range.start..&*range.end).contains(&key)
-}
+pub(crate) struct EmptyRanges(Mutex<Vec<Range<OverlayKey>>>);
 
 impl EmptyRanges {
     /// Visits the keys in `start..end`, and calls `scan_range` only for the parts that are not cached.
@@ -30,45 +27,50 @@ impl EmptyRanges {
         visitor: CheckedVisitor<'_>,
         scan_range: impl Fn(&[u8], &[u8], CheckedVisitor<'_>) -> Result<()>,
     ) -> Result<()> {
+        let (start_key, end_key) = (OverlayKey::new(start), OverlayKey::new(end));
         let (mut position, mut first_key) = (start.to_vec(), None);
         let mut flow = ControlFlow::Continue(());
         while *position < *end && flow.is_continue() {
-            let skipped_range = self.find_first_range(&position, end);
-            if position < skipped_range.start {
-                scan_range(&position, &skipped_range.start, &mut |key, value| {
-                    first_key.get_or_insert_with(|| key.to_vec());
+            let (mut skipped_start, mut skipped_end) = (Vec::new(), Vec::new());
+            let skipped_range = self.find_first_range(&OverlayKey::new(&position), &end_key);
+            let part_end = (skipped_range.as_ref())
+                .map_or(end, |range| range.start.write_to(&mut skipped_start));
+            if *position < *part_end {
+                scan_range(&position, part_end, &mut |key, value| {
+                    first_key.get_or_insert_with(|| OverlayKey::new(key));
                     flow = visitor(key, value);
                     flow
                 })?;
             }
-            position = skipped_range.end;
+            let Some(range) = skipped_range else { break };
+            range.end.write_to(&mut skipped_end);
+            position = skipped_end;
         }
-        self.insert_range(start.to_vec()..first_key.unwrap_or_else(|| end.to_vec()));
+        self.insert_range(start_key..first_key.unwrap_or(end_key));
         Ok(())
     }
 
     /// Call it whenever `key` can become live. Keeps the part of a range after `key`, because a
     /// scan from before `key` finds a live key there.
-    pub fn exclude_key(&mut self, key: &[u8]) {
+    pub fn exclude_key(&mut self, key: &OverlayKey) {
         self.0.get_mut().retain_mut(|range| {
-            if !contains_key(range, key) {
+            if !range.contains(key) {
                 return true;
             }
-            range.start = [key, &[0]].concat();
+            range.start = OverlayKey::new(&[key.write_to(&mut Vec::new()), &[0]].concat());
             range.start < range.end
         });
     }
 
-    /// Returns `end..end` if no range overlaps `start..end`.
-    fn find_first_range(&self, start: &[u8], end: &[u8]) -> Range<Vec<u8>> {
+    /// Returns the first range that overlaps `start..end`.
+    fn find_first_range(&self, start: &OverlayKey, end: &OverlayKey) -> Option<Range<OverlayKey>> {
         let ranges = self.0.lock();
         let overlapping_ranges =
-            ranges.iter().filter(|range| *range.start < *end && *start < *range.end);
-        let first_range = overlapping_ranges.min_by_key(|range| &range.start).cloned();
-        first_range.unwrap_or_else(|| end.to_vec()..end.to_vec())
+            ranges.iter().filter(|range| range.start < *end && *start < range.end);
+        overlapping_ranges.min_by_key(|range| &range.start).cloned()
     }
 
-    fn insert_range(&self, mut range: Range<Vec<u8>>) {
+    fn insert_range(&self, mut range: Range<OverlayKey>) {
         if range.is_empty() {
             return;
         }

@@ -7,12 +7,12 @@ use std::sync::Arc;
 use std::task::Poll;
 
 use bytes::Bytes;
+use stripefold_disk::CheckedKey;
 use stripefold_platform::{KeyValueReader, ScanVisitor, WriteBatch};
 use stripefold_protocol::{Error, Result};
 
 use crate::CacheMisses;
 use crate::empty_ranges::EmptyRanges;
-use crate::overlay_key::OverlayKey;
 use crate::state_store::{KeySpace, StateStore};
 use crate::value_checksum::{
     CheckedVisitor, compute_checksum, report_damaged_value, scan_intact_values,
@@ -22,16 +22,23 @@ use crate::write_set::RecordedChange;
 /// The memory of an overlay element apart from its key and value.
 const CHANGE_OVERHEAD: usize = 128;
 
+/// Its head tells inodes and directory entries apart.
+pub(crate) type OverlayKey = CheckedKey<3>;
+
 #[derive(Clone)]
 pub(crate) struct Change {
     value: Option<Bytes>,
-    /// The layers below do not hold the key.
-    is_new: bool,
+    /// All ones if the layers below do not hold the key. No flipped bit can then cancel a deletion.
+    new_mask: u32,
     /// Of the key and the value. The store gets it unverified, so damage stays detectable there.
     checksum: u32,
 }
 
 impl Change {
+    fn is_new(&self) -> bool {
+        self.new_mask == u32::MAX
+    }
+
     fn is_intact(&self, key: &[u8]) -> bool {
         self.value.as_ref().is_none_or(|value| compute_checksum(key, value) == self.checksum)
     }
@@ -269,8 +276,9 @@ impl GroupStore {
     ) -> Result<()> {
         let changes = self.recorded_changes.as_mut().map(|changes| changes.split_off(savepoint.0));
         for RecordedChange { key, replaced, .. } in changes.into_iter().flatten().rev() {
-            self.empty_ranges.active.exclude_key(&key);
-            if let Some(change) = self.active.remove(&OverlayKey::new(&key)) {
+            let overlay_key = OverlayKey::new(&key);
+            self.empty_ranges.active.exclude_key(&overlay_key);
+            if let Some(change) = self.active.remove(&overlay_key) {
                 self.active_size -= compute_change_size(&key, &change.value);
             }
             if let Some(change) = replaced {
@@ -289,26 +297,27 @@ impl GroupStore {
         is_new: bool,
     ) -> Option<Change> {
         let checksum = value.as_ref().map_or(0, |value| compute_checksum(key, value));
-        self.insert_change(key, Change { value, is_new: is_new && !self.is_copy, checksum })
+        let new_mask = if is_new && !self.is_copy { u32::MAX } else { 0 };
+        self.insert_change(key, Change { value, new_mask, checksum })
     }
 
     fn insert_change(&mut self, key: &[u8], change: Change) -> Option<Change> {
-        let value = &change.value;
+        let (value, overlay_key) = (&change.value, OverlayKey::new(key));
         if value.is_some() {
-            self.empty_ranges.active.exclude_key(key);
+            self.empty_ranges.active.exclude_key(&overlay_key);
         }
         self.active_size += compute_change_size(key, value);
-        let replaced = match self.active.entry(OverlayKey::new(key)) {
+        let replaced = match self.active.entry(overlay_key) {
             Entry::Vacant(entry) => {
                 entry.insert(change);
                 return None;
             }
-            Entry::Occupied(entry) if value.is_none() && entry.get().is_new => {
+            Entry::Occupied(entry) if value.is_none() && entry.get().is_new() => {
                 self.active_size -= compute_change_size(key, value);
                 entry.remove()
             }
             Entry::Occupied(mut entry) => {
-                entry.insert(Change { is_new: entry.get().is_new, ..change })
+                entry.insert(Change { new_mask: entry.get().new_mask, ..change })
             }
         };
         self.active_size -= compute_change_size(key, &replaced.value);
@@ -423,6 +432,7 @@ fn scan_overlay(
 #[cfg(test)]
 mod tests {
     use std::cell::Cell;
+    use std::panic::{AssertUnwindSafe, catch_unwind};
 
     use proptest::prelude::*;
 
@@ -476,6 +486,29 @@ mod tests {
             let result = store.scan(b"a", b"z", &mut |_, value| panic!("read {value:?}"));
             assert!(matches!(result, Err(Error::Corrupt(_))));
             store.freeze();
+        }
+    }
+
+    #[test]
+    fn damaged_key_of_an_overlay_hides_no_record() {
+        let build_key = |index: u8| [&[index][..], b" is a name that has a tail"].concat();
+        for bit in 0.. {
+            let mut damaged_key = OverlayKey::new(&build_key(2));
+            if !damaged_key.flip_bit(bit) {
+                break;
+            }
+            // The only way to put a damaged key into a map is to make it the first.
+            let mut store = GroupStore::new_in_memory();
+            store.put(build_key(2), "value");
+            let (_, change) = store.active.pop_first().unwrap();
+            store.active.insert(damaged_key, change);
+            for _ in 0..2 {
+                assert!(catch_unwind(AssertUnwindSafe(|| store.get(&build_key(2)))).is_err());
+                assert!(
+                    catch_unwind(AssertUnwindSafe(|| list_keys(&store, &[0], &[9], 9))).is_err()
+                );
+                store.freeze();
+            }
         }
     }
 

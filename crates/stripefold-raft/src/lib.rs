@@ -30,7 +30,6 @@ mod members;
 mod message;
 mod migration;
 mod node;
-mod overlay_key;
 mod packed_pairs;
 mod replica;
 mod rollback;

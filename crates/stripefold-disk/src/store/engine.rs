@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use lsm_tree::compaction::{Choice, CompactionStrategy};
-use lsm_tree::{AbstractTree, AnyTree, SequenceNumberCounter};
+use lsm_tree::{AbstractTree, AnyTree};
 use parking_lot::{Condvar, Mutex, MutexGuard, RwLock};
 use stripefold_platform::{DiskSpace, WriteBatch};
 use stripefold_protocol::{decode, is_disk_full};
@@ -49,11 +49,12 @@ pub enum Job {
 
 pub struct Engine {
     pub tree: AnyTree,
-    counter: SequenceNumberCounter,
     pub views: ViewPublisher,
     pub memtable_bytes: u64,
     /// Its lock serializes writes.
     pub journal: Mutex<Journal>,
+    /// Serializes flushes.
+    pub flush_lock: Mutex<()>,
     segments: Segments,
     tree_path: PathBuf,
     /// Shared while tables are written, and exclusive while the remains of a failure are removed.
@@ -72,18 +73,17 @@ impl Engine {
         // Fails while the store is open: the tree would remove the output of a running compaction.
         drop(crate::SystemDisk::lock(path)?);
         let tree_path = path.join(TREE_DIRECTORY);
-        let (tree, counter) = tree::open_tree(&tree_path)?;
-        let (views, memtable) = (ViewPublisher::new(&tree), tree.active_memtable());
-        let replay_batch = |batch| tree::insert_changes(&memtable, counter.next(), batch);
+        let (tree, _) = tree::open_tree(&tree_path)?;
+        let views = ViewPublisher::new(&tree);
+        let replay_batch = |batch| views.insert_changes(batch);
         let journal = Journal::open(path, read_flushed_position(&views.get_view())?, replay_batch)?;
-        views.publish_writes(counter.get());
         Ok(Self {
             tree,
-            counter,
             views,
             memtable_bytes,
             segments: journal.get_segments().clone(),
             journal: Mutex::new(journal),
+            flush_lock: Mutex::default(),
             tree_path,
             table_writes: RwLock::default(),
             is_disk_full: Default::default(),
@@ -133,10 +133,8 @@ impl Engine {
         batch.iter().try_for_each(|(key, _)| tree::check_key(key))?;
         let mut journal = self.lock_journal()?;
         journal.append_batch(&batch)?;
-        let (memtable, sequence_number) = (self.get_view().get_memtable(), self.counter.next());
-        tree::insert_changes(&memtable, sequence_number, batch);
-        self.views.publish_writes(sequence_number + 1);
-        if memtable.size() >= self.memtable_bytes {
+        self.views.insert_changes(batch);
+        if self.get_view().measure_active_memtable() >= self.memtable_bytes {
             // The batch has succeeded. If the error persists, the next one gets it.
             let _ = self.rotate_memtable(&mut journal);
         }
@@ -148,9 +146,14 @@ impl Engine {
         batch.sort_unstable_by(|left, right| left.0.cmp(&right.0));
         batch.dedup_by(|left, right| left.0 == right.0);
         let mut journal = self.lock_journal()?;
-        // The ingestion first flushes all memtables, so a crash still keeps a prefix of the batches.
+        // The tables must be newer than all earlier batches, and a crash must keep a prefix of them.
         self.rotate_memtable(&mut journal)?;
-        self.change_tables(|| tree::ingest_changes(&self.tree, batch.into_iter().map(Ok)))
+        self.flush_memtables()?;
+        let _flush_guard = self.flush_lock.lock();
+        self.change_tables(|| tree::ingest_changes(&self.tree, batch.into_iter().map(Ok)))?;
+        // A new sequence number makes the next estimate of the garbage due.
+        self.views.insert_changes([]);
+        Ok(())
     }
 
     /// Drops the tables that are within `start..end`.
@@ -203,24 +206,25 @@ impl Engine {
 
     /// Hands the active memtable to the flush thread, unless it is empty.
     pub fn rotate_memtable(&self, journal: &mut Journal) -> io::Result<()> {
-        let memtable = self.get_view().get_memtable();
-        if memtable.is_empty() {
+        if self.get_view().measure_active_memtable() == 0 {
             return Ok(());
         }
         journal.start_segment()?;
         let position = tree::encode_position(journal.get_end());
         let change = (Bytes::from_static(POSITION_KEY), Some(position));
-        tree::insert_changes(&memtable, self.counter.next(), [change]);
-        self.views.rotate_memtable(&self.tree);
+        self.views.insert_changes([change]);
+        self.views.rotate_memtable();
         self.announce_change();
         Ok(())
     }
 
     /// Flushes the sealed memtables, and removes the journal segments that the tables cover.
     pub fn flush_memtables(&self) -> io::Result<()> {
-        if self.get_view().get_backlog().memtable_count > 0 {
-            let flush = || self.tree.flush(&self.tree.get_flush_lock(), GARBAGE_WATERMARK);
-            self.change_tables(|| flush().map(drop).map_err(tree::convert_write_error))?;
+        let (_flush_guard, view) = (self.flush_lock.lock(), self.get_view());
+        if let memtable_count @ 1.. = view.get_backlog().memtable_count {
+            self.change_tables(|| tree::ingest_changes(&self.tree, view.merge_sealed_memtables()))?;
+            self.views.remove_memtables(memtable_count);
+            self.announce_change();
         }
         let numbers = self.segments.list_numbers();
         if numbers.len() > 1 {
@@ -236,7 +240,7 @@ impl Engine {
     pub fn flush_all_keys(&self) -> io::Result<()> {
         let mut journal = self.journal.lock();
         let change = (Bytes::from_static(tree::END_KEY), Some(Bytes::new()));
-        tree::insert_changes(&self.get_view().get_memtable(), self.counter.next(), [change]);
+        self.views.insert_changes([change]);
         self.rotate_memtable(&mut journal)?;
         drop(journal);
         self.flush_memtables()
@@ -254,6 +258,7 @@ impl Engine {
     /// Returns false if `strategy` found nothing to do.
     pub fn compact_tables(&self, strategy: impl CompactionStrategy + 'static) -> io::Result<bool> {
         let (tree, version_id) = (&self.tree, self.tree.current_version().id());
+        self.get_view().verify_key_ranges();
         let compact = || tree.compact(Arc::new(strategy), GARBAGE_WATERMARK).map_err(convert_error);
         self.change_tables(compact)?;
         Ok(tree.current_version().id() != version_id)

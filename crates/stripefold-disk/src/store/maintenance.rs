@@ -89,6 +89,7 @@ impl Compactor<'_> {
             }
             return result.map(drop);
         }
+        self.engine.close_level_gaps()?;
         match self.engine.compact_tables(normal) {
             Ok(true) => Ok(()),
             Ok(false) => self.scrub_table(),
@@ -104,6 +105,7 @@ impl Compactor<'_> {
     /// Takes one step towards the last level, or divides the tables for which that step is too large.
     /// Returns false if neither is possible.
     fn drain_levels(&mut self, strategy: Leveled) -> io::Result<bool> {
+        self.engine.close_level_gaps()?;
         // A merge that fills the disk also fails the concurrent writes.
         if self.engine.is_merge_too_large(&strategy)? && self.divide_tables()? {
             return Ok(true);
@@ -118,7 +120,7 @@ impl Compactor<'_> {
 
     /// Returns false once a division no longer helps.
     fn divide_tables(&mut self) -> io::Result<bool> {
-        if self.engine.pull_next_level()? {
+        if self.engine.merge_first_levels()? {
             return Ok(true);
         }
         let upper_bytes = self.engine.get_view().get_upper_level_bytes();

@@ -2,10 +2,12 @@
 //!
 //! docs/design/storage.md describes its files.
 
+mod blocks;
 mod directory;
 mod engine;
 mod journal;
 mod maintenance;
+mod memtable;
 mod table_reader;
 #[cfg(test)]
 mod tests;

@@ -1,6 +1,6 @@
-//! Point reads of `lsm-tree`'s tables that can return instead of waiting for the disk.
+//! Reads of `lsm-tree`'s tables. A point read can return instead of waiting for the disk.
 //!
-//! They share its block cache and open files. See journal/key-value-store.md.
+//! They share its open files. See journal/key-value-store.md.
 
 use std::fs::File;
 use std::io::{self, BufReader, ErrorKind, IoSliceMut};
@@ -9,23 +9,35 @@ use std::sync::atomic::Ordering;
 use std::sync::{Arc, OnceLock};
 use std::time::{Duration, Instant};
 
+use itertools::{Either, Itertools};
 use lsm_tree::table::block::BlockType;
-use lsm_tree::table::block::decoder::ParsedItem;
-use lsm_tree::table::filter::block::FilterBlock;
-use lsm_tree::table::{Block, BlockHandle, DataBlock, IndexBlock, KeyedBlockHandle};
+use lsm_tree::table::{Block, BlockHandle};
 use lsm_tree::{
-    AbstractTree, Checksum, CompressionType, DescriptorTable, Error, GlobalTableId, InternalValue,
-    KeyRange, Result, SeqNo, Table, UserKey,
+    AbstractTree, Checksum, CompressionType, DescriptorTable, Error, GlobalTableId, Result, Slice,
+    Table,
 };
 use parking_lot::Mutex;
 use rustix::fs::Advice;
 use rustix::io::{Errno, ReadWriteFlags};
 use xxhash_rust::xxh3::Xxh3;
 
+use super::blocks::{BLOCK_CACHE, CheckedBlock, Data, Filter, Index, IndexEntry};
+use super::tree::{Item, StoreKey};
+use crate::checked_key::assert_intact;
+
+/// The forms of the key that a point read needs.
+pub struct SearchKey<'a> {
+    pub bytes: &'a [u8],
+    pub key: StoreKey,
+    pub filter_hash: u64,
+}
+
 /// What a read does with a block that is in neither the block cache nor the page cache.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(crate) enum ReadMode {
     Blocking,
+    /// Like `Blocking`, with the kernel's read-ahead.
+    Sequential,
     /// Starts the disk read and fails with `WouldBlock`.
     NonBlocking,
     /// Fails with `WouldBlock` even for the page cache, because asking it can start a disk read.
@@ -36,47 +48,56 @@ pub(crate) struct TableReader {
     table: Table,
     id: GlobalTableId,
     open_files: Arc<DescriptorTable>,
-    // `lsm-tree` does not expose its own copies. In the block cache, all threads would contend for them.
-    top_index: OnceLock<IndexBlock>,
-    filter_index: OnceLock<IndexBlock>,
+    pub first_key: StoreKey,
+    pub last_key: StoreKey,
+    // In the block cache, all threads would contend for them.
+    top_index: OnceLock<Arc<Index>>,
+    filter_index: OnceLock<Arc<Index>>,
+    /// In place of `filter_index`, for a table that release 0.4.0 has flushed.
+    whole_filter: OnceLock<Arc<Filter>>,
     verification_time: Mutex<Option<Instant>>,
 }
 
-/// Returns the first block that ends at or after `key`.
-fn search_index(index: &IndexBlock, key: &[u8]) -> Option<BlockHandle> {
-    let mut items = index.iter();
-    let item = items.seek(key, SeqNo::MAX).then(|| items.next())??;
-    Some(BlockHandle::new(item.offset, item.size))
+fn convert_key_range(table: &Table) -> [StoreKey; 2] {
+    let keys = &table.metadata.key_range;
+    [keys.min(), keys.max()].map(|key| StoreKey::new(key))
 }
 
-fn list_handles(index: &IndexBlock) -> Vec<KeyedBlockHandle> {
-    index.iter().map(|item| item.materialize(&index.inner.data)).collect()
+/// Yields the blocks of `index` from the first that ends at or after `start`.
+fn iterate_handles(
+    index: Arc<Index>,
+    start: &StoreKey,
+) -> impl Iterator<Item = BlockHandle> + use<> {
+    let positions = index.find_position(start)..index.get_entries().len();
+    positions.map(move |position| index.get_entries()[position].get_handle())
 }
 
 impl TableReader {
     pub fn new(tree: &impl AbstractTree, table: &Table) -> Self {
         let open_files = tree.tree_config().descriptor_table.clone();
+        let [first_key, last_key] = convert_key_range(table);
         Self {
             table: table.clone(),
             id: (tree.id(), table.id()).into(),
             open_files: open_files.expect("the store is opened with a descriptor table"),
+            first_key,
+            last_key,
             top_index: OnceLock::new(),
             filter_index: OnceLock::new(),
+            whole_filter: OnceLock::new(),
             verification_time: Mutex::default(),
         }
     }
 
-    pub fn get_keys(&self) -> &KeyRange {
-        &self.table.metadata.key_range
+    /// Verifies the copy of the key range by which `lsm-tree` chooses the tables of a compaction.
+    pub fn verify_key_range(&self) {
+        let [first_key, last_key] = convert_key_range(&self.table);
+        assert_intact(first_key == self.first_key && last_key == self.last_key);
     }
 
     /// Without the index and the filter.
     pub fn get_disk_bytes(&self) -> u64 {
         self.table.metadata.file_size
-    }
-
-    pub fn get_last_sequence_number(&self) -> SeqNo {
-        self.table.get_highest_seqno()
     }
 
     /// Cancels the removal of an obsolete table. The next opening of the store removes it.
@@ -100,103 +121,118 @@ impl TableReader {
         Ok(())
     }
 
-    /// Returns the last key of the data block at `offset`, and its sequence number.
-    pub fn sample_key(&self, offset: u64) -> Result<(UserKey, SeqNo)> {
-        let (regions, mode) = (&self.table.regions, ReadMode::Blocking);
-        let mut handles = list_handles(self.pin_index(&self.top_index, regions.tli, mode)?);
-        if regions.index.is_some() {
-            let list_partition = |handle: &KeyedBlockHandle| -> Result<_> {
-                let block = self.load_block(handle.clone().into_inner(), BlockType::Index, mode)?;
-                Ok(list_handles(&IndexBlock::new(block)))
-            };
-            let count = handles.partition_point(|handle| {
-                list_partition(handle).is_ok_and(|blocks| *blocks[0].offset() <= offset)
+    /// Returns the last key of the data block at `offset`.
+    pub fn sample_key(&self, offset: u64) -> Result<Vec<u8>> {
+        let mode = ReadMode::Blocking;
+        let starts_before = |entry: &IndexEntry| *entry.get_handle().offset() <= offset;
+        let mut index = self.pin_top_index(mode)?.clone();
+        if self.table.regions.index.is_some() {
+            let load_partition =
+                |entry: &IndexEntry| self.load_block::<Index>(entry.get_handle(), mode);
+            let count = index.get_entries().partition_point(|entry| {
+                load_partition(entry).is_ok_and(|blocks| starts_before(&blocks.get_entries()[0]))
             });
-            handles = list_partition(&handles[count.saturating_sub(1)])?;
+            index = load_partition(&index.get_entries()[count.saturating_sub(1)])?;
         }
-        let count = handles.partition_point(|handle| *handle.offset() <= offset);
-        let handle = &handles[count.saturating_sub(1)];
-        Ok((handle.end_key().clone(), handle.seqno()))
+        let (count, mut key) = (index.get_entries().partition_point(starts_before), Vec::new());
+        index.get_entries()[count.saturating_sub(1)].last_key.write_to(&mut key);
+        Ok(key)
     }
 
-    /// Returns the newest version of `key`, which can be a tombstone.
-    pub fn find_item(
-        &self,
-        key: &[u8],
-        key_hash: u64,
-        mode: ReadMode,
-    ) -> Result<Option<InternalValue>> {
-        if !self.may_contain(key, key_hash, mode)? {
+    /// Returns the newest version of the key, which is `None` for a tombstone.
+    pub fn find_value(&self, search: &SearchKey, mode: ReadMode) -> Result<Option<Option<Slice>>> {
+        if !self.may_contain(search, mode)? {
             return Ok(None);
         }
-        let regions = &self.table.regions;
-        let mut handle = search_index(self.pin_index(&self.top_index, regions.tli, mode)?, key);
+        let mut handle = self.pin_top_index(mode)?.find_block(&search.key);
         // With partitions, the top-level index points to further index blocks.
-        if let Some(partition) = handle.filter(|_| regions.index.is_some()) {
-            let index = IndexBlock::new(self.load_block(partition, BlockType::Index, mode)?);
-            handle = search_index(&index, key);
+        if let Some(partition) = handle.filter(|_| self.table.regions.index.is_some()) {
+            handle = self.load_block::<Index>(partition, mode)?.find_block(&search.key);
         }
         let Some(handle) = handle else { return Ok(None) };
-        let block = self.load_block(handle, BlockType::Data, mode)?;
-        Ok(DataBlock::new(block).point_read(key, SeqNo::MAX))
+        Ok(self.load_block::<Data>(handle, mode)?.find_value(search.bytes))
     }
 
-    fn may_contain(&self, key: &[u8], key_hash: u64, mode: ReadMode) -> Result<bool> {
-        if let Some(filter) = &self.table.pinned_filter_block {
-            return filter.maybe_contains_hash(key_hash);
-        }
-        let handle = match self.table.regions.filter_tli {
-            Some(handle) => search_index(self.pin_index(&self.filter_index, handle, mode)?, key),
-            None => self.table.regions.filter,
+    /// Yields all versions of the keys from `start`, the newest of each first.
+    pub fn iterate_items<'a>(&'a self, start: &'a SearchKey) -> impl Iterator<Item = Result<Item>> {
+        let mode = ReadMode::Sequential;
+        let list_handles = |index| iterate_handles(index, &start.key);
+        let top_handles = std::iter::once(self.pin_top_index(mode).cloned().map(list_handles));
+        let list_blocks = move |handle: Result<_>| match self.table.regions.index {
+            Some(_) => Ok(Either::Left(list_handles(self.load_block(handle?, mode)?))),
+            None => Ok(Either::Right(std::iter::once(handle?))),
         };
-        let Some(handle) = handle else { return Ok(true) };
-        let filter = FilterBlock::new(self.load_block(handle, BlockType::Filter, mode)?);
-        filter.maybe_contains_hash(key_hash)
+        let handles = top_handles.flatten_ok().map(list_blocks).flatten_ok();
+        let list_items = move |handle: Result<_>| {
+            Ok(self.load_block::<Data>(handle?, mode)?.iterate_items(start.bytes))
+        };
+        handles.map(list_items).flatten_ok()
     }
 
-    fn pin_index<'a>(
+    fn may_contain(&self, search: &SearchKey, mode: ReadMode) -> Result<bool> {
+        match (self.table.regions.filter_tli, self.table.regions.filter) {
+            (Some(handle), _) => {
+                let index = self.pin_block(&self.filter_index, handle, mode)?;
+                let Some(handle) = index.find_block(&search.key) else { return Ok(true) };
+                Ok(self.load_block::<Filter>(handle, mode)?.may_contain(search.filter_hash))
+            }
+            (None, Some(handle)) => Ok(self
+                .pin_block(&self.whole_filter, handle, mode)?
+                .may_contain(search.filter_hash)),
+            (None, None) => Ok(true),
+        }
+    }
+
+    fn pin_top_index(&self, mode: ReadMode) -> Result<&Arc<Index>> {
+        self.pin_block(&self.top_index, self.table.regions.tli, mode)
+    }
+
+    fn pin_block<'a, B: CheckedBlock>(
         &self,
-        pinned: &'a OnceLock<IndexBlock>,
+        pinned: &'a OnceLock<Arc<B>>,
         handle: BlockHandle,
         mode: ReadMode,
-    ) -> Result<&'a IndexBlock> {
-        if let Some(index) = pinned.get() {
-            return Ok(index);
-        }
-        let block = self.read_block(handle, BlockType::Index, mode)?;
-        Ok(pinned.get_or_init(|| IndexBlock::new(block)))
-    }
-
-    fn load_block(&self, handle: BlockHandle, kind: BlockType, mode: ReadMode) -> Result<Block> {
-        if let Some(block) = self.table.cache.get_block(self.id, handle.offset()) {
+    ) -> Result<&'a Arc<B>> {
+        if let Some(block) = pinned.get() {
             return Ok(block);
         }
-        let block = self.read_block(handle, kind, mode)?;
-        self.table.cache.insert_block(self.id, handle.offset(), block.clone());
+        let block = self.read_block(handle, mode)?;
+        Ok(pinned.get_or_init(|| block))
+    }
+
+    fn load_block<B: CheckedBlock>(&self, handle: BlockHandle, mode: ReadMode) -> Result<Arc<B>> {
+        let id = (self.id.tree_id(), self.id.table_id(), *handle.offset());
+        if let Some(block) = BLOCK_CACHE.get(&id).and_then(|(block, _)| block.downcast().ok()) {
+            return Ok(block);
+        }
+        let block = self.read_block::<B>(handle, mode)?;
+        BLOCK_CACHE.insert(id, (block.clone(), block.measure_memory() as u64));
         Ok(block)
     }
 
-    fn read_block(&self, handle: BlockHandle, kind: BlockType, mode: ReadMode) -> Result<Block> {
+    fn read_block<B: CheckedBlock>(&self, handle: BlockHandle, mode: ReadMode) -> Result<Arc<B>> {
         if mode == ReadMode::BlockCacheOnly {
             return Err(io::Error::from(ErrorKind::WouldBlock).into());
         }
-        let compression = match kind {
+        let compression = match B::TYPE {
             BlockType::Data => self.table.metadata.data_block_compression,
             BlockType::Index => self.table.metadata.index_block_compression,
             _ => CompressionType::None,
         };
         let (file, offset) = (self.open_file()?, *handle.offset());
-        // Requests exactly these pages. A plain read next to cached pages starts a read-ahead.
-        let length = NonZeroU64::new(handle.size().into());
-        let _ = rustix::fs::fadvise(&*file, offset, length, Advice::WillNeed);
+        if mode != ReadMode::Sequential {
+            // Requests exactly these pages. A plain read next to cached pages starts a read-ahead.
+            let length = NonZeroU64::new(handle.size().into());
+            let _ = rustix::fs::fadvise(&*file, offset, length, Advice::WillNeed);
+        }
         let block = match mode {
-            ReadMode::Blocking => Block::from_file(&file, handle, compression)?,
-            _ => read_cached_block(&file, handle, compression)?,
+            ReadMode::NonBlocking => read_cached_block(&file, handle, compression)?,
+            _ => Block::from_file(&file, handle, compression)?,
         };
-        if block.header.block_type != kind {
+        if block.header.block_type != B::TYPE {
             return Err(Error::InvalidTag(("BlockType", block.header.block_type.into())));
         }
-        Ok(block)
+        Ok(Arc::new(B::decode_block(block)?))
     }
 
     fn open_file(&self) -> Result<Arc<File>> {

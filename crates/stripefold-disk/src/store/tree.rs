@@ -2,23 +2,21 @@
 
 use std::fs;
 use std::io::{self, ErrorKind};
+use std::ops::Deref;
 use std::path::Path;
-use std::sync::{Arc, LazyLock};
+use std::sync::Arc;
 
 use bytes::Bytes;
 use lsm_tree::compaction::Leveled;
-use lsm_tree::config::{
-    BloomConstructionPolicy, FilterPolicy, FilterPolicyEntry, PartitioningPolicy,
-};
+use lsm_tree::config::PartitioningPolicy;
 use lsm_tree::{
-    AbstractTree, AnyTree, Cache, Config, DescriptorTable, InternalValue, SeqNo,
-    SequenceNumberCounter, ValueType,
+    AbstractTree, AnyTree, Cache, Config, DescriptorTable, SeqNo, SequenceNumberCounter, Slice,
 };
 use rustix::io::Errno;
 use stripefold_protocol::encode;
 use xxhash_rust::xxh3::xxh3_128;
 
-use crate::LogPosition;
+use crate::{CheckedKey, LogPosition};
 
 pub const TREE_DIRECTORY: &str = "tree";
 /// The least key. The tables hold all batches of the journal below the position in its value.
@@ -29,29 +27,24 @@ pub const END_KEY: &[u8] = &[u8::MAX; 32];
 /// Views keep their own tables, so a flush or a compaction may drop all replaced values.
 pub const GARBAGE_WATERMARK: SeqNo = SeqNo::MAX;
 
-const CACHE_BYTES: u64 = 256 << 20;
+/// Only the conversion of version 1 reads through this cache. `lsm-tree` warns about a small one.
+const CONVERSION_CACHE_BYTES: u64 = 256 << 20;
 const OPEN_TABLE_LIMIT: usize = 256;
 
-/// Shared by all stores of the process.
-static BLOCK_CACHE: LazyLock<Arc<Cache>> =
-    LazyLock::new(|| Arc::new(Cache::with_capacity_bytes(CACHE_BYTES)));
-
 pub type Change = (Bytes, Option<Bytes>);
+/// A key and its value, or `None` for a tombstone.
+pub type Item = (Slice, Option<Slice>);
+/// Its head tells directory entries apart, after the prefix of their key space.
+pub type StoreKey = CheckedKey<4>;
 
 pub fn create_tree(path: &Path, counter: SequenceNumberCounter) -> io::Result<AnyTree> {
     // Whole filter and index blocks do not fit into the cache once the store is large, and every
     // miss would read megabytes. See journal/key-value-store.md.
-    let partitioning = PartitioningPolicy::new([false, true]);
-    let filters = [
-        BloomConstructionPolicy::FalsePositiveRate(0.0001),
-        BloomConstructionPolicy::BitsPerKey(10.0),
-    ];
     Config::new(path, counter, Default::default())
-        .use_cache(BLOCK_CACHE.clone())
+        .use_cache(Arc::new(Cache::with_capacity_bytes(CONVERSION_CACHE_BYTES)))
         .use_descriptor_table(Some(Arc::new(DescriptorTable::new(OPEN_TABLE_LIMIT))))
-        .filter_policy(FilterPolicy::new(filters.map(FilterPolicyEntry::Bloom)))
-        .filter_block_partitioning_policy(partitioning.clone())
-        .index_block_partitioning_policy(partitioning)
+        .filter_block_partitioning_policy(PartitioningPolicy::all(true))
+        .index_block_partitioning_policy(PartitioningPolicy::all(true))
         .open()
         .map_err(convert_error)
 }
@@ -78,9 +71,9 @@ pub fn verify_manifest(path: &Path) -> io::Result<u64> {
 }
 
 /// Writes `changes`, whose keys must ascend, as one run of tables. Atomic, and durable on return.
-pub fn ingest_changes(
+pub fn ingest_changes<B: Deref<Target = [u8]>>(
     tree: &AnyTree,
-    changes: impl Iterator<Item = io::Result<Change>>,
+    changes: impl Iterator<Item = io::Result<(B, Option<B>)>>,
 ) -> io::Result<()> {
     let mut ingestion = tree.ingestion().map_err(convert_write_error)?;
     for change in changes {
@@ -96,19 +89,6 @@ pub fn ingest_changes(
 /// For a tree with a single run, which is not rewritten.
 pub fn move_to_last_level(tree: &AnyTree) -> io::Result<()> {
     tree.compact(Arc::new(Leveled::default()), GARBAGE_WATERMARK).map_err(convert_write_error)
-}
-
-/// Does not take the tree's lock, which a compaction holds while it syncs.
-pub fn insert_changes(
-    memtable: &lsm_tree::Memtable,
-    sequence_number: SeqNo,
-    changes: impl IntoIterator<Item = Change>,
-) {
-    for (key, value) in changes {
-        let kind = if value.is_some() { ValueType::Value } else { ValueType::Tombstone };
-        let value = value.unwrap_or_default();
-        memtable.insert(InternalValue::from_components(&*key, &*value, sequence_number, kind));
-    }
 }
 
 pub fn encode_position(position: LogPosition) -> Bytes {

@@ -37,7 +37,12 @@ pub fn read_pairs(
     let (tree, counter) = tree::open_tree(&path.join(format!("keyspaces/{KEYSPACE_ID}")))?;
     for (sequence_number, batch) in batches {
         if sequence_number >= counter.get() {
-            tree::insert_changes(&tree.active_memtable(), sequence_number, batch);
+            for (key, value) in batch {
+                match value {
+                    Some(value) => tree.insert(&*key, &*value, sequence_number),
+                    None => tree.remove(&*key, sequence_number),
+                };
+            }
         }
     }
     Ok(tree.iter(SeqNo::MAX, None).map(|item| {

@@ -4,37 +4,38 @@
 //! that lock while it syncs and removes files. See journal/key-value-store.md.
 
 use std::io;
-use std::ops::Bound;
 use std::sync::{Arc, Weak};
 use std::task::Poll;
 use std::time::Duration;
 
 use bytes::Bytes;
+use itertools::Itertools;
 use lsm_tree::table::filter::standard_bloom::Builder as BloomFilter;
-use lsm_tree::{AbstractTree, AnyTree, InternalValue, Memtable, SeqNo, Table, TableId, Tree};
+use lsm_tree::{AbstractTree, AnyTree, SeqNo, Slice, Table, TableId};
 use parking_lot::{Mutex, RwLock};
 use rustc_hash::{FxHashMap, FxHashSet};
 use stripefold_platform::{KeyValueReader, ScanVisitor};
 
 use super::engine::Backlog;
-use super::table_reader::{ReadMode, TableReader};
-use super::tree::{convert_error, is_user_key};
+use super::memtable::Memtable;
+use super::table_reader::{ReadMode, SearchKey, TableReader};
+use super::tree::{Change, Item, StoreKey, convert_error, is_user_key};
 
 const GARBAGE_SAMPLE_COUNT: u64 = 256;
 
-type Found = lsm_tree::Result<Option<InternalValue>>;
-type KeyRange<'a> = (Bound<&'a [u8]>, Bound<&'a [u8]>);
-type Items = Box<dyn Iterator<Item = lsm_tree::Result<InternalValue>>>;
-type RangeReader = dyn Fn(KeyRange<'_>, SeqNo) -> Items + Send + Sync;
+/// The table that has a key's newest version, or `None` for a memtable, and its value.
+type Found<'a> = lsm_tree::Result<Option<(Option<&'a Arc<TableReader>>, Option<Slice>)>>;
+type Items<'a> = Box<dyn Iterator<Item = lsm_tree::Result<Item>> + 'a>;
 
 /// The store between two writes. It keeps its memtables and tables, whatever happens to the tree.
 #[derive(Clone)]
 pub struct StoreView {
-    /// Greater than the sequence number of every visible write.
+    /// That of the last visible write.
     pub sequence_number: SeqNo,
     sources: Arc<Sources>,
 }
 
+#[derive(Clone, Default)]
 struct Sources {
     /// Newest first.
     memtables: Vec<Arc<Memtable>>,
@@ -44,8 +45,6 @@ struct Sources {
     first_level_run_count: usize,
     disk_bytes: u64,
     last_level_bytes: u64,
-    /// A closure, because `lsm-tree` does not export the type of its versions.
-    iterate_range: Box<RangeReader>,
 }
 
 pub struct ViewPublisher {
@@ -60,20 +59,8 @@ pub struct ViewPublisher {
 type OpenTables = FxHashMap<TableId, Weak<TableReader>>;
 
 impl Sources {
-    /// `memtables` are those of the previous sources. No rotation may run during the call.
-    fn capture(tree: &AnyTree, memtables: &[Arc<Memtable>], tables: &mut OpenTables) -> Self {
-        let (sealed_count, version, full_version) = loop {
-            let version = tree.current_version();
-            let sealed_count = tree.sealed_memtable_count();
-            let full_version = tree.get_version_history_lock().latest_version();
-            if tree.current_version().id() == version.id() {
-                break (sealed_count, version, full_version);
-            }
-        };
-        let mut memtables = memtables.to_vec();
-        memtables.insert(0, full_version.active_memtable.clone());
-        memtables.dedup_by_key(|memtable| memtable.id());
-        memtables.truncate(sealed_count + 1);
+    fn capture_tables(&mut self, tree: &AnyTree, tables: &mut OpenTables) {
+        let version = tree.current_version();
         tables.retain(|_, reader| reader.strong_count() > 0);
         let mut open_table = |table: &Table| {
             let entry = tables.entry(table.id()).or_default();
@@ -82,36 +69,55 @@ impl Sources {
             reader
         };
         let runs = version.iter_levels().flat_map(|level| level.iter());
-        Self {
-            memtables,
-            runs: runs.map(|run| run.iter().map(&mut open_table).collect()).collect(),
-            version_id: version.id(),
-            first_level_run_count: version.l0().run_count(),
-            disk_bytes: version.iter_tables().map(|table| table.metadata.file_size).sum(),
-            last_level_bytes: version.iter_levels().last().map_or(0, |level| level.size()),
-            iterate_range: Box::new(move |range, sequence_number| {
-                let version = full_version.clone();
-                let create_range = Tree::create_internal_range::<&[u8], _>;
-                Box::new(create_range(version, &range, sequence_number, None))
-            }),
-        }
+        self.runs = runs.map(|run| run.iter().map(&mut open_table).collect()).collect();
+        self.version_id = version.id();
+        self.first_level_run_count = version.l0().run_count();
+        self.disk_bytes = version.iter_tables().map(|table| table.metadata.file_size).sum();
+        self.last_level_bytes = version.iter_levels().last().map_or(0, |level| level.size());
     }
 
-    fn find_in_tables(&self, key: &[u8], mode: ReadMode) -> Found {
-        let key_hash = BloomFilter::get_hash(key);
-        let mut tables = self.runs.iter().filter_map(|run| {
-            let table = run.get(run.partition_point(|table| &**table.get_keys().max() < key))?;
-            table.get_keys().contains_key(key).then_some(table)
-        });
-        tables.find_map(|table| table.find_item(key, key_hash, mode).transpose()).transpose()
+    /// Yields the tables of each run from the first that ends at or after `key`.
+    fn seek_runs(&self, key: &StoreKey) -> impl Iterator<Item = &[Arc<TableReader>]> {
+        self.runs.iter().map(|run| &run[run.partition_point(|table| table.last_key < *key)..])
     }
+
+    fn find_in_tables(&self, search: &SearchKey, mode: ReadMode) -> Found<'_> {
+        let tables = self.seek_runs(&search.key).filter_map(<[_]>::first);
+        for table in tables.filter(|table| table.first_key <= search.key) {
+            if let Some(value) = table.find_value(search, mode)? {
+                return Ok(Some((Some(table), value)));
+            }
+        }
+        Ok(None)
+    }
+}
+
+fn build_search_key(bytes: &[u8]) -> SearchKey<'_> {
+    SearchKey { bytes, key: StoreKey::new(bytes), filter_hash: BloomFilter::get_hash(bytes) }
+}
+
+/// Yields the newest version of each key. `sources` are ordered from the newest.
+fn merge_sources<'a>(
+    sources: impl Iterator<Item = Items<'a>>,
+) -> impl Iterator<Item = lsm_tree::Result<Item>> {
+    // An error has no key, and so precedes all items.
+    fn get_rank((index, item): &(usize, lsm_tree::Result<Item>)) -> (Option<&[u8]>, usize) {
+        (item.as_ref().ok().map(|(key, _)| &**key), *index)
+    }
+    let sources = sources.enumerate().map(|(index, items)| items.map(move |item| (index, item)));
+    let items = sources.kmerge_by(|left, right| get_rank(left) < get_rank(right));
+    let mut previous_key = None;
+    items
+        .map(|(_, item)| item)
+        .filter_ok(move |(key, _)| previous_key.replace(key.clone()).as_ref() != Some(key))
 }
 
 impl ViewPublisher {
     pub fn new(tree: &AnyTree) -> Self {
         let mut tables = OpenTables::default();
-        let sources = Arc::new(Sources::capture(tree, &[], &mut tables));
-        let view = StoreView { sequence_number: 0, sources };
+        let mut sources = Sources { memtables: vec![Arc::default()], ..Sources::default() };
+        sources.capture_tables(tree, &mut tables);
+        let view = StoreView { sequence_number: 0, sources: Arc::new(sources) };
         Self { view: RwLock::new(view), tables: Mutex::new(tables), retired: Mutex::default() }
     }
 
@@ -119,16 +125,24 @@ impl ViewPublisher {
         self.view.read().clone()
     }
 
-    /// Makes the writes below `sequence_number` visible.
-    pub fn publish_writes(&self, sequence_number: SeqNo) {
-        let mut view = self.view.write();
-        view.sequence_number = view.sequence_number.max(sequence_number);
+    /// Makes all of `changes` visible at once. Calls must not overlap each other or a rotation.
+    pub fn insert_changes(&self, changes: impl IntoIterator<Item = Change>) {
+        let view = self.get_view();
+        view.sources.memtables[0].insert_changes(view.sequence_number + 1, changes);
+        self.view.write().sequence_number += 1;
     }
 
-    pub fn rotate_memtable(&self, tree: &AnyTree) {
-        let mut tables = self.tables.lock();
-        tree.rotate_memtable();
-        self.replace_sources(tree, &mut tables);
+    pub fn rotate_memtable(&self) {
+        let _tables = self.tables.lock();
+        self.change_sources(|sources| sources.memtables.insert(0, Arc::default()));
+    }
+
+    /// Removes the oldest `memtable_count` memtables, whose tables must have been published.
+    pub fn remove_memtables(&self, memtable_count: usize) {
+        let _tables = self.tables.lock();
+        self.change_sources(|Sources { memtables, .. }| {
+            memtables.truncate(memtables.len() - memtable_count)
+        });
     }
 
     /// Returns false if the tables have not changed.
@@ -136,19 +150,17 @@ impl ViewPublisher {
         let mut tables = self.tables.lock();
         let has_changed = tree.current_version().id() != self.get_view().sources.version_id;
         if has_changed {
-            self.replace_sources(tree, &mut tables);
+            self.change_sources(|sources| sources.capture_tables(tree, &mut tables));
         }
         has_changed
     }
 
-    fn replace_sources(&self, tree: &AnyTree, tables: &mut OpenTables) {
-        let sources = Sources::capture(tree, &self.get_view().sources.memtables, tables);
-        // An ingestion becomes visible with its tables. It runs between two writes.
-        let readers = sources.runs.iter().flatten();
-        let sequence_number = readers.map(|table| table.get_last_sequence_number() + 1).max();
-        let mut view = self.view.write();
-        view.sequence_number = view.sequence_number.max(sequence_number.unwrap_or(0));
-        self.retired.lock().push(std::mem::replace(&mut view.sources, Arc::new(sources)));
+    /// The caller holds the lock of `tables`.
+    fn change_sources(&self, change: impl FnOnce(&mut Sources)) {
+        let mut sources = Sources::clone(&self.get_view().sources);
+        change(&mut sources);
+        let previous = std::mem::replace(&mut self.view.write().sources, Arc::new(sources));
+        self.retired.lock().push(previous);
     }
 
     pub fn release_retired(&self) {
@@ -172,8 +184,20 @@ impl Drop for ViewPublisher {
 }
 
 impl StoreView {
-    pub fn get_memtable(&self) -> Arc<Memtable> {
-        self.sources.memtables[0].clone()
+    pub fn measure_active_memtable(&self) -> u64 {
+        self.sources.memtables[0].get_size()
+    }
+
+    /// Yields the net changes of the sealed memtables in ascending order.
+    pub fn merge_sealed_memtables(&self) -> impl Iterator<Item = io::Result<Item>> {
+        let sources = self.sources.memtables[1..].iter().map(|memtable| -> Items {
+            Box::new(memtable.iterate_items(&StoreKey::new(&[]), SeqNo::MAX).map(Ok))
+        });
+        merge_sources(sources).map(|item| item.map_err(convert_error))
+    }
+
+    pub fn verify_key_ranges(&self) {
+        self.sources.runs.iter().flatten().for_each(|table| table.verify_key_range());
     }
 
     pub fn get_backlog(&self) -> Backlog {
@@ -182,7 +206,7 @@ impl StoreView {
     }
 
     pub fn measure_sealed_memtables(&self) -> u64 {
-        self.sources.memtables[1..].iter().map(|memtable| memtable.size()).sum()
+        self.sources.memtables[1..].iter().map(|memtable| memtable.get_size()).sum()
     }
 
     /// The size of the tables.
@@ -196,8 +220,8 @@ impl StoreView {
     }
 
     pub fn get_from_tables(&self, key: &[u8]) -> io::Result<Option<Bytes>> {
-        let item = self.sources.find_in_tables(key, ReadMode::Blocking);
-        item.map(extract_value).map_err(convert_error)
+        let item = self.sources.find_in_tables(&build_search_key(key), ReadMode::Blocking);
+        extract_value(item).map_err(convert_error)
     }
 
     /// Samples the tables at equal distances, and counts the items that no read can return.
@@ -206,11 +230,11 @@ impl StoreView {
         let (mut offset, mut garbage_count) = (distance / 2, 0);
         for table in self.sources.runs.iter().flatten() {
             while offset < table.get_disk_bytes() {
-                let (key, sequence_number) = table.sample_key(offset).map_err(convert_error)?;
+                let key = table.sample_key(offset).map_err(convert_error)?;
                 let item = self.find_item(&key, ReadMode::Blocking).map_err(convert_error)?;
                 let is_live =
-                    |item: InternalValue| item.key.seqno == sequence_number && !item.is_tombstone();
-                garbage_count += u64::from(!item.is_some_and(is_live));
+                    matches!(item, Some((Some(newest), Some(_))) if Arc::ptr_eq(newest, table));
+                garbage_count += u64::from(!is_live);
                 offset += distance;
             }
             offset -= table.get_disk_bytes();
@@ -228,21 +252,22 @@ impl StoreView {
         Ok(table.get_disk_bytes())
     }
 
-    fn find_item(&self, key: &[u8], mode: ReadMode) -> Found {
-        let mut memtables = self.sources.memtables.iter();
-        match memtables.find_map(|memtable| memtable.get(key, self.sequence_number)) {
-            Some(item) => Ok(Some(item)),
-            None => self.sources.find_in_tables(key, mode),
+    fn find_item(&self, key: &[u8], mode: ReadMode) -> Found<'_> {
+        let (search, mut memtables) = (build_search_key(key), self.sources.memtables.iter());
+        match memtables.find_map(|memtable| memtable.find_value(&search.key, self.sequence_number))
+        {
+            Some(value) => Ok(Some((None, value))),
+            None => self.sources.find_in_tables(&search, mode),
         }
     }
 
     fn find_value(&self, key: &[u8], mode: ReadMode) -> lsm_tree::Result<Option<Bytes>> {
-        if is_user_key(key) { self.find_item(key, mode).map(extract_value) } else { Ok(None) }
+        if is_user_key(key) { extract_value(self.find_item(key, mode)) } else { Ok(None) }
     }
 }
 
-fn extract_value(item: Option<InternalValue>) -> Option<Bytes> {
-    item.filter(|item| !item.is_tombstone()).map(|item| Bytes::from_owner(item.value))
+fn extract_value(item: Found) -> lsm_tree::Result<Option<Bytes>> {
+    Ok(item?.and_then(|(_, value)| value).map(Bytes::from_owner))
 }
 
 impl KeyValueReader for StoreView {
@@ -264,12 +289,21 @@ impl KeyValueReader for StoreView {
         if start >= end {
             return Ok(());
         }
-        let range = (Bound::Included(start), Bound::Excluded(end));
-        for item in (self.sources.iterate_range)(range, self.sequence_number) {
-            let item = item.map_err(convert_error)?;
-            let key = &item.key.user_key;
-            if is_user_key(key) && visitor(key, &item.value).is_break() {
-                break;
+        let (start, end_key) = (&build_search_key(start), &StoreKey::new(end));
+        let memtables = self.sources.memtables.iter().map(|memtable| -> Items {
+            Box::new(memtable.iterate_items(&start.key, self.sequence_number).map(Ok))
+        });
+        let runs = self.sources.seek_runs(&start.key).map(|tables| -> Items {
+            let tables = tables.iter().take_while(|table| table.first_key < *end_key);
+            Box::new(tables.flat_map(|table| table.iterate_items(start)))
+        });
+        for item in merge_sources(memtables.chain(runs)) {
+            match item.map_err(convert_error)? {
+                (key, _) if *key >= *end => break,
+                (key, Some(value)) if is_user_key(&key) && visitor(&key, &value).is_break() => {
+                    break;
+                }
+                _ => {}
             }
         }
         Ok(())

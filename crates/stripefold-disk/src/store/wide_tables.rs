@@ -7,7 +7,7 @@
 use std::io;
 
 use lsm_tree::AbstractTree;
-use lsm_tree::compaction::{Leveled, MoveDown, PullDown};
+use lsm_tree::compaction::{Leveled, MoveDown};
 
 use super::engine::Engine;
 
@@ -32,25 +32,47 @@ impl Engine {
         Ok(share_bytes.max(MIN_MERGE_TABLE_COUNT * self.get_table_bytes()))
     }
 
-    /// Empties the nearest level above the wide tables into theirs. Returns false if only level 0
-    /// is left, or the disk lacks the space. No other compaction may run.
-    pub fn pull_next_level(&self) -> io::Result<bool> {
-        let Some(level) = self.find_next_level() else { return Ok(false) };
-        match self.measure_level(WIDE_LEVEL) {
-            0 => self.compact_tables(MoveDown(level, WIDE_LEVEL)),
-            wide_bytes => Ok(self.can_rewrite(wide_bytes + self.measure_level(level))?
-                && self.compact_tables(PullDown(level, WIDE_LEVEL))?),
+    /// Moves each upper level down until the next has tables. The leveled strategy asserts that.
+    pub fn close_level_gaps(&self) -> io::Result<()> {
+        let levels = self.list_upper_levels().into_iter().rev();
+        for (level, target_level) in levels.zip((1..=WIDE_LEVEL).rev()) {
+            if level != target_level {
+                self.compact_tables(MoveDown(level, target_level))?;
+            }
         }
+        Ok(())
+    }
+
+    /// Merges level 0 and the first two upper levels. Returns false if there is no second one, or
+    /// the disk lacks the space. No other compaction may run.
+    pub fn merge_first_levels(&self) -> io::Result<bool> {
+        let [first, second, ..] = self.list_upper_levels()[..] else { return Ok(false) };
+        let byte_count = [0, first, second].map(|level| self.measure_level(level)).iter().sum();
+        if !self.can_rewrite(byte_count)? {
+            return Ok(false);
+        }
+        // No level exceeds this table size, so the strategy can choose only level 0, as a whole.
+        let merge_level_0 = || {
+            let table_bytes = 2 * self.get_view().get_disk_bytes();
+            let strategy = Leveled::default().with_l0_threshold(1);
+            self.compact_tables(strategy.with_table_target_size(table_bytes))
+        };
+        // A moved level counts as the newest run, so level 0 must be empty and stay so.
+        let flush_guard = self.flush_lock.lock();
+        while self.measure_level(0) > 0 && merge_level_0()? {}
+        if self.measure_level(0) > 0 {
+            return Ok(false);
+        }
+        self.compact_tables(MoveDown(first, 0))?;
+        drop(flush_guard);
+        merge_level_0()
     }
 
     /// Rewrites the wide tables and level 0 as smaller tables. Returns false if there are none,
     /// another level is between them, or the disk lacks the space. No other compaction may run.
     pub fn divide_wide_tables(&self) -> io::Result<bool> {
         let upper_bytes = self.get_view().get_upper_level_bytes();
-        if self.measure_level(WIDE_LEVEL) == 0
-            || self.find_next_level().is_some()
-            || !self.can_rewrite(upper_bytes)?
-        {
+        if self.list_upper_levels() != [WIDE_LEVEL] || !self.can_rewrite(upper_bytes)? {
             return Ok(false);
         }
         let span_bytes =
@@ -64,15 +86,16 @@ impl Engine {
         self.compact_tables(MoveDown(WIDE_LEVEL, 1))?;
         let strategy = Leveled::default().with_l0_threshold(0).with_table_target_size(part_bytes);
         let result = self.compact_tables(strategy);
-        self.pull_next_level().and(result)
+        self.close_level_gaps().and(result)
     }
 
     fn can_rewrite(&self, byte_count: u64) -> io::Result<bool> {
         Ok(byte_count <= self.measure_disk_space()?.available_bytes / 2)
     }
 
-    fn find_next_level(&self) -> Option<u8> {
-        (1..WIDE_LEVEL).rfind(|level| self.measure_level(*level) > 0)
+    /// Those between level 0 and the last one that have tables.
+    fn list_upper_levels(&self) -> Vec<u8> {
+        (1..LAST_LEVEL).filter(|level| self.measure_level(*level) > 0).collect()
     }
 
     fn measure_level(&self, level: u8) -> u64 {

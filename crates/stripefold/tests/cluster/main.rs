@@ -16,6 +16,7 @@ mod gateway;
 mod harness;
 mod history;
 mod membership;
+mod memory_damage;
 mod monitoring;
 mod operations;
 mod operator_mistakes;

@@ -77,11 +77,6 @@ fn wait_until(mut is_ready: impl FnMut() -> bool) {
     }
 }
 
-fn flush_store(store: &LsmStore) {
-    store.engine.rotate_memtable(&mut store.engine.journal.lock()).unwrap();
-    store.engine.flush_memtables().unwrap();
-}
-
 #[test]
 fn random_operations_match_a_map() {
     const KEY_COUNT: u32 = 6000;
@@ -140,16 +135,24 @@ fn point_reads_match_in_every_table_layout() {
     };
     let path = directory.path().join("store");
     directory::prepare_store(&path).unwrap();
+    // Version 0 is in a partitioned table, and version 1 in an unpartitioned one above it, which is
+    // how release 0.4.0 has flushed its memtables.
+    let batch = (0..KEY_COUNT).map(|number| build_pair(number, 0)).collect();
+    Engine::open(&path, 32 << 20).unwrap().ingest_batch(batch).unwrap();
+    let config =
+        lsm_tree::Config::new(path.join(tree::TREE_DIRECTORY), <_>::default(), <_>::default());
+    let old_tree = config.open().unwrap();
+    for (key, value) in (0..KEY_COUNT).step_by(3).map(|number| build_pair(number, 1)) {
+        match value {
+            Some(value) => old_tree.insert(&*key, &*value, 100),
+            None => old_tree.remove(&*key, 100),
+        };
+    }
+    old_tree.flush_active_memtable(0).unwrap();
+    drop(old_tree);
     // Without threads, nothing else changes or reads the tables.
     let engine = Arc::new(Engine::open(&path, 32 << 20).unwrap());
     let store = LsmStore { engine, threads: Vec::new() };
-    // Version 0 is in a partitioned table, and version 1 in an unpartitioned one above it.
-    store
-        .engine
-        .ingest_batch((0..KEY_COUNT).map(|number| build_pair(number, 0)).collect())
-        .unwrap();
-    store.write((0..KEY_COUNT).step_by(3).map(|number| build_pair(number, 1)).collect()).unwrap();
-    flush_store(&store);
     let version = store.engine.tree.current_version();
     let partitioned = version.iter_tables().map(|table| table.regions.index.is_some());
     assert_eq!(Vec::from_iter(partitioned), [false, true, true, true]);
@@ -171,6 +174,9 @@ fn point_reads_match_in_every_table_layout() {
         assert_eq!(get_value(&key), expected, "key {number}");
         assert_eq!(get_value(&format_key(2 * number + 1)), None);
     }
+    let pairs = (0..KEY_COUNT).map(|number| build_pair(number, u32::from(number % 3 == 0)));
+    let expected: Pairs = pairs.filter_map(|(key, value)| Some((key, value?))).collect();
+    assert!(read_pairs(&store).unwrap() == expected, "a scan differs");
 }
 
 #[test]

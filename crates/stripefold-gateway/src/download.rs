@@ -5,6 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
+use futures::future::OptionFuture;
 use futures::{Stream, StreamExt, TryStreamExt};
 use http_body_util::StreamBody;
 use hyper::body::Frame;
@@ -12,7 +13,7 @@ use hyper::header::{
     ACCEPT_RANGES, CONTENT_LENGTH, CONTENT_RANGE, CONTENT_TYPE, ETAG, HeaderValue, IF_RANGE,
     LAST_MODIFIED, RANGE,
 };
-use hyper::{HeaderMap, StatusCode};
+use hyper::{HeaderMap, Method, StatusCode};
 use s3s::{Body, S3Error, S3ErrorCode};
 use stripefold_protocol::{Errno, Inode, READ_ACCESS};
 use tokio::sync::watch;
@@ -24,6 +25,8 @@ use crate::object_key::ObjectPath;
 use crate::record::{Record, parse_headers, to_system_time};
 use crate::tree::Tree;
 
+/// A file up to this length is read while its record is, which saves the time of a round trip.
+const MAX_PREFETCH_LENGTH: u64 = 64 << 10;
 const FOLLOW_INTERVAL: Duration = Duration::from_millis(250);
 pub const BINARY_TYPE: HeaderValue = HeaderValue::from_static("application/octet-stream");
 
@@ -32,6 +35,8 @@ pub struct Object {
     pub record: Record,
     /// `None` for a directory.
     pub file: Option<OpenFile>,
+    /// The whole file, if it was read beside its record.
+    data: Option<Bytes>,
 }
 
 pub struct Download {
@@ -44,14 +49,22 @@ pub struct Download {
 
 impl Object {
     pub async fn open(tree: &Tree, path: &ObjectPath) -> Result<Self> {
+        Self::open_for_method(tree, path, &Method::HEAD).await
+    }
+
+    pub async fn open_for_method(tree: &Tree, path: &ObjectPath, method: &Method) -> Result<Self> {
         let open_path = async || {
             if path.is_directory {
                 let inode = tree.resolve_directory(&path.names).await?.inode;
-                return Ok(Self { inode, record: Record::for_directory(), file: None });
+                return Ok(Self { inode, record: Record::for_directory(), file: None, data: None });
             }
             let file = tree.open_file(&tree.resolve_path(&path.names).await?.inode).await?;
-            let record = Record::load(tree, &file.inode).await?;
-            Ok(Self { inode: file.inode.clone(), record, file: Some(file) })
+            let mut range = 0..file.inode.size;
+            let should_read = method == Method::GET && range.end <= MAX_PREFETCH_LENGTH;
+            let read = OptionFuture::from(should_read.then(|| file.read_chunk(&mut range)));
+            let (record, data) = futures::join!(Record::load(tree, &file.inode), read);
+            let (record, data) = (record?, data.transpose()?);
+            Ok(Self { inode: file.inode.clone(), record, file: Some(file), data })
         };
         let result: Result<Self> = match open_path().await {
             // The file has been replaced and purged since the lookup.
@@ -129,7 +142,9 @@ impl Object {
         if let Some(file) = self.file {
             // Clients of a cache use `HEAD` to find out that they need not upload an entry.
             file.record_access()?;
-            if has_body {
+            if let Some(data) = self.data.filter(|_| has_body) {
+                download.first_chunk = data.slice(range.start as usize..range.end as usize);
+            } else if has_body {
                 download.first_chunk = file.read_chunk(&mut range).await?;
                 download.rest = (!range.is_empty()).then_some((file, range));
             }

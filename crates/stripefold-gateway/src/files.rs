@@ -8,7 +8,7 @@ use bytes::Bytes;
 use futures::{FutureExt, Stream};
 use stripefold_client::{Client, FileHandle, OpenOptions};
 use stripefold_protocol::metadata::XattrCondition;
-use stripefold_protocol::{Errno, FileKind, Inode, InodeId, READ_ACCESS};
+use stripefold_protocol::{Errno, FileKind, Inode, InodeId, Name, READ_ACCESS};
 
 use crate::error::Result;
 use crate::tree::Tree;
@@ -43,6 +43,19 @@ impl Tree {
         let inode = self.describe_inode(FileKind::Regular, mode);
         let (inode, reply) = self.client.create_unlinked(directory.id, inode).await?;
         Ok(OpenFile { client: self.client.clone(), handle: reply.handle, inode })
+    }
+
+    /// See [`Client::create_whole_file`].
+    pub async fn create_whole_file(
+        &self,
+        (directory, name): (&Inode, &Name),
+        mode: u16,
+        data: &Bytes,
+        xattr: Option<(Bytes, Bytes)>,
+    ) -> Result<Option<Arc<Inode>>> {
+        self.check_writable(directory)?;
+        let inode = self.describe_inode(FileKind::Regular, mode);
+        Ok(self.client.create_whole_file((directory.id, name), inode, data, xattr).boxed().await?)
     }
 
     pub async fn find_xattr(&self, inode: &Inode, name: &str) -> Result<Option<Bytes>> {

@@ -11,6 +11,7 @@ use percent_encoding::{AsciiSet, NON_ALPHANUMERIC, percent_decode_str, percent_e
 use s3s::{Body, S3Error, S3ErrorCode};
 use stripefold_protocol::Errno;
 
+use crate::content::Content;
 use crate::download::{BINARY_TYPE, Object, follow_file};
 use crate::error::{Error, Result, allow_absent};
 use crate::index_page::format_index;
@@ -19,7 +20,7 @@ use crate::object_key::ObjectPath;
 use crate::record::{Record, parse_headers};
 use crate::server::SharedState;
 use crate::tree::Tree;
-use crate::upload::{Content, delete_object, put_object};
+use crate::upload::{delete_object, put_object};
 
 pub const PATH_ESCAPES: &AsciiSet =
     &NON_ALPHANUMERIC.remove(b'/').remove(b'-').remove(b'.').remove(b'_').remove(b'~');
@@ -96,17 +97,19 @@ pub async fn handle_request(state: &SharedState, request: Request<Body>) -> Resu
             let headers = [(CONTENT_TYPE, "text/html; charset=utf-8"), (CACHE_CONTROL, "no-store")];
             Ok(build_response(StatusCode::OK, &headers, html.into()))
         }
-        Method::GET | Method::HEAD => match Object::open(&tree, &path).await {
-            Err(error) if error.has_errno(&[Errno::IsDirectory]) => {
-                let mut response = build_response(StatusCode::FOUND, &[], Body::empty());
-                // It is relative, so that it also works behind a proxy with a path prefix.
-                let name = path_bytes.rsplit(|byte| *byte == b'/').next().unwrap_or_default();
-                let url = format!("./{}/", percent_encode(name, PATH_ESCAPES));
-                response.headers_mut().extend(parse_headers(&[(LOCATION.to_string(), url)]));
-                Ok(response)
+        Method::GET | Method::HEAD => {
+            match Object::open_for_method(&tree, &path, &request.method).await {
+                Err(error) if error.has_errno(&[Errno::IsDirectory]) => {
+                    let mut response = build_response(StatusCode::FOUND, &[], Body::empty());
+                    // It is relative, so that it also works behind a proxy with a path prefix.
+                    let name = path_bytes.rsplit(|byte| *byte == b'/').next().unwrap_or_default();
+                    let url = format!("./{}/", percent_encode(name, PATH_ESCAPES));
+                    response.headers_mut().extend(parse_headers(&[(LOCATION.to_string(), url)]));
+                    Ok(response)
+                }
+                object => send_file(state, tree, object?, &request).await,
             }
-            object => send_file(state, tree, object?, &request).await,
-        },
+        }
         Method::PUT if request.headers.contains_key(CONTENT_RANGE) => Err(Error::new(
             S3ErrorCode::InvalidArgument,
             "PUT replaces a whole file and takes no Content-Range",

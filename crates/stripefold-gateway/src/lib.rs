@@ -3,6 +3,7 @@
 mod aws_chunks;
 mod checksums;
 mod conditions;
+mod content;
 mod download;
 mod error;
 mod files;

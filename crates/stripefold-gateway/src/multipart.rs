@@ -60,7 +60,7 @@ pub async fn create_upload(
     let name = Name::new(id.as_bytes())?;
     let directory =
         staging.tree.create_directory(&staging.directory, &name, PRIVATE_DIRECTORY_MODE).await?;
-    record.save(&staging.tree, directory.id).await?;
+    record.save(&staging.tree, &directory).await?;
     Ok(id)
 }
 

@@ -1,4 +1,5 @@
-//! What S3 stores beside an object's bytes. It is JSON in one extended attribute.
+//! What S3 stores beside an object's bytes. It is one extended attribute: JSON, and then the content
+//! version that its digests describe. A write through a mount thus outdates the digests.
 
 use std::time::{Duration, SystemTime};
 
@@ -7,13 +8,13 @@ use hyper::header::{HeaderName, HeaderValue};
 use s3s::S3ErrorCode;
 use s3s::crypto::{Checksum, Md5};
 use serde::{Deserialize, Serialize};
-use stripefold_protocol::{Inode, InodeId, Timestamp};
+use stripefold_protocol::{Inode, Timestamp};
 
 use crate::checksums::format_hex;
 use crate::error::{Error, Result};
 use crate::tree::Tree;
 
-const RECORD_XATTR: &str = "user.stripefold.s3";
+pub const RECORD_XATTR: &str = "user.stripefold.s3";
 const STORED_HEADER_NAMES: [&str; 6] = [
     "cache-control",
     "content-disposition",
@@ -36,8 +37,9 @@ pub struct Record {
     pub headers: HeaderList,
     #[serde(skip_serializing_if = "Option::is_none")]
     pub digests: Option<Digests>,
-    /// The [`format_content_version`] that `digests` describe. A write through a mount outdates it.
-    pub content_version: String,
+    /// The ETag without `digests`. Its suffix tells S3 clients that it is not an MD5 digest.
+    #[serde(skip)]
+    pub version_etag: String,
     /// The multipart upload that has created the object.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub upload_id: Option<String>,
@@ -59,11 +61,6 @@ pub struct UploadTarget {
     pub bucket: String,
     pub key: String,
     pub uid: u32,
-}
-
-/// Changes with each change of the bytes. The suffix tells S3 clients that it is not an MD5 digest.
-pub fn format_content_version(inode: &Inode) -> String {
-    format!("{:016x}{:016x}-1", inode.id.0, inode.data_version)
 }
 
 /// Whole seconds, as HTTP dates have.
@@ -118,30 +115,39 @@ impl Record {
     }
 
     pub async fn load(tree: &Tree, inode: &Inode) -> Result<Self> {
-        let value = tree.find_xattr(inode, RECORD_XATTR).await?;
-        let mut record: Self =
-            value.and_then(|value| serde_json::from_slice(&value).ok()).unwrap_or_default();
+        let value = tree.find_xattr(inode, RECORD_XATTR).await?.unwrap_or_default();
+        let mut record = Self::deserialize(&mut serde_json::Deserializer::from_slice(&value))
+            .unwrap_or_default();
         record.headers.retain(|(name, _)| is_stored_header(name));
-        let content_version = format_content_version(inode);
         record.digests.take_if(|digests| {
-            record.content_version != content_version
+            !value.ends_with(inode.format_content_version().as_bytes())
                 || !digests.etag.bytes().all(|byte| byte.is_ascii_hexdigit() || byte == b'-')
                 || !digests.checksums.iter().all(|(name, _)| name.starts_with("x-amz-checksum-"))
         });
-        Ok(Self { content_version, ..record })
+        Ok(record.attach_to(inode))
     }
 
-    pub async fn save(&self, tree: &Tree, inode: InodeId) -> Result<()> {
+    pub fn attach_to(self, inode: &Inode) -> Self {
+        Self { version_etag: format!("{}-1", inode.format_content_version()), ..self }
+    }
+
+    /// Returns `None` if there is nothing to store.
+    pub fn encode_json(&self) -> Result<Option<String>> {
         if self.headers.is_empty() && self.digests.is_none() && self.target.is_none() {
-            return Ok(());
+            return Ok(None);
         }
-        let value = serde_json::to_vec(self).map_err(s3s::S3Error::internal_error)?;
-        tree.set_xattr(inode, RECORD_XATTR, &value).await
+        Ok(Some(serde_json::to_string(self).map_err(s3s::S3Error::internal_error)?))
+    }
+
+    pub async fn save(&self, tree: &Tree, inode: &Inode) -> Result<()> {
+        let Some(json) = self.encode_json()? else { return Ok(()) };
+        tree.set_xattr(inode.id, RECORD_XATTR, (json + &inode.format_content_version()).as_bytes())
+            .await
     }
 
     /// Without quotes.
     pub fn get_etag(&self) -> &str {
-        self.digests.as_ref().map_or(&self.content_version, |digests| &digests.etag)
+        self.digests.as_ref().map_or(&self.version_etag, |digests| &digests.etag)
     }
 
     pub fn build_etag_header(&self) -> HeaderMap {

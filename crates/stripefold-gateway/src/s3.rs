@@ -14,6 +14,7 @@ use s3s::{Body, S3, S3Error, S3ErrorCode, S3Request, S3Response, S3Result, s3_er
 use stripefold_protocol::Errno;
 
 use crate::conditions::{Conditions, Evaluation, build_precondition_error};
+use crate::content::Content;
 use crate::download::{self, Download};
 use crate::error::allow_absent;
 use crate::files::OpenFile;
@@ -26,9 +27,7 @@ use crate::s3_access::RequestFilter;
 use crate::s3_listing::{self, get_modification_time, limit_page_length};
 use crate::server::SharedState;
 use crate::tree::{Location, Tree};
-use crate::upload::{
-    Content, Published, Upload, build_conditional_delete_error, delete_object, put_object,
-};
+use crate::upload::{Published, Upload, build_conditional_delete_error, delete_object, put_object};
 
 /// Enough for 10,000 parts with checksums, or 1,000 keys.
 const MAX_XML_LENGTH: usize = 4 << 20;
@@ -74,8 +73,19 @@ async fn parse_object_path(tree: &Tree, bucket: &str, key: &str) -> S3Result<Obj
 }
 
 /// A directory has only the key that ends with `/`.
-async fn open_object(tree: &Tree, bucket: &str, key: &str) -> S3Result<download::Object> {
-    match download::Object::open(tree, &parse_object_path(tree, bucket, key).await?).await {
+async fn open_object(
+    tree: &Tree,
+    bucket: &str,
+    key: &str,
+    method: &Method,
+) -> S3Result<download::Object> {
+    match download::Object::open_for_method(
+        tree,
+        &parse_object_path(tree, bucket, key).await?,
+        method,
+    )
+    .await
+    {
         Err(error) if error.has_errno(&[Errno::IsDirectory]) => {
             Err(s3_error!(NoSuchKey, "the key names a directory"))
         }
@@ -87,7 +97,7 @@ fn build_target(tree: &Tree, bucket: &str, key: &str) -> UploadTarget {
     UploadTarget { bucket: bucket.into(), key: key.into(), uid: tree.user.uid }
 }
 
-fn build_content<T>(request: &S3Request<T>, body: Option<StreamingBlob>) -> Content<'_, Body> {
+fn build_content<T>(request: &S3Request<T>, body: Option<StreamingBlob>) -> Content<'_> {
     let body = body.map(Body::from).unwrap_or_default();
     Content {
         body,
@@ -118,7 +128,7 @@ async fn open_copy_source(
     if version_id.as_deref().is_some_and(|id| id != "null") {
         return Err(s3_error!(NoSuchVersion, "objects have no versions"));
     }
-    let object = open_object(tree, bucket, key).await?;
+    let object = open_object(tree, bucket, key, &Method::HEAD).await?;
     match object.evaluate_conditions(&Conditions::from_headers(headers, "x-amz-copy-source-")) {
         Evaluation::Passed => Ok(object),
         _ => Err(build_precondition_error().into()),
@@ -154,7 +164,7 @@ impl Operations {
         key: &str,
     ) -> S3Result<Download> {
         let tree = self.get_tree(request)?;
-        let object = open_object(&tree, bucket, key).await?;
+        let object = open_object(&tree, bucket, key, &request.method).await?;
         let mut download =
             object.start_download(&request.headers, request.method == Method::GET).await?;
         for (name, value) in parse_query(&request.uri) {
@@ -282,7 +292,7 @@ impl S3 for Operations {
         request: S3Request<GetObjectTaggingInput>,
     ) -> Reply<GetObjectTaggingOutput> {
         let tree = self.get_tree(&request)?;
-        open_object(&tree, &request.input.bucket, &request.input.key).await?;
+        open_object(&tree, &request.input.bucket, &request.input.key, &Method::HEAD).await?;
         Ok(S3Response::new(Default::default()))
     }
 

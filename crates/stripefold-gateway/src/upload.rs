@@ -1,96 +1,30 @@
 //! Creates and removes objects. A file gets its name only after its bytes and its record are durable.
 
 use std::sync::Arc;
-use std::time::Duration;
 
-use bytes::Bytes;
-use futures::future::Either;
-use futures::{Stream, TryStreamExt};
 use hyper::HeaderMap;
-use hyper::header::CONTENT_LENGTH;
-use s3s::{S3Error, S3ErrorCode, StdError, TrailingHeaders};
+use s3s::S3ErrorCode;
 use stripefold_protocol::{Errno, FileKind, Inode, Name};
 
-use crate::checksums::Hasher;
 use crate::conditions::{Conditions, Evaluation, build_precondition_error};
+use crate::content::Content;
 use crate::error::{Error, Result, allow_absent};
 use crate::files::OpenFile;
 use crate::object_key::ObjectPath;
-use crate::record::{Digests, Record, format_content_version, to_system_time};
+use crate::record::{RECORD_XATTR, Record, to_system_time};
 use crate::staging::{Staging, generate_staged_name};
 use crate::tree::Tree;
 
-const BODY_IDLE_TIMEOUT: Duration = Duration::from_secs(60);
-/// Data is hashed in batches of this length on another thread, while the next batch arrives.
-const HASH_BATCH_LENGTH: usize = 512 << 10;
-/// Each short chunk can keep a much larger buffer allocated.
-const HASH_BATCH_CHUNK_COUNT: usize = 16;
+/// A new object up to this length is received into memory and created by one mutation.
+const MAX_WHOLE_FILE_LENGTH: u64 = 256 << 10;
 const MAX_PUBLISH_ATTEMPTS: usize = 16;
 pub const FILE_MODE: u16 = 0o666;
-
-/// The body of a request, with what is needed to verify it.
-pub struct Content<'a, S> {
-    pub body: S,
-    pub headers: &'a HeaderMap,
-    pub trailers: Option<&'a TrailingHeaders>,
-    pub needs_md5: bool,
-}
-
-impl<S: Stream<Item = Result<Bytes, StdError>> + Unpin> Content<'_, S> {
-    async fn receive_chunk(&mut self) -> Result<Option<Bytes>> {
-        let Ok(result) = tokio::time::timeout(BODY_IDLE_TIMEOUT, self.body.try_next()).await else {
-            let message = format!("no data has arrived for {BODY_IDLE_TIMEOUT:?}");
-            return Err(Error::new(S3ErrorCode::RequestTimeout, message));
-        };
-        result.map_err(|error| {
-            Error::new(S3ErrorCode::IncompleteBody, format!("invalid body: {error}"))
-        })
-    }
-
-    /// Writes the body to the empty `file`, and verifies its length and checksums.
-    pub async fn write_to(mut self, file: &OpenFile) -> Result<Option<Digests>> {
-        let hash_batch = |mut hasher: Hasher, batch: Vec<Bytes>| {
-            batch.iter().for_each(|data| hasher.add_data(data));
-            hasher
-        };
-        let mut hasher =
-            Either::Left(std::future::ready(Ok(Hasher::new(self.headers, self.needs_md5))));
-        let (mut length, mut batch, mut batch_length) = (0, Vec::new(), 0);
-        while let Some(data) = self.receive_chunk().await? {
-            file.write_data(length, &data).await?;
-            (length, batch_length) = (length + data.len() as u64, batch_length + data.len());
-            batch.push(data);
-            if batch_length >= HASH_BATCH_LENGTH || batch.len() == HASH_BATCH_CHUNK_COUNT {
-                let previous = hasher.await.map_err(S3Error::internal_error)?;
-                let batch = std::mem::take(&mut batch);
-                hasher =
-                    Either::Right(tokio::task::spawn_blocking(move || hash_batch(previous, batch)));
-                batch_length = 0;
-            }
-        }
-        metrics::counter!("stripefold_gateway_received_bytes_total").increment(length);
-        let mut headers = self.headers.clone();
-        headers.extend(self.trailers.and_then(TrailingHeaders::take).unwrap_or_default());
-        // `s3s` accepts an `aws-chunked` body that ends after any chunk.
-        let expected_length = ["x-amz-decoded-content-length", CONTENT_LENGTH.as_str()]
-            .into_iter()
-            .find_map(|name| self.headers.get(name)?.to_str().ok()?.parse::<u64>().ok());
-        if let Some(expected) = expected_length.filter(|expected| *expected != length) {
-            let message = format!("the body has {length} bytes instead of {expected}");
-            return Err(Error::new(S3ErrorCode::IncompleteBody, message));
-        }
-        let hasher = hash_batch(hasher.await.map_err(S3Error::internal_error)?, batch);
-        let (md5, checksums) = hasher.verify_checksums(&headers)?;
-        Ok(md5.map(|etag| Digests { etag, checksums }))
-    }
-}
 
 /// Makes the bytes of `file` and its record durable. Returns the complete record.
 pub async fn seal_file(tree: &Tree, file: &mut OpenFile, record: Record) -> Result<Record> {
     file.sync_data().await?;
-    let record = Record { content_version: format_content_version(&file.inode), ..record };
-    record.save(tree, file.inode.id).await?;
-    Ok(record)
+    record.save(tree, &file.inode).await?;
+    Ok(record.attach_to(&file.inode))
 }
 
 /// Returns what `name` refers to, if `conditions` permit replacing or removing that.
@@ -167,13 +101,20 @@ pub struct Upload<'a> {
     pub file: OpenFile,
 }
 
-/// Returns the last directory of `path` that exists, and the mode of a new file. Fails if the upload
-/// would be refused, so that its client need not send the body.
+/// What a path refers to before an upload.
+pub struct Destination {
+    /// The last directory of the path that exists. The others will inherit its group and default ACL.
+    directory: Arc<Inode>,
+    has_parent: bool,
+    previous: Option<Arc<Inode>>,
+}
+
+/// Fails if the upload would be refused, so that its client need not send the body.
 pub async fn check_upload(
     tree: &Tree,
     path: &ObjectPath,
     conditions: &Conditions,
-) -> Result<(Arc<Inode>, u16)> {
+) -> Result<Destination> {
     let (name, parent_names) = split_file_path(path)?;
     let (location, absent_names) = tree.resolve_prefix(parent_names).await?;
     let previous = match absent_names {
@@ -181,8 +122,7 @@ pub async fn check_upload(
         _ => check_absent_target(conditions).map(|()| None)?,
     };
     tree.check_writable(&location.inode)?;
-    // A replacement must not disclose a private file.
-    Ok((location.inode, previous.map_or(FILE_MODE, |inode| FILE_MODE & (inode.mode | 0o600))))
+    Ok(Destination { directory: location.inode, has_parent: absent_names.is_empty(), previous })
 }
 
 fn split_file_path(path: &ObjectPath) -> Result<(&Name, &[Name])> {
@@ -192,16 +132,21 @@ fn split_file_path(path: &ObjectPath) -> Result<(&Name, &[Name])> {
 impl<'a> Upload<'a> {
     pub async fn begin(tree: &'a Tree, path: &'a ObjectPath, headers: &HeaderMap) -> Result<Self> {
         let conditions = Conditions::from_headers(headers, "");
+        let destination = check_upload(tree, path, &conditions).await?;
+        Self::begin_at(tree, path, conditions, destination).await
+    }
+
+    async fn begin_at(
+        tree: &'a Tree,
+        path: &'a ObjectPath,
+        conditions: Conditions,
+        destination: Destination,
+    ) -> Result<Self> {
         let (name, parent_names) = split_file_path(path)?;
-        // The directories that are still absent will inherit the same group and default ACL.
-        let (directory, mode) = check_upload(tree, path, &conditions).await?;
-        Ok(Self {
-            tree,
-            parent_names,
-            name,
-            conditions,
-            file: tree.create_file(&directory, mode).await?,
-        })
+        // A replacement must not disclose a private file.
+        let mode = destination.previous.map_or(FILE_MODE, |inode| FILE_MODE & (inode.mode | 0o600));
+        let file = tree.create_file(&destination.directory, mode).await?;
+        Ok(Self { tree, parent_names, name, conditions, file })
     }
 
     pub async fn publish(mut self, record: Record) -> Result<Published> {
@@ -220,15 +165,12 @@ pub struct Published {
 }
 
 /// A path that ends with `/` creates a directory.
-pub async fn put_object<S>(
+pub async fn put_object(
     tree: &Tree,
     path: &ObjectPath,
-    mut content: Content<'_, S>,
+    mut content: Content<'_>,
     record: Record,
-) -> Result<Published>
-where
-    S: Stream<Item = Result<Bytes, StdError>> + Unpin,
-{
+) -> Result<Published> {
     if path.is_directory {
         if content.receive_chunk().await?.is_some_and(|data| !data.is_empty()) {
             let message = "a path that ends with `/` is a directory, which cannot have a body";
@@ -237,9 +179,35 @@ where
         let inode = tree.create_directories(&path.names).await?;
         return Ok(Published { record: Record::for_directory(), inode, has_replaced: false });
     }
-    let upload = Upload::begin(tree, path, content.headers).await?;
-    let digests = content.write_to(&upload.file).await?;
-    upload.publish(Record { digests, ..record }).await
+    let conditions = Conditions::from_headers(content.headers, "");
+    let destination = check_upload(tree, path, &conditions).await?;
+    let is_short = content.find_length().is_some_and(|length| length <= MAX_WHOLE_FILE_LENGTH);
+    if !is_short || destination.previous.is_some() {
+        let upload = Upload::begin_at(tree, path, conditions, destination).await?;
+        let digests = content.write_to(&upload.file).await?;
+        return upload.publish(Record { digests, ..record }).await;
+    }
+    let ((data, digests), (name, parent_names)) =
+        (content.read_whole().await?, split_file_path(path)?);
+    let record = Record { digests, ..record };
+    let directory = match destination.has_parent {
+        true => destination.directory,
+        false => tree.create_directories(parent_names).await?,
+    };
+    let xattr = record.encode_json()?.map(|json| (RECORD_XATTR.into(), json.into()));
+    match tree.create_whole_file((&directory, name), FILE_MODE, &data, xattr).await {
+        Ok(Some(inode)) => {
+            return Ok(Published { record: record.attach_to(&inode), inode, has_replaced: false });
+        }
+        Err(error) if !error.is_absent() && !error.has_errno(&[Errno::Exists]) => {
+            return Err(error);
+        }
+        _ => {}
+    }
+    let destination = check_upload(tree, path, &conditions).await?;
+    let upload = Upload::begin_at(tree, path, conditions, destination).await?;
+    upload.file.write_data(0, &data).await?;
+    upload.publish(record).await
 }
 
 /// Removes a file or a symlink. A path that ends with `/` removes a directory without files.

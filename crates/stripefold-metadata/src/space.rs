@@ -185,6 +185,13 @@ impl DiskSpaces {
                 (changes.iter().map(estimate_change_bytes).sum(), true)
             }
             Operation::SetXattr { value: Some(value), .. } => (value.len(), false),
+            Operation::CreateWholeFile(file) => {
+                let xattr_length = file.xattr.as_ref().map_or(0, |(_, value)| value.len());
+                (
+                    file.changes.iter().map(estimate_change_bytes).sum::<usize>() + xattr_length,
+                    false,
+                )
+            }
             Operation::Create { inode, .. } | Operation::CreateReserved { inode, .. } => {
                 (inode.symlink_target.len(), false)
             }

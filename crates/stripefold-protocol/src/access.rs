@@ -203,6 +203,10 @@ fn list_operation_accesses(operation: &Operation) -> Option<Vec<Access>> {
             accesses.push(Inode(*id, Inspect));
             accesses
         }
+        Operation::CreateWholeFile(file) => {
+            let accesses = list_creation_accesses(file.directory, &file.inode);
+            file.changes.iter().all(is_own_data).then_some(accesses)?
+        }
         Operation::Link { directory, target, .. } => {
             vec![Inode(*directory, Write), Inode(target.inode, Write)]
         }

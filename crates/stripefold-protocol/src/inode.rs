@@ -109,6 +109,11 @@ impl Inode {
         self.is_from_image && self.version == 0
     }
 
+    /// 32 hexadecimal digits that change with each change of the bytes. Part of the disk format.
+    pub fn format_content_version(&self) -> String {
+        format!("{:016x}{:016x}", self.id.0, self.data_version)
+    }
+
     pub fn check_writable(&self) -> crate::Result<()> {
         if self.is_read_only { Err(crate::Errno::ReadOnly.into()) } else { Ok(()) }
     }

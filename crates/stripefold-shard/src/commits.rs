@@ -239,7 +239,7 @@ impl Applier<'_> {
         Err(Error::Invalid(format!("stripe {id} {problem}")))
     }
 
-    fn apply_changes(
+    pub(super) fn apply_changes(
         &mut self,
         record: &mut InodeRecord,
         changes: Vec<FileChange>,

@@ -52,6 +52,7 @@ mod transactions;
 mod tree_reads;
 mod usage;
 mod version_1;
+mod whole_files;
 mod workflows;
 
 #[cfg(test)]

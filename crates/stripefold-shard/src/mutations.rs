@@ -18,6 +18,7 @@ pub fn needs_space(operation: &Operation) -> bool {
         | Operation::CreateReserved { .. }
         | Operation::CreateAndCommit { .. }
         | Operation::CreateUnlinked { .. }
+        | Operation::CreateWholeFile(_)
         | Operation::MakeDirectory { .. }
         | Operation::CreateTemporaryTree(..)
         | Operation::AttachImage { .. }
@@ -76,6 +77,7 @@ impl Applier<'_> {
             Operation::CreateUnlinked { directory, inode } => {
                 self.create_unlinked_inode(directory, inode)?
             }
+            Operation::CreateWholeFile(file) => self.create_whole_file(session, *file)?,
             Operation::Link { directory, name, target } => {
                 self.validate_shard(target.inode.get_shard())?;
                 return Ok(Some(Workflow::Link { directory, name, target }));

@@ -60,6 +60,7 @@ impl Prefetch {
                 Self::Name(rename.source_directory, rename.source_name.clone()),
                 Self::Name(rename.target_directory, rename.target_name.clone()),
             ],
+            Operation::CreateWholeFile(file) => vec![Self::Name(file.directory, file.name.clone())],
             Operation::ShareExtents(request) => vec![Self::Inode(request.inode)],
             Operation::Commit { inode, .. }
             | Operation::SetQuota { directory: inode, .. }

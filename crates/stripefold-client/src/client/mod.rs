@@ -27,6 +27,7 @@ mod sticky_directories;
 mod temporary_trees;
 mod tree_writes;
 mod usage;
+mod whole_files;
 mod xattrs;
 mod zeroed_gaps;
 

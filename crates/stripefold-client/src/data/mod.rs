@@ -25,6 +25,7 @@ mod requeued_permissions;
 mod sibling_files;
 mod staged_files;
 mod stored_data;
+mod whole_files;
 mod write_watches;
 
 use std::sync::atomic::AtomicBool;

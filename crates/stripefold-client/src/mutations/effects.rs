@@ -81,6 +81,7 @@ pub(super) fn list_changed_names(
         | Operation::CreateTemporaryTree(TemporaryTree { directory, name, .. }, _)
         | Operation::AttachImage { directory, name, .. }
         | Operation::Link { directory, name, .. } => [None, Some((shard, *directory, name))],
+        Operation::CreateWholeFile(file) => [None, Some((shard, file.directory, &file.name))],
         Operation::Unlink { directory, name }
         | Operation::RemoveExpected { directory, name, .. }
         | Operation::RemoveDirectory { directory, name }

@@ -367,8 +367,10 @@ fn mark_committed(operation: &Operation, reservations: &mut [StripeReservation])
     if let Operation::ChangeImage { .. } = operation {
         reservations.iter_mut().for_each(|reservation| reservation.is_committed = true);
     }
-    let (Operation::Commit { changes, .. } | Operation::Compact { changes, .. }) = operation else {
-        return;
+    let changes = match operation {
+        Operation::Commit { changes, .. } | Operation::Compact { changes, .. } => changes,
+        Operation::CreateWholeFile(file) => &file.changes,
+        _ => return,
     };
     let get_stripe_id = |change: &FileChange| match change {
         FileChange::Write { data: ExtentData::Stripe { stripe, .. }, .. }

@@ -14,7 +14,7 @@ use stripefold_protocol::{Inode, MAX_EMBEDDED_INLINE_BYTES, Result, Settings, Sh
 pub(crate) use self::storage::{list_sample_nodes, query_nodes};
 use self::window::{Window, WindowShare};
 use crate::metadata::Metadata;
-use crate::sessions::{GrantShare, RECORD_BYTES};
+use crate::sessions::{GrantShare, RECORD_BYTES, Session};
 
 /// An upper estimate of what a shard stores for one extent.
 const EXTENT_BYTES: u64 = 256;
@@ -134,6 +134,14 @@ impl Space {
             reservation.staged_grant = self.metadata.sessions.try_take_grant_share(session, length);
         }
         reservation.staged_grant.is_some()
+    }
+
+    /// Like [`Self::try_reserve_inline`], for a call that waits for its commit and so needs no grant.
+    pub fn try_take_inline_credit(&self, session: &Arc<Session>, length: usize) -> bool {
+        let (length, settings) = (length as u64, self.metadata.get_cluster().get_settings());
+        is_always_inline(length, settings)
+            || length <= settings.inline_limit.as_u64()
+                && self.metadata.sessions.try_take_staging_credit(session, length)
     }
 
     /// Call it when the storage nodes have refused a stripe, before their reserve is used.

@@ -166,6 +166,20 @@ pub enum Operation {
     /// Like `Rename`. Fails with `Stale` if the source or the target refers to another inode than the
     /// one that is given for it, or if an expected target directory is absent.
     RenameExpected(Rename, [Option<InodeId>; 2]),
+    /// Fails with `Exists` if the name is present. Needs [`crate::Feature::WholeFiles`].
+    CreateWholeFile(Box<WholeFile>),
+}
+
+/// A regular file whose name, bytes and extended attribute appear in one log entry.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct WholeFile {
+    pub directory: InodeId,
+    pub name: Name,
+    pub inode: NewInode,
+    pub changes: Vec<FileChange>,
+    /// A name that starts with `user.`, and a value. The shard appends
+    /// [`Inode::format_content_version`], so a reader can tell whether the value describes the bytes.
+    pub xattr: Option<(Bytes, Bytes)>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -16,3 +16,4 @@ mod saturation;
 mod semantics;
 mod slow_disks;
 mod space;
+mod whole_files;

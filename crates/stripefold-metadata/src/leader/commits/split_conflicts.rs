@@ -25,6 +25,7 @@ pub fn find_routing_name(operation: &Operation) -> Option<(InodeId, Name)> {
         | Operation::Rename(Rename { source_directory: directory, source_name: name, .. }) => {
             Some((*directory, name.clone()))
         }
+        Operation::CreateWholeFile(file) => Some((file.directory, file.name.clone())),
         _ => None,
     }
 }

@@ -117,3 +117,20 @@ fn no_path_leaves_the_root_and_each_key_has_the_permissions_of_its_user() {
         );
     }
 }
+
+#[test]
+fn uploads_stop_at_a_quota_needs_root() {
+    crate::posix::support::require_root();
+    let fixture = Fixture::start();
+    let mut command = fixture.cluster.create_command(&["quota", "set", "--bytes=100KiB"]);
+    run_command(command.arg(fixture.root.join("bucket")));
+    let gateway = fixture.start_gateway(&[]);
+    gateway.send_s3("owner", "PUT /bucket/file", &[1; 1000]).expect_status(200);
+    for (name, length) in [("new", 200 << 10), ("new", 300 << 10), ("file", 200 << 10)] {
+        gateway
+            .send_s3("owner", &format!("PUT /bucket/{name}"), &vec![2; length])
+            .expect_error("InsufficientStorage");
+    }
+    assert_eq!(fixture.list_names("bucket"), ["file"]);
+    assert_eq!(fs::read(fixture.root.join("bucket/file")).unwrap(), [1; 1000]);
+}

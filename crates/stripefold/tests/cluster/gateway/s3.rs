@@ -231,3 +231,30 @@ fn one_of_the_concurrent_conditional_writes_succeeds() {
         }
     }
 }
+
+#[test]
+fn long_directory_is_listed_whole_and_a_new_listing_has_the_newest_name() {
+    let fixture = Fixture::start();
+    let gateway = fixture.start_gateway(&[]);
+    let (source, mut names) = (
+        fixture.get_local_path("source"),
+        BTreeSet::from_iter((0..10_500).map(|index| index.to_string())),
+    );
+    fs::create_dir(&source).unwrap();
+    fs::remove_dir(fixture.root.join("bucket")).unwrap();
+    names.iter().for_each(|name| fs::write(source.join(name), "").unwrap());
+    run_command(
+        fixture
+            .cluster
+            .create_command(&["tree", "import"])
+            .arg(source)
+            .arg(fixture.root.join("bucket")),
+    );
+    assert!(list_keys(&gateway, "", "/", 1000) == Vec::from_iter(names.clone()));
+
+    fs::write(fixture.root.join("bucket/5000a"), "").unwrap();
+    names.insert("5000a".into());
+    let arguments =
+        ["lsf", "--format=p", "--use-server-modtime", "--s3-list-version=1", "s3:bucket"];
+    assert!(run_command(&mut gateway.create_rclone_command(&arguments)).lines().eq(&names));
+}

@@ -1,0 +1,97 @@
+//! Receives and verifies the body of an upload.
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use futures::TryStreamExt;
+use futures::future::Either;
+use hyper::HeaderMap;
+use s3s::{Body, S3Error, S3ErrorCode, TrailingHeaders};
+
+use crate::checksums::Hasher;
+use crate::error::{Error, Result};
+use crate::files::OpenFile;
+use crate::record::Digests;
+
+const IDLE_TIMEOUT: Duration = Duration::from_secs(60);
+/// Data is hashed in batches of this length on another thread, while the next batch arrives.
+const HASH_BATCH_LENGTH: usize = 512 << 10;
+/// Each short chunk can keep a much larger buffer allocated.
+const HASH_BATCH_CHUNK_COUNT: usize = 16;
+
+pub struct Content<'a> {
+    pub body: Body,
+    pub headers: &'a HeaderMap,
+    pub trailers: Option<&'a TrailingHeaders>,
+    pub needs_md5: bool,
+}
+
+fn hash_batch(mut hasher: Hasher, batch: Vec<Bytes>) -> Hasher {
+    batch.iter().for_each(|data| hasher.add_data(data));
+    hasher
+}
+
+impl Content<'_> {
+    /// The length that the client has stated.
+    pub fn find_length(&self) -> Option<u64> {
+        let mut names = ["x-amz-decoded-content-length", "content-length"].into_iter();
+        names.find_map(|name| self.headers.get(name)?.to_str().ok()?.parse().ok())
+    }
+
+    pub async fn receive_chunk(&mut self) -> Result<Option<Bytes>> {
+        let Ok(result) = tokio::time::timeout(IDLE_TIMEOUT, self.body.try_next()).await else {
+            let message = format!("no data has arrived for {IDLE_TIMEOUT:?}");
+            return Err(Error::new(S3ErrorCode::RequestTimeout, message));
+        };
+        result.map_err(|error| {
+            Error::new(S3ErrorCode::IncompleteBody, format!("invalid body: {error}"))
+        })
+    }
+
+    /// Stops after the stated length, which must fit into memory.
+    pub async fn read_whole(mut self) -> Result<(Bytes, Option<Digests>)> {
+        let expected_length = self.find_length().unwrap_or_default() as usize;
+        let mut data = Vec::with_capacity(expected_length);
+        while data.len() <= expected_length
+            && let Some(chunk) = self.receive_chunk().await?
+        {
+            data.extend_from_slice(&chunk);
+        }
+        let mut hasher = Hasher::new(self.headers, self.needs_md5);
+        hasher.add_data(&data);
+        let digests = self.verify_body(data.len() as u64, hasher)?;
+        Ok((data.into(), digests))
+    }
+
+    /// `file` must be empty.
+    pub async fn write_to(mut self, file: &OpenFile) -> Result<Option<Digests>> {
+        let mut hasher =
+            Either::Left(std::future::ready(Ok(Hasher::new(self.headers, self.needs_md5))));
+        let (mut length, mut batch, mut batch_length) = (0, Vec::new(), 0);
+        while let Some(data) = self.receive_chunk().await? {
+            file.write_data(length, &data).await?;
+            (length, batch_length) = (length + data.len() as u64, batch_length + data.len());
+            batch.push(data);
+            if batch_length >= HASH_BATCH_LENGTH || batch.len() == HASH_BATCH_CHUNK_COUNT {
+                let (previous, batch) =
+                    (hasher.await.map_err(S3Error::internal_error)?, std::mem::take(&mut batch));
+                hasher = Either::Right(tokio::task::spawn_blocking(|| hash_batch(previous, batch)));
+                batch_length = 0;
+            }
+        }
+        self.verify_body(length, hash_batch(hasher.await.map_err(S3Error::internal_error)?, batch))
+    }
+
+    fn verify_body(self, length: u64, hasher: Hasher) -> Result<Option<Digests>> {
+        metrics::counter!("stripefold_gateway_received_bytes_total").increment(length);
+        // `s3s` accepts an `aws-chunked` body that ends after any chunk.
+        if let Some(expected) = self.find_length().filter(|expected| *expected != length) {
+            let message = format!("the body has {length} bytes instead of {expected}");
+            return Err(Error::new(S3ErrorCode::IncompleteBody, message));
+        }
+        let mut headers = self.headers.clone();
+        headers.extend(self.trailers.and_then(TrailingHeaders::take).unwrap_or_default());
+        let (md5, checksums) = hasher.verify_checksums(&headers)?;
+        Ok(md5.map(|etag| Digests { etag, checksums }))
+    }
+}

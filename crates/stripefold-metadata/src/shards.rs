@@ -69,7 +69,8 @@ impl Shards {
         if !self.has_clock_quorum(&group) {
             return Err(Error::NotLeader { leader: None });
         }
-        let leader = Leader::start(shard, leadership.term, group, self);
+        let cluster = self.member.get_cluster().clone();
+        let leader = Leader::start(shard, leadership.term, group, cluster, &self.resources);
         leaders.insert(shard, leader.clone());
         drop(leaders);
         Ok(leader)

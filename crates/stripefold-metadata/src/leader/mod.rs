@@ -44,7 +44,7 @@ use self::sessions::Sessions;
 pub use self::trees::fall_back_to_image;
 use self::trees::{NodeContext, Trees};
 use self::usage::Usage;
-use crate::shards::Shards;
+
 use crate::stripe_states::confirm_stripe_states;
 
 /// How long a read waits for a locked entry before the client has to ask again.
@@ -78,13 +78,18 @@ pub struct Leader {
 }
 
 impl Leader {
-    pub fn start(shard: ShardId, term: u64, group: Group<ShardState>, node: &Shards) -> Arc<Self> {
-        let cluster = node.member.get_cluster().clone();
+    pub fn start(
+        shard: ShardId,
+        term: u64,
+        group: Group<ShardState>,
+        cluster: ClusterClient,
+        resources: &Arc<NodeResources>,
+    ) -> Arc<Self> {
         let term_ended = Arc::new(SetOnce::new());
         let stop_signal = term_ended.clone();
         let stop_executor = async move { *stop_signal.wait().await };
         let last_inode_id = group.read(|state, _, _| state.get_last_inode_id());
-        let (resources, now) = (&node.resources, cluster.get_runtime().now());
+        let now = cluster.get_runtime().now();
         resources.clock.record_shard_time(group.read(|state, _, _| state.get_time()));
         let leader = Arc::new(Self {
             shard,
@@ -114,11 +119,11 @@ impl Leader {
         leader.spawn(leader.clone().propagate_usage());
         leader.spawn(leader.clone().collect_garbage());
         leader.spawn(leader.clone().delete_detached_trees());
-        leader.spawn(leader.clone().remove_expired_trees(NodeContext::new(node)));
+        leader.spawn(leader.clone().remove_expired_trees(NodeContext::new(&leader)));
         leader.spawn(leader.clone().monitor_followers());
         leader.start_packers();
         if shard == InodeId::ROOT.get_shard() {
-            let context = NodeContext::new(node);
+            let context = NodeContext::new(&leader);
             leader.spawn(leader.clone().charge_snapshots(context.clone()));
             leader.start_snapshot_schedules(context);
         }

@@ -38,12 +38,10 @@ pub fn add_snapshot_routes(routes: &mut Routes<'_>) {
             leader.query(move |reader| reader.find_snapshot(&query)).await
         },
     );
-    let shards = routes.shards.clone();
+
     routes.add(
         |_| InodeId::ROOT.get_shard(),
-        move |leader, peer, FindSnapshotTree(query)| {
-            leader.find_snapshot_tree(shards.clone(), peer.scope, query)
-        },
+        |leader, peer, FindSnapshotTree(query)| leader.find_snapshot_tree(peer.scope, query),
     );
     routes.add(
         |_| InodeId::ROOT.get_shard(),

@@ -16,6 +16,7 @@ use std::sync::mpsc::channel;
 use std::time::{Duration, SystemTime};
 
 use rustix::fs::{Mode, SeekFrom, XattrFlags, getxattr, mkdirat, seek, setxattr};
+use stripefold::local::LocalCluster;
 use stripefold_protocol::ProtocolVersions;
 use stripefold_protocol::controller::Health;
 
@@ -140,6 +141,16 @@ fn is_split(cluster: &TestCluster) -> bool {
 fn list_node_names(cluster: &TestCluster) -> Vec<String> {
     let names = cluster.local.list_processes().unwrap().into_iter().map(|process| process.name);
     names.filter(|name| !name.starts_with("mount")).collect()
+}
+
+/// Starts the other nodes together, because each waits for a quorum, and then the mount.
+pub fn start_all_but(cluster: &TestCluster, launcher: &LocalCluster, absent_node: &str) {
+    std::thread::scope(|scope| {
+        for name in list_node_names(cluster).into_iter().filter(|name| name != absent_node) {
+            scope.spawn(move || launcher.start_process(&name).unwrap());
+        }
+    });
+    launcher.start_process("mount-0").unwrap();
 }
 
 fn get_crash_directory(root: &Path, index: usize) -> PathBuf {
@@ -312,6 +323,11 @@ fn format_version_1_is_readable_after_a_crash_and_a_second_start() {
 #[test]
 fn format_version_2_is_readable_after_a_crash() {
     let restored = RestoredCluster::extract_archive("format-v2-crashed");
+    // The absent node keeps the newest protocol version from becoming active.
+    let cluster = &restored.cluster;
+    start_all_but(cluster, &cluster.local, "storage-5");
+    check_tree(&cluster.get_mountpoint(0));
+    assert!(cluster.get_process("metadata-0").data_directory.join("stripefold-format-4").exists());
     restored.start_and_check();
     check_workspaces(&restored.cluster);
 }

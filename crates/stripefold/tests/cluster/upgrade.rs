@@ -8,6 +8,7 @@ use stripefold::demo::project::Project;
 use stripefold::local::{LaunchOptions, LocalCluster};
 use stripefold_protocol::controller::Health;
 
+use crate::format_fixture::{RestoredCluster, start_all_but};
 use crate::harness::*;
 use crate::operations::{run_stripefold, terminate_process};
 use crate::posix::support::{repeat_during, run_cli_script};
@@ -17,6 +18,12 @@ const KILLED_NODE: &str = "storage-7";
 /// Replaces the file as a package manager does.
 fn install_binary(source: impl AsRef<Path>, target: &Path) {
     run_command(Command::new("install").args([source.as_ref(), target]));
+}
+
+fn create_previous_launcher(cluster: &TestCluster) -> LocalCluster {
+    let executable = std::env::var_os("STRIPEFOLD_PREVIOUS_BINARY").unwrap().into();
+    let launch = LaunchOptions { executable, is_attached: true, arguments: Vec::new() };
+    LocalCluster::new(cluster.get_state_directory(), launch).unwrap()
 }
 
 #[test]
@@ -63,13 +70,8 @@ fn builds_pass_through_a_node_failure_during_the_upgrade_from_the_previous_relea
     };
     repeat_during(1, build_project, || {
         install_binary(EXECUTABLE, &installed);
-        let executable = previous_binary.clone().into();
-        let launch = LaunchOptions { executable, is_attached: true, arguments: Vec::new() };
         restart_node(&cluster.local, "metadata-0");
-        restart_node(
-            &LocalCluster::new(cluster.get_state_directory(), launch).unwrap(),
-            "metadata-0",
-        );
+        restart_node(&create_previous_launcher(&cluster), "metadata-0");
         // One mount is upgraded before the nodes, and the other after them.
         run_cli_script(&mounts[1], "stripefold restart-mount .");
         for node in cluster.get_status().nodes.iter().filter(|node| node.name != KILLED_NODE) {
@@ -80,6 +82,10 @@ fn builds_pass_through_a_node_failure_during_the_upgrade_from_the_previous_relea
         }
         wait_until("the new version is active", || {
             !run_stripefold(&cluster, &["status"]).contains("waits for the upgrade")
+        });
+        let node_directory = cluster.get_process("metadata-0").data_directory;
+        wait_until("the directory is marked", || {
+            node_directory.join("stripefold-format-5").exists()
         });
         let snapshot = Path::new(snapshot.trim()).strip_prefix(&mounts[0]).unwrap();
         let script = format!(
@@ -105,4 +111,30 @@ fn builds_pass_through_a_node_failure_during_the_upgrade_from_the_previous_relea
     cluster.start_process("mount-0");
     project.compare_files(&mounts[0].join("old-clone"), &reference).unwrap();
     assert!(!mounts[0].join("new-clone").exists());
+
+    terminate_process(&cluster, "storage-0");
+    create_previous_launcher(&cluster).start_process("storage-0").unwrap_err();
+    assert!(cluster.read_log("storage-0").contains("format version 5"));
+}
+
+#[test]
+#[ignore = "needs STRIPEFOLD_PREVIOUS_BINARY"]
+fn node_does_not_join_a_cluster_whose_previous_upgrade_is_incomplete() {
+    let restored = RestoredCluster::extract_archive("format-v3-crashed");
+    let (cluster, launcher) = (&restored.cluster, create_previous_launcher(&restored.cluster));
+    start_all_but(cluster, &launcher, "storage-5");
+    let reason = "complete its upgrade to release 0.4.0 first";
+    let message = run_failing_command(&mut cluster.create_command(&["admin", "backup", "list"]));
+    assert!(message.contains(reason), "{message}");
+    for name in ["metadata-0", "storage-0"] {
+        terminate_process(cluster, name);
+        std::thread::scope(|scope| {
+            scope.spawn(|| drop(cluster.local.start_process(name)));
+            wait_until("the node names the cause", || cluster.read_log(name).contains(reason));
+            cluster.kill_process(name);
+        });
+        launcher.start_process(name).unwrap();
+    }
+    cluster.local.kill_all().unwrap();
+    restored.start_and_check();
 }

@@ -20,9 +20,9 @@ use stripefold_rpc::ClusterClient;
 use stripefold_stripes::{ImageReader, PackStore};
 
 use crate::clock::NodeClock;
+use crate::leader::Leader;
 use crate::leader::RETRY_DELAY;
 use crate::requests::RenewNodeSession;
-use crate::shards::Shards;
 
 const RENEWALS_PER_TERM: u32 = 4;
 /// A shard that was restored from a copy can assign a session id again, so a session's first stripe
@@ -55,12 +55,12 @@ pub struct NodeImage {
 }
 
 impl NodeContext {
-    pub fn new(node: &Shards) -> Self {
+    pub fn new(leader: &Leader) -> Self {
         Self {
-            cluster: node.member.get_cluster().clone(),
-            clock: node.resources.clock.clone(),
-            pack_store: node.resources.pack_store.clone(),
-            image_reader: node.resources.image_reader.clone(),
+            cluster: leader.cluster.clone(),
+            clock: leader.node.clock.clone(),
+            pack_store: leader.node.pack_store.clone(),
+            image_reader: leader.node.image_reader.clone(),
         }
     }
 

@@ -11,12 +11,11 @@ use stripefold_protocol::{
 
 use super::capture_context::NodeContext;
 use crate::leader::Leader;
-use crate::shards::Shards;
 
 impl Leader {
     pub async fn find_snapshot_tree(
         self: Arc<Self>,
-        node: Arc<Shards>,
+
         scope: Scope,
         query: SnapshotQuery,
     ) -> Result<Versioned<Option<ImageTree>>> {
@@ -36,7 +35,7 @@ impl Leader {
             return Ok(Versioned { index, value: None });
         }
         let find_tree = async {
-            let (context, path) = (NodeContext::new(&node), snapshot.get_path()?);
+            let (context, path) = (NodeContext::new(&self), snapshot.get_path()?);
             let directory = resolve_directory_path(&context, &path, &UserCredentials::ROOT).await?
                 [path.len()]
             .id;

@@ -83,7 +83,8 @@ fn stores_after_the_last_close_outlast_an_outage() {
         let mapping = SharedMapping::new(&file, LENGTH, true).unwrap();
         close_file(file).unwrap();
         mapping.store_bytes(0, &content);
-        let count_failures = || cluster.read_log("mount-0").matches("delaying stores").count();
+        let count_failures =
+            || cluster.read_log("mount-0").matches("stripefold_client::data::").count();
         let previous_count = count_failures();
         nodes.iter().for_each(|name| cluster.kill_process(name));
         drop(mapping);

@@ -131,12 +131,12 @@ pub fn read_toml<T: DeserializeOwned>(path: &Path) -> Result<T> {
 /// Like [`read_toml`], but a syntax error does not quote its line, which can hold a secret.
 pub fn read_secret_toml<T: DeserializeOwned>(path: &Path) -> Result<T> {
     let text = read_text(path)?;
-    if let Err(error) = text.parse::<Table>() {
+    let describe_error = |error: toml::de::Error| {
         let preceding = text.bytes().take(error.span().map_or(0, |span| span.start));
-        let line_number = preceding.filter(|byte| *byte == b'\n').count() + 1;
-        return Err(anyhow!("{}: line {line_number}: {}", path.display(), error.message()));
-    }
-    read_toml(path)
+        anyhow!("line {}: {}", preceding.filter(|byte| *byte == b'\n').count() + 1, error.message())
+    };
+    let parse = || anyhow::Ok(normalize_keys(text.parse().map_err(describe_error)?)?.try_into()?);
+    parse().with_context(|| path.display().to_string())
 }
 
 fn normalize_value(value: Value) -> Result<Value> {

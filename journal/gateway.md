@@ -1,0 +1,70 @@
+# The gateway's uploads, ETags and listings
+
+The gateway should reach 80% of the client library's rate, for 16 KiB and for 1 GiB objects. All timings here are rough:
+opt-level 1, two gateways and 8 storage nodes on one 32-core machine with a load average of about 50. The counts are exact.
+
+## Publishing an object
+
+The first version used only existing calls: an unnamed file, a commit, an extended attribute and a link. The cluster
+purges an unnamed file by itself, so an interrupted upload needs no cleanup. That is still the path for objects above 256 KiB.
+
+| 16 KiB, per object | Mutations | Reads of metadata | Rate, relative to the library's `create` |
+|---|---|---|---|
+| Library: create, write, close | 2 | 1 | 1 |
+| Library, with a rename, which makes it atomic | 3 | 3 | 0.80 (one run) |
+| S3, unnamed file and link | 4 | 3 | 0.59 (one run) |
+| Plain HTTP, which stores no attribute | 3 | 3 | 0.64 (one run) |
+| S3, `CreateWholeFile` | 1 | 1 | 1.06, 1.09, 0.93 |
+| Plain HTTP, `CreateWholeFile` | 1 | 1 | 1.02, 1.54, 1.00 |
+
+`CreateWholeFile` puts the name, the bytes and the attribute into one log entry. It handles only the common case, and the
+gateway falls back on the unnamed file if the name is present, the storage nodes are full or the session has ended. In the
+same three rounds, S3 created 4,142, 3,311 and 3,804 objects per second, and SeaweedFS 4.18, with three copies and no sync, 2,026, 2,083 and 1,900.
+
+A link cannot replace a name, so a replacement links the file into the staging directory and renames it from there. A temporary name
+beside the target would save the two operations that span shards, but a crash would leave it where no sweep finds it without a walk of
+the tree. `CreateWholeFile` could replace a name too, but the old inode can be in another shard, which needs a workflow. That was not built.
+
+Multipart uploads are staged in the root and not in each bucket, so that a bucket holds only its users' files. The cost is that
+parts count against a bucket's quota only on completion. Temporary trees, which the cluster removes by itself, were rejected: they
+end five minutes after their gateway, and an upload must outlive that.
+
+Gateways take no write leases. Each request ends with a commit anyway, and readers would wait for the lease of a dead gateway.
+
+## ETags
+
+An ETag from the inode id and `data_version` costs nothing and is never stale. But clients compare an upload's ETag with its MD5 digest, and
+rclone uses it as the hash of the file, so an S3 upload stores that digest. Binding it to the size and mtime was rejected, because
+`touch -r` after an edit would keep a wrong digest. It is bound to `data_version`, which the shard appends in `CreateWholeFile`.
+
+That has two costs, and both miss the target.
+
+- An S3 object costs one `GetXattrs` per cold read, which runs beside the read of its data. Cold reads of 16 KiB per second: library 22,631, 14,996 and
+  28,601; S3 12,541, 8,810 and 11,647; plain HTTP, without an attribute, 18,433, 17,022 and 15,057; SeaweedFS 6,906, 9,128 and 6,430.
+  Prefetching the attributes with a directory's inodes would remove that request.
+- MD5 is serial. It runs on another thread than the socket, and still limits one stream.
+
+| 1 GiB, one stream, MiB/s | Write | Read |
+|---|---|---|
+| Library | 831, 537, 381 | 1,148, 1,234, 391 |
+| S3 | 261, 207, 253 | 812, 704, 665 |
+| Plain HTTP | 426, 453, 385 | 534, 598, 722 |
+
+## Listings
+
+S3 lists in key order, and the shards by hash. A page therefore reads and sorts each directory on its path, which is quadratic for
+a long one. A cache by directory would be wrong: behind a load balancer, a later page could use a sorted copy that is older than its
+listing. So the marker carries a random id of the listing, and a copy serves only that id. boto3 listed a directory of 300,000 names in 42 s,
+of which the first page took 2 s.
+
+## What `s3s` 0.14 leaves to its user
+
+Later versions need a newer Rust. Its source showed these gaps, which the gateway closes:
+
+- It accepts `x-amz-*` headers that the signature does not cover, so a link for an upload could copy any object.
+- It does not check the date of a version 2 header.
+- It holds the upload of an HTML form in memory before any authentication, and each `aws-chunked` chunk, of up to 4 GiB.
+- It accepts an `aws-chunked` body that ends early, and verifies neither `Content-MD5` nor `x-amz-checksum-*`.
+
+The tests first signed with `curl --aws-sigv4`, whose signatures it refused (curl 7.88, with `UNSIGNED-PAYLOAD`). They now use the benchmark's signer,
+and rclone is the independent one.

@@ -22,6 +22,11 @@ pub const DOWN_TIMEOUT: Duration = Duration::from_secs(3);
 const LATE_TIMEOUT: Duration = Duration::from_millis(1500);
 /// Divides `node_out_timeout` for a node in a group that has lost two slots.
 const URGENT_TIMEOUT_DIVISOR: u32 = 6;
+/// Multiplies `node_out_timeout` for the nodes of [`Observations::list_deferred_nodes`]. By default, an
+/// outage of ten minutes then leaves 40 s for the last nodes to start.
+pub const DOMAIN_TIMEOUT_FACTOR: u32 = 30;
+/// A rebuild is deferred only while each affected group survives this many further failures.
+const MIN_DEFERRED_TOLERANCE: usize = 2;
 /// This many restarts that are too short to count as down add up to `node_out_timeout`.
 const MAX_RESTART_COUNT: u32 = 20;
 const RATE_SAMPLE_DURATION: Duration = Duration::from_secs(2);
@@ -222,6 +227,33 @@ impl Observations {
             && 2 * balances.values().filter(|balance| **balance >= 0).count() > balances.len()
     }
 
+    /// The storage nodes that are down in an outage of their failure domain, and whose groups all have
+    /// redundancy to spare. Such an outage is rarely a loss of disks, and its rebuild would take hours.
+    pub fn list_deferred_nodes(&self, state: &ClusterState) -> BTreeSet<NodeId> {
+        let mut domains = BTreeMap::<&str, Vec<&Node>>::new();
+        for node in state.iterate_nodes(NodeKind::Storage).filter(|node| is_member(node)) {
+            domains.entry(&node.failure_domain).or_default().push(node);
+        }
+        // A node that has just returned still counts, because nodes start at different times.
+        let has_outage = |node: &&&Node| {
+            !node.is_up || self.get(node.id).is_some_and(|seen| !seen.downtime.is_zero())
+        };
+        domains
+            .retain(|_, nodes| nodes.iter().filter(has_outage).count() > (nodes.len() / 2).max(1));
+        let down_nodes = domains.into_values().flatten().filter(|node| !node.is_up);
+        let mut ids: BTreeSet<_> = down_nodes.map(|node| node.id).collect();
+        for (index, group) in state.map.placement_groups.iter().enumerate() {
+            if ids.is_empty() {
+                break;
+            }
+            let lost_count = state.count_lost_slots(index, |id| state.is_up(id));
+            if lost_count + MIN_DEFERRED_TOLERANCE > group.code.parity_count.into() {
+                ids.retain(|id| !group.slots.iter().any(|slot| slot.has_source(*id)));
+            }
+        }
+        ids
+    }
+
     /// Advances the time by `elapsed`, and marks nodes as up, down and out.
     pub fn detect_failures(
         &mut self,
@@ -238,6 +270,7 @@ impl Observations {
                 observation.downtime = Duration::ZERO;
             }
         }
+        let deferred_ids = self.list_deferred_nodes(state);
         for kind in [NodeKind::Metadata, NodeKind::Storage] {
             let is_majority_silent = self.is_majority_silent(state, kind);
             let is_majority_down = self.has_majority_silence(state, kind, DOWN_TIMEOUT);
@@ -258,10 +291,14 @@ impl Observations {
                 }
                 let has_restarted = std::mem::take(&mut observation.has_restarted) && node.is_up;
                 let is_in_maintenance = now < state.get_node_record(node.id).maintenance_end;
+                let is_deferred = deferred_ids.contains(&node.id);
                 if is_down || has_restarted {
                     observation.uptime = Duration::ZERO;
-                    observation.downtime +=
-                        if is_down { elapsed } else { timeout / MAX_RESTART_COUNT };
+                    observation.downtime += match is_down {
+                        true if is_deferred => elapsed / DOMAIN_TIMEOUT_FACTOR,
+                        true => elapsed,
+                        false => timeout / MAX_RESTART_COUNT,
+                    };
                 } else if is_live {
                     observation.uptime += elapsed;
                 }
@@ -275,6 +312,7 @@ impl Observations {
                 let is_overdue = observation.downtime >= timeout && !is_in_maintenance;
                 if ((is_down || has_restarted) && is_overdue)
                     || (is_down
+                        && !is_deferred
                         && observation.downtime >= timeout / URGENT_TIMEOUT_DIVISOR
                         && urgent_ids
                             .get_or_insert_with(|| list_urgent_nodes(state))

@@ -8,7 +8,7 @@ use stripefold_protocol::{Membership, Node, NodeId, RaftGroupId, Settings};
 
 use super::certificates::list_certificate_warnings;
 use super::layout_warnings::list_layout_warnings;
-use super::observations::Observations;
+use super::observations::{DOMAIN_TIMEOUT_FACTOR, Observations};
 use super::settings::list_settings_warnings;
 use crate::messages::LeaderReport;
 use crate::planning::administration::find_drain_obstacle;
@@ -55,6 +55,7 @@ pub fn build_status(
     builder.status.warnings.extend(list_settings_warnings(state, observations));
     let upgrade_warning = super::versions::find_upgrade_warning(state, settings, observations);
     builder.status.warnings.extend(upgrade_warning);
+    builder.status.warnings.extend(describe_deferred_rebuilds(state, settings, observations));
     builder.status.warnings.extend(list_certificate_warnings(state, observations));
     let get_hardware = |id| observations.get(id)?.process?.hardware;
     builder.status.warnings.extend(list_layout_warnings(&state.map, get_hardware));
@@ -314,4 +315,21 @@ fn add_usage(total: &mut StorageUsage, usage: &StorageUsage) {
     add(&mut total.damaged_fragment_count, usage.damaged_fragment_count);
     add(&mut total.rebuilt_bytes, usage.rebuilt_bytes);
     add(&mut total.rebuild_remaining_bytes, usage.rebuild_remaining_bytes);
+}
+
+fn describe_deferred_rebuilds(
+    state: &ClusterState,
+    settings: &Settings,
+    observations: &Observations,
+) -> Vec<String> {
+    let ids = observations.list_deferred_nodes(state);
+    let domains: BTreeSet<_> = ids.iter().map(|id| &state.map.nodes[id].failure_domain).collect();
+    let timeout = settings.node_out_timeout * DOMAIN_TIMEOUT_FACTOR;
+    let describe_domain = |domain| {
+        format!(
+            "failure domain {domain:?} is down; its data still survives two more failures, so its \
+             rebuild starts after an outage of {timeout:?}, or with `admin remove`"
+        )
+    };
+    domains.into_iter().map(describe_domain).collect()
 }

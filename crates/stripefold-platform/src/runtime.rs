@@ -45,6 +45,12 @@ pub trait Scheduler: Send + Sync + 'static {
     fn generate_u64(&self) -> u64;
     fn exit_process(&self, reason: &str);
 
+    /// Called at the end of a blocking job. A simulated read returns at once, so the job's result waits
+    /// for the returned future instead.
+    fn take_disk_delay(&self) -> Option<BoxFuture<'static, ()>> {
+        None
+    }
+
     // The remaining methods only choose the thread that polls a task.
     fn spawn_inline(&self, task: BoxFuture<'static, ()>) {
         self.spawn(task);
@@ -147,7 +153,17 @@ impl Runtime {
         job: impl FnOnce() -> T + Send + 'static,
     ) -> T {
         let (sender, receiver) = futures::channel::oneshot::channel();
-        self.0.spawn_blocking(Box::new(move || drop(sender.send(job()))));
+        let scheduler = self.0.clone();
+        self.0.spawn_blocking(Box::new(move || {
+            let result = job();
+            match scheduler.take_disk_delay() {
+                Some(delay) => scheduler.spawn(Box::pin(async move {
+                    delay.await;
+                    drop(sender.send(result));
+                })),
+                None => drop(sender.send(result)),
+            }
+        }));
         match receiver.await {
             Ok(result) => result,
             // The job is dropped only when the process is exiting.

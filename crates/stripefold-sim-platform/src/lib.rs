@@ -28,7 +28,7 @@ mod network;
 mod process;
 mod world;
 
-pub use disk::{DiskSnapshot, SimulatedDisk};
+pub use disk::{DiskCounters, DiskSnapshot, SimulatedDisk};
 pub use machine::{CrashKind, Machine};
 pub use network::SimulatedNetwork;
 pub use world::{Simulation, World};

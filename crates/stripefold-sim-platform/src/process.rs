@@ -112,6 +112,10 @@ impl Scheduler for ProcessScheduler {
         }));
     }
 
+    fn take_disk_delay(&self) -> Option<BoxFuture<'static, ()>> {
+        Machine(self.0.machine.upgrade()?).get_disk().take_read_delay()
+    }
+
     fn now(&self) -> Instant {
         let clock = &mut *self.0.clock.lock();
         clock.origin.1 += clock.read_cost;

@@ -49,17 +49,35 @@ impl DiskHandle {
     /// Returns the number of the last operation that the sync covers, and whether it succeeds.
     async fn wait_for_sync(&self) -> io::Result<(u64, bool)> {
         let executor = &self.process.executor;
-        let (operation_number, deadline) = {
+        let (operation_number, deadline, length) = {
             let mut state = self.begin_operation()?;
             let length = std::mem::take(&mut state.unsynced_bytes);
             let seconds = state.write_rate.map_or(0.0, |rate| length as f64 / rate as f64);
             let start = executor.now().max(state.stall_end) + Duration::from_secs_f64(seconds);
-            (state.operation_count, start + executor.generate_duration(&state.sync_latency))
+            (state.operation_count, start + executor.generate_duration(&state.sync_latency), length)
         };
+        // These reads were outside of the thread pool.
+        if let Some(delay) = self.disk.take_read_delay() {
+            delay.await;
+        }
+        self.disk.run_transfer(None, length).await;
         Sleep::until(executor, deadline).await;
         let mut state = self.begin_operation()?;
         state.sync_count += 1;
         Ok((operation_number, !std::mem::take(&mut state.fails_next_sync)))
+    }
+}
+
+/// Splits a long buffer that is nearly all zeros into a copy of its start and a static rest. Gigabytes of
+/// fragments of zeros then need little memory.
+fn share_zeros(buffer: &Bytes) -> Vec<Bytes> {
+    static ZEROS: [u8; 2 << 20] = [0; 2 << 20];
+    let head_length = buffer.len() / 64;
+    match ZEROS.get(head_length..buffer.len()) {
+        Some(zeros) if head_length >= 64 && buffer.ends_with(zeros) => {
+            vec![Bytes::copy_from_slice(&buffer[..head_length]), Bytes::from_static(zeros)]
+        }
+        _ => vec![buffer.clone()],
     }
 }
 
@@ -179,17 +197,31 @@ impl DiskFile for FileHandle {
         if offset.saturating_add(length as u64) > file.cached.length {
             return Err(ErrorKind::UnexpectedEof.into());
         }
-        Ok(file.cached.read_range(offset, length).into())
+        let bytes = file.cached.read_range(offset, length);
+        drop(file);
+        let mut state = self.disk.lock_state()?;
+        state.counters.read_count += 1;
+        state.counters.read_bytes += length as u64;
+        if let Some(rotation) = &mut state.rotation {
+            rotation.pending_reads.push(((self.id, offset), length as u64));
+        }
+        Ok(bytes.into())
     }
 
     fn write_at(&self, offset: u64, buffers: &[Bytes]) -> io::Result<()> {
         let mut end = offset;
         let mut changes = Vec::with_capacity(buffers.len());
         for buffer in buffers.iter().filter(|buffer| !buffer.is_empty()) {
-            changes.push(Change::Write(end, buffer.clone()));
-            end += buffer.len() as u64;
+            for part in share_zeros(buffer) {
+                let length = part.len() as u64;
+                changes.push(Change::Write(end, part));
+                end += length;
+            }
         }
-        self.disk.lock_state()?.unsynced_bytes += end - offset;
+        let mut state = self.disk.lock_state()?;
+        state.unsynced_bytes += end - offset;
+        state.counters.written_bytes += end - offset;
+        drop(state);
         self.apply_changes(end, changes)
     }
 

@@ -2,6 +2,7 @@
 
 mod file;
 mod handles;
+mod rotation;
 mod store;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
@@ -19,6 +20,8 @@ use crate::CrashKind;
 use crate::executor::Executor;
 use crate::process::Process;
 use file::File;
+pub use rotation::DiskCounters;
+use rotation::Rotation;
 use store::Store;
 
 /// File names and file ids.
@@ -53,6 +56,8 @@ struct DiskState {
     read_stall_end: Duration,
     write_rate: Option<u64>,
     unsynced_bytes: u64,
+    rotation: Option<Rotation>,
+    counters: DiskCounters,
     failing_file_ids: BTreeSet<u64>,
     operation_count: u64,
     sync_count: u64,
@@ -101,6 +106,8 @@ impl SimulatedDisk {
             read_stall_end: Duration::ZERO,
             write_rate: None,
             unsynced_bytes: 0,
+            rotation: None,
+            counters: DiskCounters::default(),
             failing_file_ids: BTreeSet::new(),
             operation_count: 0,
             sync_count: 0,

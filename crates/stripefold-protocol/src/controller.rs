@@ -1,6 +1,6 @@
 //! Requests to the controller, and the cluster map request that every metadata node answers.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use std::sync::Arc;
@@ -8,6 +8,7 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 
 use crate::compact_map::CompactMapUpdate;
+use crate::latency::LatencyHistogram;
 use crate::{
     Address, ClusterMap, Node, NodeId, PlacementGroupId, RaftGroupId, Role, define_request,
 };
@@ -81,6 +82,18 @@ pub struct ReportRebuildFailure {
     pub reason: String,
 }
 define_request!(3800, ReportRebuildFailure => (), Role::NODE);
+
+/// Replaces [`StorageHeartbeat`] with [`crate::Feature::RebuildRate`]. The response has the rate of
+/// rebuilds in percent of `min_rebuild_rate`, or `None` while no node reports client latencies.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct HeartbeatWithLatencies {
+    pub heartbeat: StorageHeartbeat,
+    /// The [samples](crate::storage::LatencySample) since the last heartbeat, by class.
+    pub client_latencies: BTreeMap<u8, LatencyHistogram>,
+}
+define_request!(
+    5400, HeartbeatWithLatencies => (HeartbeatVerdict, Option<u32>), Role::NODE, "StorageHeartbeat"
+);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct SlotAssignment {

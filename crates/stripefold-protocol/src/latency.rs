@@ -1,5 +1,6 @@
-//! The latencies that clients see, from which the controller finds slow nodes.
+//! The latencies that clients see, from which the controller finds slow nodes and paces rebuilds.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
@@ -32,3 +33,38 @@ pub struct NodeLatency {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct ReportLatencies(pub Vec<NodeLatency>);
 define_request!(580, ReportLatencies => Duration, Role::ANY);
+
+/// Sample counts by bucket. Bucket `i` starts at 2^(i/8) microseconds.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct LatencyHistogram(BTreeMap<u8, u32>);
+
+impl LatencyHistogram {
+    const BUCKETS_PER_DOUBLING: f64 = 8.0;
+
+    pub fn add_sample(&mut self, microseconds: u32) {
+        self.add_count((f64::from(microseconds).log2() * Self::BUCKETS_PER_DOUBLING) as u8, 1);
+    }
+
+    pub fn add_histogram(&mut self, other: &Self) {
+        other.0.iter().for_each(|(bucket, count)| self.add_count(*bucket, *count));
+    }
+
+    fn add_count(&mut self, bucket: u8, count: u32) {
+        let total = self.0.entry(bucket).or_default();
+        *total = total.saturating_add(count);
+    }
+
+    pub fn count_samples(&self) -> u64 {
+        self.0.values().map(|count| u64::from(*count)).sum()
+    }
+
+    pub fn compute_p99(&self) -> Option<Duration> {
+        let (tail_count, mut slower_count) = (self.count_samples() / 100, 0);
+        let (bucket, _) = self.0.iter().rev().find(|(_, count)| {
+            slower_count += u64::from(**count);
+            slower_count > tail_count
+        })?;
+        let microseconds = (f64::from(*bucket) / Self::BUCKETS_PER_DOUBLING).exp2();
+        Some(Duration::from_micros(microseconds as u64))
+    }
+}

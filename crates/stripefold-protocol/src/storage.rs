@@ -85,6 +85,8 @@ pub struct LatencySample {
 
 impl LatencySample {
     pub const CLASS_COUNT: usize = 4;
+    /// The lower classes are reads.
+    pub const FIRST_WRITE_CLASS: u8 = 2;
 }
 
 /// Asks a slot's holder to verify its fragment, and to repair it if it is corrupt or missing.

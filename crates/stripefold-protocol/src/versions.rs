@@ -12,6 +12,10 @@ pub enum Feature {
     FormatMarkers,
     /// `Operation::CreateWholeFile`.
     WholeFiles,
+    /// The controller sets one rate for all rebuilds.
+    RebuildRate,
+    /// Listings of fragments have log positions, and digests tell which ranges to list.
+    SlotInventories,
 }
 
 impl Feature {

@@ -8,9 +8,9 @@ use std::time::Duration;
 use metrics::gauge;
 use parking_lot::Mutex;
 use stripefold_protocol::controller::{
-    HeartbeatVerdict, SlotAssignment, StorageHeartbeat, StorageUsage,
+    HeartbeatVerdict, HeartbeatWithLatencies, SlotAssignment, StorageHeartbeat, StorageUsage,
 };
-use stripefold_protocol::{ClusterMap, RaftGroupId, Result};
+use stripefold_protocol::{ClusterMap, Feature, RaftGroupId, Result};
 use tokio::sync::Notify;
 
 use crate::node::{Node, find_slot};
@@ -125,7 +125,6 @@ async fn send_heartbeat(
     is_starting: bool,
 ) -> Result<HeartbeatVerdict> {
     let map = node.cluster.get_map();
-    node.pacer.set_excluded(map.policy.slow_nodes.contains(&node.id));
     let end = node.store.index.lock_summary().cursors.applied;
     // After damage the node presents itself as rolled back, so that all its slots are rebuilt.
     let is_rolled_back = is_starting && node.store.has_damage;
@@ -145,9 +144,16 @@ async fn send_heartbeat(
     };
     export_usage(&heartbeat.usage);
     let deadline = node.runtime.now() + HEARTBEAT_INTERVAL;
-    let verdict = node.cluster.call_leader(RaftGroupId::CONTROLLER, &heartbeat, deadline).await?;
+    let remaining_bytes = heartbeat.usage.rebuild_remaining_bytes;
+    let client_latencies = node.pacer.take_client_latencies();
+    let (verdict, rate_percent) = if map.supports(Feature::RebuildRate) {
+        let request = HeartbeatWithLatencies { heartbeat, client_latencies };
+        node.cluster.call_leader(RaftGroupId::CONTROLLER, &request, deadline).await?
+    } else {
+        (node.cluster.call_leader(RaftGroupId::CONTROLLER, &heartbeat, deadline).await?, None)
+    };
     if let HeartbeatVerdict::Accepted { mean_remaining_bytes, .. } = verdict {
-        node.pacer.set_restore_share(heartbeat.usage.rebuild_remaining_bytes, mean_remaining_bytes);
+        node.pacer.set_rebuild_rate(rate_percent, remaining_bytes, mean_remaining_bytes);
     }
     Ok(verdict)
 }

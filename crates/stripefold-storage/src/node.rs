@@ -18,7 +18,7 @@ use tokio::sync::{Semaphore, SetOnce};
 use crate::heartbeat::Reports;
 use crate::hot_fragments::HotFragments;
 use crate::maintenance::Reclamation;
-use crate::repair::{BATCH_CONCURRENCY, DamageQueue, Decoders, Pacer, SourceLoads};
+use crate::repair::{BATCH_CONCURRENCY, DamageQueue, Decoders, Pacer, PullWindow, SourceLoads};
 use crate::store::{SlotId, Store};
 
 /// How long a request waits for the node to join, or for a newer cluster map.
@@ -47,6 +47,7 @@ pub struct Node {
     pub repair_reads: Semaphore,
     pub rebuild_batches: Semaphore,
     pub source_loads: SourceLoads,
+    pub pull_window: PullWindow,
     pub decoders: Decoders,
     storage_node_count: AtomicUsize,
 }
@@ -76,6 +77,7 @@ impl Node {
             repair_reads: Semaphore::new(REPAIR_READ_CONCURRENCY),
             rebuild_batches: Semaphore::new(BATCH_CONCURRENCY),
             source_loads: SourceLoads::default(),
+            pull_window: PullWindow::new(),
             decoders: Decoders::new(),
             storage_node_count: AtomicUsize::new(0),
         }

@@ -7,6 +7,7 @@ mod layout_warnings;
 mod observations;
 mod probes;
 mod rebuild_failures;
+mod rebuild_rate;
 mod requests;
 mod settings;
 mod slow_nodes;
@@ -30,6 +31,7 @@ use tokio::sync::{MutexGuard, Notify};
 use self::admission::Refusals;
 use self::observations::Observations;
 use self::rebuild_failures::RebuildFailures;
+use self::rebuild_rate::RebuildRate;
 use self::slow_nodes::SlowNodes;
 use crate::planning::slots::move_epochs_to_timeline;
 use crate::state::{ClusterState, ControllerMachine};
@@ -57,6 +59,7 @@ struct Leader {
     /// Locked after `observations`.
     rebuild_failures: Mutex<RebuildFailures>,
     slow_nodes: Mutex<SlowNodes>,
+    rebuild_rate: Mutex<RebuildRate>,
     /// When a node last joined or returned, or this term began.
     last_join_time: Mutex<Instant>,
     /// Held from reading the state until its changes are applied.
@@ -151,6 +154,7 @@ impl Leader {
             refusals: Mutex::default(),
             rebuild_failures: Mutex::default(),
             slow_nodes: Mutex::new(slow_nodes),
+            rebuild_rate: Mutex::default(),
             edit_lock: tokio::sync::Mutex::default(),
             last_probe: tokio::sync::Mutex::default(),
             recent_status: Mutex::default(),

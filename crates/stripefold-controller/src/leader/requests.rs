@@ -5,7 +5,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use stripefold_protocol::controller::{
-    Administer, ClusterStatus, GetClusterStatus, Health, ReportRebuildFailure,
+    Administer, ClusterStatus, GetClusterStatus, Health, HeartbeatWithLatencies,
+    ReportRebuildFailure,
 };
 use stripefold_protocol::latency::ReportLatencies;
 use stripefold_protocol::{Node, NodeId, Peer, Request, Result, Role};
@@ -22,6 +23,12 @@ const MAX_STATUS_AGE: Duration = Duration::from_millis(250);
 
 pub(super) fn add_routes(controller: &Controller, router: &mut Router) {
     add_route(controller, router, |leader, _, request| leader.handle_storage_heartbeat(request));
+    add_route(controller, router, |leader, _, request: HeartbeatWithLatencies| async move {
+        let is_rebuilding = request.heartbeat.usage.rebuild_remaining_bytes > 0;
+        let verdict = leader.clone().handle_storage_heartbeat(request.heartbeat).await?;
+        let (now, mut rate) = (leader.cluster.get_runtime().now(), leader.rebuild_rate.lock());
+        Ok((verdict, rate.record_heartbeat(&request.client_latencies, is_rebuilding, now)))
+    });
     add_route(controller, router, |leader, _, request| leader.handle_metadata_heartbeat(request));
     add_route(controller, router, |leader, _, request| leader.administer(request));
     add_route(controller, router, |leader, peer, _: GetClusterStatus| leader.get_status(peer));

@@ -13,6 +13,7 @@ use stripefold_protocol::{
 
 use super::Random;
 use super::layout::Layout;
+use super::pairs::balance_pairs;
 use crate::state::ClusterState;
 
 const NARROW_CODE: ErasureCode = ErasureCode { data_count: 4, parity_count: 2 };
@@ -149,22 +150,27 @@ fn add_cohort(
     for (index, weight) in domain_weights.iter().enumerate().filter(|(_, weight)| **weight > 0.0) {
         domain_queue.push(index, 0, *weight, random);
     }
-    for _ in 0..group_count {
+    let mut groups = vec![Vec::new(); group_count];
+    for members in &mut groups {
         let domains: Vec<_> = (0..code.get_width()).map(|_| domain_queue.pop()).collect();
-        let mut slots = Vec::with_capacity(domains.len());
         for domain in domains {
             let entry = node_queues[domain.index].pop();
             let node = &layout.nodes[entry.index];
-            slots.push(Slot {
-                holder: node.id,
-                is_complete: true,
-                previous_holders: Vec::new(),
-                has_lost_fragments: false,
-            });
+            members.push(entry.index);
             node_queues[domain.index].push(entry.index, entry.pick_count + 1, node.weight, random);
             let weight = domain_weights[domain.index];
             domain_queue.push(domain.index, domain.pick_count + 1, weight, random);
         }
+    }
+    balance_pairs(&mut groups, &layout, random);
+    for members in groups {
+        let create_slot = |index: usize| Slot {
+            holder: layout.nodes[index].id,
+            is_complete: true,
+            previous_holders: Vec::new(),
+            has_lost_fragments: false,
+        };
+        let slots = members.into_iter().map(create_slot).collect();
         let id = PlacementGroupId(state.map.placement_groups.len() as u32);
         let epoch = get_timeline_start(state.map.version) + 1;
         let group = PlacementGroup { id, epoch, version: 0, code, is_writable: true, slots };

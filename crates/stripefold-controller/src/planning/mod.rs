@@ -6,6 +6,7 @@ mod layout;
 pub mod moves;
 pub mod nodes;
 pub mod obstacles;
+mod pairs;
 pub mod replicas;
 pub mod slots;
 

@@ -180,7 +180,7 @@ fn a_rebuild_spreads_over_most_nodes() {
         assert!(received_counts.values().all(|count| *count <= 2));
         assert!(read_counts.len() as u64 >= node_count * 9 / 10, "{} sources", read_counts.len());
         let max_read_count = *read_counts.values().max().unwrap();
-        assert!(max_read_count <= 26, "a source is in {max_read_count} of 400 groups");
+        assert!(max_read_count <= 16, "a source is in {max_read_count} of 400 groups");
     }
 }
 

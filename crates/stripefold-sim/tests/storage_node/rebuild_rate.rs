@@ -3,11 +3,12 @@
 //! Only the lost node's groups hold data, which saves most of the memory.
 
 use std::collections::BTreeMap;
+use std::ops::Range;
 use std::time::Duration;
 
 use futures::future::join_all;
 use stripefold_erasure::EncodedStripe;
-use stripefold_protocol::storage::WriteFragment;
+use stripefold_protocol::storage::{LatencySample, WriteFragment};
 use stripefold_protocol::{NodeId, PlacementGroup, Stripe};
 
 use crate::requests::{call_node, create_stripe, create_write, delay_sweep};
@@ -32,8 +33,8 @@ fn create_stripe_at(
     Stripe { group: group.id, data_count, parity_count, slot_mask, ..stripe }
 }
 
-/// Repeats a write without a latency sample on each node, which keeps it at its minimum rate.
-async fn send_client_requests(fixture: &Fixture) {
+/// Repeats a write on each node. Without latency samples, that keeps it at its minimum rate.
+async fn send_client_requests(fixture: &Fixture, has_samples: bool) {
     for sequence in 1 << 32.. {
         let map = fixture.cluster.get_admin().get_map();
         let mut slots = BTreeMap::<NodeId, _>::new();
@@ -45,7 +46,11 @@ async fn send_client_requests(fixture: &Fixture) {
         let writes = slots.into_values().map(async |(group, slot)| {
             let stripe = create_stripe_at(group, slot, sequence, 1, 64);
             let index = stripe.find_fragment_index(slot).unwrap();
-            let (request, payload) = create_write(group, stripe, index as u8);
+            let (mut request, payload) = create_write(group, stripe, index as u8);
+            // The p99 is ten times the median, with or without a rebuild.
+            let microseconds = if sequence % 4 == 0 { 10_000 } else { 1000 };
+            request.latency_sample =
+                has_samples.then_some(LatencySample { class: 0, microseconds });
             call_node(fixture, request.node, &request, payload).await
         });
         futures::join!(
@@ -66,8 +71,26 @@ async fn write_stripe(fixture: &Fixture, group: &PlacementGroup, stripe: Stripe)
     join_all(writes).await;
 }
 
+struct Scenario {
+    data_count: u8,
+    /// The stripes in the lost node's first slot, and in each other one.
+    stripe_counts: [u32; 2],
+    has_latency_samples: bool,
+    /// The duration of the rebuild minus that at `min_rebuild_rate`.
+    expected_extra_seconds: Range<f64>,
+}
+
 /// One slot holds half of the lost bytes, as after the growth of a cluster.
-fn check_rate_with_one_large_slot(data_count: u8) {
+const ONE_LARGE_SLOT: Scenario = Scenario {
+    data_count: 8,
+    stripe_counts: [512, 24],
+    has_latency_samples: false,
+    // The shares take effect with the second heartbeat.
+    expected_extra_seconds: 0.0..2.5,
+};
+
+fn check_rate(scenario: Scenario) {
+    let Scenario { data_count, stripe_counts, has_latency_samples, .. } = scenario;
     run_scenario_on_cluster(
         |options| {
             options.storage_node_count = NODE_COUNT;
@@ -83,7 +106,7 @@ fn check_rate_with_one_large_slot(data_count: u8) {
                 let Some(slot) = group.slots.iter().position(|slot| slot.holder == lost_id) else {
                     continue;
                 };
-                for _ in 0..if stripe_count == 0 { 512 } else { 24 } {
+                for _ in 0..stripe_counts[usize::from(stripe_count > 0)] {
                     stripe_count += 1;
                     let stripe =
                         create_stripe_at(group, slot, stripe_count, data_count, FRAGMENT_LENGTH);
@@ -104,23 +127,34 @@ fn check_rate_with_one_large_slot(data_count: u8) {
             let duration = tokio::select! {
                 biased;
                 duration = measure_duration => duration,
-                () = send_client_requests(fixture) => unreachable!(),
+                () = send_client_requests(fixture, has_latency_samples) => unreachable!(),
             };
             let lost_bytes = stripe_count * u64::from(FRAGMENT_LENGTH);
             let expected_seconds = lost_bytes as f64 / (MIN_RATE * (NODE_COUNT as u64 - 1)) as f64;
             println!("{duration:?} instead of {expected_seconds:.1} s");
-            // The shares take effect with the second heartbeat.
-            assert!((0.0..2.5).contains(&(duration.as_secs_f64() - expected_seconds)));
+            let extra_seconds = duration.as_secs_f64() - expected_seconds;
+            assert!(scenario.expected_extra_seconds.contains(&extra_seconds));
         },
     );
 }
 
 #[test]
 fn a_large_slot_of_wide_stripes_does_not_limit_a_rebuild() {
-    check_rate_with_one_large_slot(8);
+    check_rate(ONE_LARGE_SLOT);
 }
 
 #[test]
 fn a_large_slot_of_narrow_stripes_does_not_limit_a_rebuild() {
-    check_rate_with_one_large_slot(1);
+    check_rate(Scenario { data_count: 1, ..ONE_LARGE_SLOT });
+}
+
+#[test]
+fn a_rebuild_exceeds_its_minimum_rate_while_client_latencies_are_normal() {
+    // It takes 13 s at the minimum rate.
+    check_rate(Scenario {
+        data_count: 1,
+        stripe_counts: [200; 2],
+        has_latency_samples: true,
+        expected_extra_seconds: -9.0..-3.0,
+    });
 }

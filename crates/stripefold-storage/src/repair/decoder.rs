@@ -9,12 +9,12 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
-use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use stripefold_protocol::{Error, NodeId, Result, Role, define_request};
 use tokio::sync::Semaphore;
 
 use super::fetch::{Pull, decode_fragments, pull_fragments};
+use super::quantile::QuantileEstimate;
 use super::source::{call_for_fragments, check_pull_length};
 use super::source_load::SourceLoads;
 use crate::node::Node;
@@ -27,9 +27,7 @@ const PERMIT_TIMEOUT: Duration = Duration::from_millis(100);
 const MAX_ATTEMPT_COUNT: u32 = 64;
 /// A decode is late after this multiple of the median latency.
 const LATE_FACTOR: u32 = 2;
-/// Applies before the first answer and limits that answer, since it can come from a slow node.
 const MAX_INITIAL_MEDIAN: Duration = Duration::from_millis(500);
-const MEDIAN_STEP: f64 = 1.25;
 const HEDGE_CHECK_INTERVAL: Duration = Duration::from_millis(20);
 
 /// Pulls the stripes and returns the fragments in `target` that could be decoded.
@@ -48,24 +46,21 @@ pub struct Decoders {
     /// Includes the decodes of this node.
     loads: SourceLoads,
     /// An estimate over the answers of all decoders.
-    median_latency: Mutex<Option<Duration>>,
+    median_latency: QuantileEstimate,
     permits: Semaphore,
 }
 
 impl Decoders {
     pub fn new() -> Self {
-        let (loads, median_latency) = Default::default();
-        Self { loads, median_latency, permits: Semaphore::new(DECODE_CONCURRENCY) }
+        Self {
+            loads: SourceLoads::default(),
+            median_latency: QuantileEstimate::new(0.5, MAX_INITIAL_MEDIAN),
+            permits: Semaphore::new(DECODE_CONCURRENCY),
+        }
     }
 
     fn get_max_latency(&self) -> Duration {
-        self.median_latency.lock().unwrap_or(MAX_INITIAL_MEDIAN) * LATE_FACTOR
-    }
-
-    fn record_latency(&self, latency: Duration) {
-        let mut median = self.median_latency.lock();
-        let median = median.get_or_insert(latency.min(MAX_INITIAL_MEDIAN));
-        *median = latency.clamp(median.div_f64(MEDIAN_STEP), median.mul_f64(MEDIAN_STEP));
+        self.median_latency.get_value() * LATE_FACTOR
     }
 }
 
@@ -93,7 +88,7 @@ pub async fn decode_remotely(
             let response = call_for_fragments(node, decoder, &request).await;
             let fragments = response.map_err(|error| (decoder, error))?;
             running_pull.mark_answered();
-            decoders.record_latency(runtime.now() - start);
+            decoders.median_latency.add_sample(runtime.now() - start);
             Ok(fragments)
         });
         // While other batches wait, a late one delays nothing.

@@ -10,6 +10,7 @@ use futures::{StreamExt, TryStreamExt, stream};
 use serde::{Deserialize, Serialize};
 use stripefold_erasure::Decoder;
 use stripefold_protocol::{Result, StripeId};
+use tokio::sync::SemaphorePermit;
 
 use super::decoder::decode_remotely;
 use super::listing::ListedFragment;
@@ -139,39 +140,63 @@ pub async fn pull_fragments(
 ) -> Vec<(Fragment, Bytes)> {
     pulls.sort_by_key(|pull| pull.stripe);
     let (mut calls, mut responses) = (FuturesUnordered::new(), Vec::new());
-    let start = node.runtime.now();
+    let (start, mut unsent_calls) = (node.runtime.now(), FuturesUnordered::new());
     for has_spare_round in [true, false] {
         for (source, (stripes, cost_bytes)) in plan_requests(node, &mut pulls) {
-            calls.push(async move {
-                // Simultaneous responses would queue on this node's link, ahead of client requests.
-                if source.node != node.id {
-                    node.pacer.wait_for_budget(Activity::Pulling, cost_bytes).await;
+            unsent_calls.push(async move {
+                if source.node == node.id {
+                    return (source, stripes, None);
                 }
-                let running_pull = node.source_loads.start_pull(&node.runtime, source.node);
-                let response = source.pull_fragments(node, target, stripes).await;
-                response.inspect(|_| running_pull.mark_answered()).unwrap_or_default()
+                // Simultaneous responses would queue on this node's link, ahead of client requests.
+                node.pacer.wait_for_budget(Activity::Pulling, cost_bytes).await;
+                let permit = node.pull_window.acquire_permit(node.pacer.get_rate_factor()).await;
+                (source, stripes, permit)
             });
         }
-        let (call_count, mut hedge_time) = (calls.len(), None);
+        let (call_count, mut last_send_time, mut hedge_delay) = (unsent_calls.len(), start, None);
         while pulls.iter().any(|pull| pull.missing_count > 0) {
-            let response = match hedge_time {
-                Some(time) => node.runtime.run_until(time, calls.next()).await.unwrap_or_default(),
-                None => calls.next().await,
+            let can_hedge = hedge_delay.is_some() && unsent_calls.is_empty() && !calls.is_empty();
+            let hedge_time = last_send_time + hedge_delay.unwrap_or_default();
+            let response = tokio::select! {
+                biased;
+                Some((source, stripes, permit)) = unsent_calls.next() => {
+                    calls.push(call_source(node, source, target, stripes, permit));
+                    last_send_time = node.runtime.now();
+                    continue;
+                }
+                Some(response) = calls.next() => response,
+                () = node.runtime.sleep_until(hedge_time), if can_hedge => break,
+                else => break,
             };
-            let Some(response) = response else { break };
             for (fragment, _) in &response {
                 if let Ok(index) = pulls.binary_search_by_key(&fragment.stripe.id, |p| p.stripe) {
                     pulls[index].missing_count = pulls[index].missing_count.saturating_sub(1);
                 }
             }
             responses.extend(response);
-            if has_spare_round && calls.len() <= call_count / 2 {
-                let now = node.runtime.now();
-                hedge_time.get_or_insert(now + MIN_HEDGE_DELAY.max(now - start));
+            if has_spare_round && unsent_calls.len() + calls.len() <= call_count / 2 {
+                let elapsed = node.runtime.now() - start;
+                hedge_delay.get_or_insert(elapsed + MIN_HEDGE_DELAY.max(elapsed));
             }
         }
     }
     responses
+}
+
+async fn call_source(
+    node: &Node,
+    source: Source,
+    target: SlotId,
+    stripes: Vec<StripeId>,
+    permit: Option<SemaphorePermit<'_>>,
+) -> Vec<(Fragment, Bytes)> {
+    let running_pull = node.source_loads.start_pull(&node.runtime, source.node);
+    let call = source.pull_fragments(node, target, stripes);
+    let response = match permit {
+        Some(permit) => node.pull_window.run_pull(&node.runtime, permit, call).await,
+        None => call.await,
+    };
+    response.inspect(|_| running_pull.mark_answered()).unwrap_or_default()
 }
 
 /// Returns the restored stripes in ascending order. Fails only if the local store fails.

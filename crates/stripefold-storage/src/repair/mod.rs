@@ -7,9 +7,11 @@ mod fetch;
 mod inventory;
 mod listing;
 mod pacer;
+mod quantile;
 mod rebuild;
 mod source;
 mod source_load;
+mod window;
 
 pub use damage::{DamageQueue, persist_damage, repair_fragments};
 pub use decoder::{Decoders, serve_decoding};
@@ -19,3 +21,4 @@ pub use pacer::{Activity, Pacer};
 pub use rebuild::rebuild_slots;
 pub use source::{serve_fragments, serve_listing};
 pub use source_load::SourceLoads;
+pub use window::PullWindow;

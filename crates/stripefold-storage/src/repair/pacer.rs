@@ -1,12 +1,14 @@
 //! Limits the rate of background I/O while clients are active.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use parking_lot::Mutex;
 use stripefold_platform::{Instant, Runtime};
+use stripefold_protocol::latency::LatencyHistogram;
 use stripefold_protocol::storage::LatencySample;
 
-/// Clients or background work count as active for this long after their last request.
+/// Clients count as active for this long after their last request.
 const ACTIVITY_TIMEOUT: Duration = Duration::from_millis(500);
 /// Unused time up to this length is credited, which absorbs the timer's granularity.
 const MAX_BURST: Duration = Duration::from_millis(2);
@@ -19,18 +21,6 @@ const MAX_RESTORE_SHARE: f64 = 16.0;
 const MEAN_REPORT_AGE: Duration = Duration::from_millis(500);
 /// Receivers set the rate. Some sources are in twice as many of the affected groups as the mean.
 const SERVING_SHARE: f64 = 2.0;
-const MAX_RATE_FACTOR: f64 = 16.0;
-/// These steps balance when 1% of the requests exceed the estimate, which makes it a p99.
-const TAIL_INCREASE: f64 = 1.1;
-const TAIL_DECREASE: f64 = 0.999;
-/// The p99 needs thousands of requests to fall after a busy period, so the median limits it.
-const MEDIAN_STEP: f64 = 1.05;
-const MAX_TAIL_PER_MEDIAN: f64 = 3.0;
-/// A request is slow if it takes longer than this multiple of the normal p99.
-const SLOW_FACTOR: f64 = 1.2;
-/// These steps balance when 0.7% of the requests are slow.
-const RATE_INCREASE: f64 = 1.002;
-const RATE_DECREASE: f64 = 0.75;
 
 /// Each activity has the whole rate to itself.
 #[derive(Clone, Copy)]
@@ -56,23 +46,30 @@ pub struct Pacer {
 
 #[derive(Default)]
 struct State {
-    /// The estimated p99 of each class of client requests without rebuild traffic, in microseconds.
-    normal_tail_latencies: [f64; LatencySample::CLASS_COUNT],
-    normal_medians: [f64; LatencySample::CLASS_COUNT],
-    /// The rate as a multiple of the minimum.
-    rate_factor: f64,
+    /// Since the last heartbeat, by class.
+    client_latencies: BTreeMap<u8, LatencyHistogram>,
+    /// From the controller, while any node has clients.
+    rate_factor: Option<f64>,
     /// A further factor for [`Activity::Restoring`].
     restore_share: f64,
     had_remaining_bytes: bool,
     clients_active_until: Instant,
-    is_excluded: bool,
-    rebuild_active_until: Instant,
     next_start: [Instant; ACTIVITY_COUNT],
+}
+
+impl State {
+    fn get_local_rate_factor(&self, now: Instant) -> Option<f64> {
+        (now < self.clients_active_until).then_some(1.0)
+    }
+
+    fn get_rate_factor(&self, now: Instant) -> Option<f64> {
+        self.rate_factor.or(self.get_local_rate_factor(now))
+    }
 }
 
 impl Pacer {
     pub fn new(runtime: Runtime, min_bytes_per_second: u64) -> Self {
-        let state = Mutex::new(State { rate_factor: 1.0, restore_share: 1.0, ..State::default() });
+        let state = Mutex::new(State { restore_share: 1.0, ..State::default() });
         Self {
             runtime,
             min_bytes_per_second: min_bytes_per_second as f64,
@@ -83,12 +80,19 @@ impl Pacer {
 
     /// Slots do not divide evenly among the nodes. At rates in proportion to the remaining bytes
     /// all nodes finish together, and the total rate stays constant.
-    pub fn set_restore_share(&self, remaining_bytes: u64, mean_remaining_bytes: u64) {
+    pub fn set_rebuild_rate(
+        &self,
+        rate_percent: Option<u32>,
+        remaining_bytes: u64,
+        mean_remaining_bytes: u64,
+    ) {
         let state = &mut *self.state.lock();
+        state.rate_factor = rate_percent.map(|percent| f64::from(percent.max(100)) / 100.0);
         // At the first report, the mean still lacks the reports of other nodes.
         let is_mean_complete =
             std::mem::replace(&mut state.had_remaining_bytes, remaining_bytes > 0);
-        let restored_bytes = self.min_bytes_per_second * MEAN_REPORT_AGE.as_secs_f64();
+        let mean_rate = self.min_bytes_per_second * state.rate_factor.unwrap_or(1.0);
+        let restored_bytes = mean_rate * MEAN_REPORT_AGE.as_secs_f64();
         let mean_bytes =
             (mean_remaining_bytes as f64 - restored_bytes).max(mean_remaining_bytes as f64 / 2.0);
         state.restore_share = match is_mean_complete && remaining_bytes > 0 {
@@ -99,28 +103,23 @@ impl Pacer {
         };
     }
 
-    /// Clients avoid a node that is excluded as slow, but they use the sources of its rebuild.
-    pub fn set_excluded(&self, is_excluded: bool) {
-        self.state.lock().is_excluded = is_excluded;
-    }
-
     pub fn record_client_request(&self, now: Instant, sample: Option<LatencySample>) {
         let state = &mut *self.state.lock();
         state.clients_active_until = now + ACTIVITY_TIMEOUT;
-        let Some(LatencySample { class, microseconds }) = sample else { return };
-        let Some(tail) = state.normal_tail_latencies.get_mut(usize::from(class)) else { return };
-        let latency = f64::from(microseconds);
-        if now >= state.rebuild_active_until {
-            // The estimate starts low, which keeps the rate at its minimum.
-            *tail = tail.max(1.0) * if latency > *tail { TAIL_INCREASE } else { TAIL_DECREASE };
-            let median = &mut state.normal_medians[usize::from(class)];
-            *median = latency.clamp(*median / MEDIAN_STEP, median.max(1.0) * MEDIAN_STEP);
-            *tail = tail.min(*median * MAX_TAIL_PER_MEDIAN);
-            state.rate_factor = 1.0;
-        } else {
-            let step = if latency > *tail * SLOW_FACTOR { RATE_DECREASE } else { RATE_INCREASE };
-            state.rate_factor = (state.rate_factor * step).clamp(1.0, MAX_RATE_FACTOR);
+        if let Some(LatencySample { class, microseconds }) = sample
+            && usize::from(class) < LatencySample::CLASS_COUNT
+        {
+            state.client_latencies.entry(class).or_default().add_sample(microseconds);
         }
+    }
+
+    pub fn take_client_latencies(&self) -> BTreeMap<u8, LatencyHistogram> {
+        std::mem::take(&mut self.state.lock().client_latencies)
+    }
+
+    /// The rate of rebuilds as a multiple of the minimum, or `None` without a limit.
+    pub fn get_rate_factor(&self) -> Option<f64> {
+        self.state.lock().get_rate_factor(self.runtime.now())
     }
 
     /// Waits until `activity` may transfer `length` bytes.
@@ -136,21 +135,20 @@ impl Pacer {
 
     fn reserve_budget(&self, now: Instant, activity: Activity, length: u64) -> Instant {
         let state = &mut *self.state.lock();
-        let mut start = now;
-        if state.is_excluded || now < state.clients_active_until {
-            let share = match activity {
-                Activity::Restoring => state.restore_share,
-                Activity::Serving | Activity::Pulling => SERVING_SHARE,
-                _ => 1.0,
-            };
-            let rate = self.min_bytes_per_second * state.rate_factor * share;
-            let next_start = &mut state.next_start[activity as usize];
-            start = Instant(now.0.saturating_sub(MAX_BURST)).max(*next_start);
-            *next_start = start + Duration::from_secs_f64(length as f64 / rate);
-        }
-        if matches!(activity, Activity::Serving | Activity::Restoring) {
-            state.rebuild_active_until = state.rebuild_active_until.max(start + ACTIVITY_TIMEOUT);
-        }
+        let share = match activity {
+            Activity::Compaction | Activity::Scrub => state.get_local_rate_factor(now),
+            Activity::Restoring => {
+                state.get_rate_factor(now).map(|factor| factor * state.restore_share)
+            }
+            Activity::Serving | Activity::Pulling => {
+                state.get_rate_factor(now).map(|factor| factor * SERVING_SHARE)
+            }
+        };
+        let Some(share) = share else { return now };
+        let next_start = &mut state.next_start[activity as usize];
+        let start = Instant(now.0.saturating_sub(MAX_BURST)).max(*next_start);
+        let rate = self.min_bytes_per_second * share;
+        *next_start = start + Duration::from_secs_f64(length as f64 / rate);
         start
     }
 }
@@ -162,33 +160,6 @@ mod tests {
     use super::*;
 
     const MIN_RATE: u64 = 40 << 20;
-    const NORMAL_LATENCY: u32 = 500;
-
-    fn create_sample(class: u8, microseconds: u32) -> Option<LatencySample> {
-        Some(LatencySample { class, microseconds })
-    }
-
-    /// Returns the rate, as a multiple of the minimum, if clients see `latency` during a rebuild.
-    fn measure_rate_factor(latency: Option<u32>) -> f64 {
-        Simulation::new(0).run(async |world| {
-            let runtime = world.get_runtime();
-            let pacer = Pacer::new(runtime.clone(), MIN_RATE);
-            // A busy period precedes the normal one.
-            for latency in [[100 * NORMAL_LATENCY; 1000], [NORMAL_LATENCY; 1000]].concat() {
-                pacer.record_client_request(runtime.now(), create_sample(0, latency));
-                pacer.record_client_request(runtime.now(), create_sample(1, 100 * NORMAL_LATENCY));
-            }
-            world.sleep(ACTIVITY_TIMEOUT).await;
-            let start = world.now();
-            for _ in 0..1000 {
-                pacer.wait_for_budget(Activity::Restoring, 1 << 20).await;
-                for latency in [latency; 10].into_iter().flatten() {
-                    pacer.record_client_request(runtime.now(), create_sample(0, latency));
-                }
-            }
-            (1000 << 20) as f64 / (world.now() - start).as_secs_f64() / MIN_RATE as f64
-        })
-    }
 
     #[test]
     fn restore_rate_is_proportional_to_the_remaining_bytes() {
@@ -204,9 +175,9 @@ mod tests {
                 let runtime = world.get_runtime();
                 let now = runtime.now();
                 let pacer = Pacer::new(runtime.clone(), MIN_RATE);
-                pacer.set_restore_share(remaining_bytes, 0);
+                pacer.set_rebuild_rate(None, remaining_bytes, 0);
                 assert_eq!(pacer.state.lock().restore_share, 1.0);
-                pacer.set_restore_share(remaining_bytes, mean_remaining_bytes);
+                pacer.set_rebuild_rate(None, remaining_bytes, mean_remaining_bytes);
                 pacer.record_client_request(now, None);
                 let measure_share = |activity| {
                     pacer.reserve_budget(now, activity, 1000 * MIN_RATE);
@@ -219,9 +190,27 @@ mod tests {
     }
 
     #[test]
-    fn rate_adapts_to_client_latency_above_its_minimum() {
-        assert_eq!(measure_rate_factor(None), f64::INFINITY);
-        assert!(measure_rate_factor(Some(NORMAL_LATENCY)) > 4.0);
-        assert!((0.95..1.05).contains(&measure_rate_factor(Some(NORMAL_LATENCY * 2))));
+    fn rebuild_follows_the_controller_or_else_the_local_clients() {
+        for (rate_percent, has_local_client, activity, expected_seconds) in [
+            (None, false, Activity::Restoring, 0),
+            (None, true, Activity::Restoring, 12),
+            (Some(400), false, Activity::Restoring, 3),
+            (Some(400), true, Activity::Restoring, 3),
+            (Some(400), false, Activity::Scrub, 0),
+            (Some(400), true, Activity::Scrub, 12),
+        ] {
+            Simulation::new(0).run(async move |world| {
+                let runtime = world.get_runtime();
+                let (pacer, start) = (Pacer::new(runtime.clone(), MIN_RATE), runtime.now());
+                pacer.set_rebuild_rate(rate_percent, 0, 0);
+                if has_local_client {
+                    pacer.record_client_request(start, None);
+                }
+                for _ in 0..2 {
+                    pacer.wait_for_budget(activity, 12 * MIN_RATE).await;
+                }
+                assert_eq!((runtime.now() - start + MAX_BURST).as_secs(), expected_seconds);
+            });
+        }
     }
 }

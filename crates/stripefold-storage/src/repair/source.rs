@@ -205,6 +205,7 @@ pub async fn serve_fragments(
     reads.suspects.into_iter().for_each(|key| node.damage.add_suspect(key));
     let source_count = if is_copy { 1 } else { get_full_source_count(node, slot) };
     node.pacer.wait_for_budget(Activity::Serving, reads.length / u64::from(source_count)).await;
+    metrics::counter!("stripefold_storage_rebuild_read_bytes_total").increment(reads.length);
     Ok((reads.fragments, reads.payloads))
 }
 

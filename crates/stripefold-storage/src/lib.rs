@@ -100,7 +100,8 @@ impl Launcher {
         let node =
             Arc::new(Node::new(id, self.config.clone(), self.cluster.clone(), store, damage));
         let server = Some(self.start_server(&node, &witness).await?);
-        let disk_tasks = futures::future::join3(
+        let disk_tasks = futures::future::join4(
+            maintenance::cluster_slots(node.clone(), self.platform.clone()),
             maintenance::reclaim_space(node.clone()),
             repair::persist_damage(node.clone(), self.platform.clone()),
             maintenance::check_files(node.clone(), self.platform.clone()),

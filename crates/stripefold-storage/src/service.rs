@@ -74,6 +74,10 @@ pub fn create_router(node: &Arc<Node>) -> Router {
     add_route(&mut router, node, |node, _: ProbeNode, _| async move {
         Ok((node.cluster.identify_process(node.id), Vec::new()))
     });
+    add_route(&mut router, node, |node, listing, _| async move {
+        let request = repair::ListFragmentRange { listing, last: None };
+        Ok((repair::serve_listing(&node, request).await?.0, Vec::new()))
+    });
     add_route(&mut router, node, |node, request, _| async move {
         Ok((repair::serve_listing(&node, request).await?, Vec::new()))
     });
@@ -171,6 +175,7 @@ impl Service {
             Some(parts) => parts,
             None => {
                 let _permit = node.client_reads.acquire().await;
+                let _guard = node.store.scheduler.begin_client_io();
                 let read =
                     node.store.run_reader(move |reader| reader.read_blocks(&fragment, &layout));
                 read.await.inspect_err(|error| {

@@ -101,6 +101,34 @@ impl Segments {
         Err(Error::Corrupt(format!("log record at {position:?} has a wrong checksum")))
     }
 
+    /// Reads records of one segment, and the gaps between them, in one transfer. `records` has their
+    /// offsets and payload lengths. Returns each payload, and whether it matches its header.
+    pub fn read_records(&self, segment: u64, records: &[(u32, u32)]) -> Result<Vec<(Bytes, bool)>> {
+        let header_length = RECORD_HEADER_LENGTH as usize;
+        let get_end =
+            |&(offset, length): &(u32, u32)| offset as usize + header_length + length as usize;
+        let start = records.iter().map(|record| record.0).min().unwrap_or(0);
+        let length = records.iter().map(get_end).max().unwrap_or(0) - start as usize;
+        let identity = self.open_segment(segment)?.0;
+        let bytes = self.read_file(LogPosition { segment, offset: start }, 0, length)?;
+        let is_sparse = 2 * records.iter().map(|record| record.1 as usize).sum::<usize>() < length;
+        let split_record = |&(offset, length): &(u32, u32)| {
+            let record = &bytes[(offset - start) as usize..][..header_length + length as usize];
+            let (header, payload) = record.split_at(header_length);
+            let is_valid = RecordHeader::decode(header, identity, offset).is_some_and(|header| {
+                !header.is_seal()
+                    && header.get_payload_length() == length
+                    && header.matches_payload(payload)
+            });
+            // A slice would keep the gaps in memory.
+            (
+                if is_sparse { Bytes::copy_from_slice(payload) } else { bytes.slice_ref(payload) },
+                is_valid,
+            )
+        };
+        Ok(records.iter().map(split_record).collect())
+    }
+
     /// Returns `length` bytes from `offset` of a record's payload. The caller verifies them.
     pub fn read_range(&self, position: LogPosition, offset: u32, length: usize) -> Result<Bytes> {
         self.read_file(position, u64::from(RECORD_HEADER_LENGTH) + u64::from(offset), length)

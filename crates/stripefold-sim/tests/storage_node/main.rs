@@ -6,6 +6,7 @@ mod integrity;
 mod rebuild;
 mod rebuild_rate;
 mod requests;
+mod rotating_disks;
 mod space;
 
 use std::time::Duration;

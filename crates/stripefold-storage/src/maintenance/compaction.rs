@@ -10,8 +10,8 @@ use stripefold_protocol::{Error, Result};
 use crate::node::Node;
 use crate::repair::Activity;
 use crate::store::{
-    Batch, Index, IndexEntry, MAX_LIVE_SHARE_WHEN_FULL, MAX_PLAN_BYTES, MAX_PLAN_LENGTH, Record,
-    SegmentUsage,
+    Batch, Index, IndexEntry, MAX_LIVE_SHARE_WHEN_FULL, MAX_PLAN_LENGTH, Priority, Record,
+    SegmentUsage, StoredPayload,
 };
 
 /// Bounds the replay after a crash.
@@ -89,8 +89,10 @@ impl Compactor {
         let candidates: BTreeMap<_, _> =
             segments.filter(|(number, usage)| is_candidate(*number, usage)).collect();
         drop(summary);
+        let clustering_segments = node.reclamation.clustering_segments.lock().clone();
         let is_due = |(number, usage): &(&u64, &SegmentUsage)| {
-            let is_stable = self.previous_candidates.get(number) == Some(usage);
+            let is_stable = self.previous_candidates.get(number) == Some(usage)
+                && !clustering_segments.contains(number);
             (is_stable || is_full || usage.live_bytes == 0)
                 && !self.retry_times.contains_key(number)
         };
@@ -112,14 +114,19 @@ async fn compact_segment(node: &Node, number: u64, is_full: bool) -> Result<()> 
     let get_live_bytes =
         || store.index.lock_summary().segments.get(&number).map_or(0, |usage| usage.live_bytes);
     while get_live_bytes() > 0 {
-        let entries = store.index.list_positions(range.clone(), MAX_PLAN_LENGTH, MAX_PLAN_BYTES)?;
+        let entries = store.index.list_positions(
+            range.clone(),
+            MAX_PLAN_LENGTH,
+            store.get_max_plan_bytes(),
+        )?;
         let Some(last_entry) = entries.last() else { break };
         range.start = last_entry.get_next_position();
-        if !is_full {
+        if !is_full && !store.scheduler.is_rotating {
             let length = entries.iter().map(IndexEntry::get_disk_length).sum();
             node.pacer.wait_for_budget(Activity::Compaction, length).await;
         }
-        move_records(node, entries).await?;
+        let priority = if is_full { Priority::Urgent } else { Priority::Compaction };
+        move_records(node, entries, priority).await?;
     }
     if get_live_bytes() > 0 {
         return Err(Error::Corrupt(format!("{} live bytes are unreadable", get_live_bytes())));
@@ -143,12 +150,13 @@ fn plan_sealing(index: &Index, batch: &mut Batch, number: u64) -> Result<()> {
     Ok(())
 }
 
-async fn move_records(node: &Node, entries: Vec<IndexEntry>) -> Result<()> {
-    let mut records = Vec::new();
-    for entry in entries {
-        match node.store.get_reader().read_verified_payload(&entry) {
-            Ok(payload) => records.push((entry, payload)),
-            Err(_) => node.damage.add_suspect(entry.fragment.get_key()),
+/// Appends the records of `entries`, which are in log order, again.
+pub async fn move_records(node: &Node, entries: Vec<IndexEntry>, priority: Priority) -> Result<()> {
+    let (payloads, mut records) = (node.store.read_payloads(&entries, priority).await, Vec::new());
+    for (entry, payload) in entries.into_iter().zip(payloads) {
+        match payload {
+            Ok(StoredPayload { bytes, is_valid: true }) => records.push((entry, bytes)),
+            _ => node.damage.add_suspect(entry.fragment.get_key()),
         }
     }
     let plan = move |index: &Index, batch: &mut Batch| {
@@ -159,5 +167,5 @@ async fn move_records(node: &Node, entries: Vec<IndexEntry>) -> Result<()> {
         }
         Ok(())
     };
-    node.store.commit_plan(plan).await
+    node.store.schedule_write(priority, node.store.commit_plan(plan)).await
 }

@@ -1,5 +1,6 @@
 //! Background tasks that verify fragments and return disk space.
 
+mod clustering;
 mod compaction;
 mod files;
 mod reclamation;
@@ -7,6 +8,7 @@ mod release;
 mod scrub;
 mod sweep;
 
+pub use clustering::cluster_slots;
 pub use files::check_files;
 pub use reclamation::{Reclamation, reclaim_space, serve_space_request};
 pub use release::release_slots;

@@ -1,5 +1,6 @@
 //! Decides when space is short, and then removes all garbage ahead of `garbage_retention`.
 
+use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -23,6 +24,8 @@ const MIN_USABLE_SEGMENT_COUNT: u64 = 4;
 pub struct Reclamation {
     /// The requests that wait for a round that starts after their arrival.
     waiters: Mutex<Vec<oneshot::Sender<RoundResult>>>,
+    /// The segments that clustering is emptying, so that compaction waits.
+    pub(super) clustering_segments: Mutex<Range<u64>>,
     round_requested: Notify,
     sweep_requested: Notify,
 }
@@ -66,7 +69,7 @@ impl Node {
         self.runtime.run_with_timeout(retention, request).await.is_ok()
     }
 
-    fn measure_space(&self) -> Result<StorageSpace> {
+    pub(super) fn measure_space(&self) -> Result<StorageSpace> {
         let space = self.store.limits.measure_space(&self.store.index)?;
         Ok(StorageSpace {
             available_bytes: space.get_usable_bytes(self.get_storage_node_count()),

@@ -47,7 +47,7 @@ async fn release_slot(node: &Node, slot: SlotId) -> Result<()> {
     while is_complete_elsewhere(&node.cluster.get_map(), &node.store.index, node.id, slot) {
         let entries = node
             .store
-            .run_reader(move |reader| reader.index.list_slot(slot, after, MAX_PLAN_LENGTH))
+            .run_reader(move |reader| reader.index.list_slot(slot, after, None, MAX_PLAN_LENGTH))
             .await?;
         let keys: Vec<_> = entries.iter().map(|entry| entry.fragment.get_key()).collect();
         let Some(last_key) = keys.last() else { break };

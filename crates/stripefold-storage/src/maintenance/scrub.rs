@@ -12,7 +12,7 @@ use stripefold_protocol::history::get_timeline;
 use super::sweep::delete_dead_stripes;
 use crate::node::Node;
 use crate::repair::{Activity, compare_inventories};
-use crate::store::{IndexEntry, Reader};
+use crate::store::{IndexEntry, Priority, Reader};
 
 const PAGE_LENGTH: usize = 1024;
 const PAGE_BYTES: u64 = 4 << 20;
@@ -80,13 +80,11 @@ async fn verify_page(node: &Node, range: Range<LogPosition>) -> Result<(LogPosit
     let list = |reader: Reader<'_>| reader.index.list_positions(range, PAGE_LENGTH, PAGE_BYTES);
     let entries = node.store.run_reader(list).await?;
     let length = entries.iter().map(IndexEntry::get_disk_length).sum();
-    let mut suspects = entries.clone();
-    let find_suspects = |reader: Reader<'_>| {
-        suspects.retain(|entry| reader.read_verified_payload(entry).is_err());
-        suspects
-    };
-    for entry in node.store.run_reader(find_suspects).await {
-        node.damage.add_suspect(entry.fragment.get_key());
+    let payloads = node.store.read_payloads(&entries, Priority::Deferrable).await;
+    for (entry, payload) in entries.iter().zip(payloads) {
+        if !payload.is_ok_and(|payload| payload.is_valid) {
+            node.damage.add_suspect(entry.fragment.get_key());
+        }
     }
     metrics::counter!("stripefold_storage_scrubbed_bytes_total").increment(length);
     delete_dead_stripes(node, &entries).await?;

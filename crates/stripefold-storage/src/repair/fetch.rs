@@ -17,7 +17,7 @@ use super::listing::ListedFragment;
 use super::pacer::Activity;
 use super::source::{MAX_PULL_LENGTH, Source, get_full_source_count};
 use crate::node::Node;
-use crate::store::{Fragment, MAX_PLAN_BYTES, SlotId, measure_parts};
+use crate::store::{Fragment, SlotId, measure_parts};
 
 /// Overlaps the pulls of one batch with the decoding and the sync of others. The limit is per node,
 /// so that the last slot is rebuilt as fast as several.
@@ -48,7 +48,7 @@ impl Pull {
         if let Some(copy) = listed.sources.iter().find(|source| source.slot == slot) {
             return Self::from_all_sources(stripe.id, vec![*copy]);
         }
-        let mut sources = listed.sources.clone();
+        let mut sources = listed.sources.to_vec();
         sources.retain(|source| stripe.find_fragment_index(source.slot.index.into()).is_some());
         sources.sort_by_key(|source| source.slot);
         sources.dedup_by_key(|source| source.slot);
@@ -64,12 +64,12 @@ pub async fn restore_fragments(
     fragments: Vec<ListedFragment>,
 ) -> Result<Vec<ListedFragment>> {
     let mut batches: Vec<Vec<ListedFragment>> = Vec::new();
-    let mut batch_bytes = 0;
+    let (mut batch_bytes, max_bytes) = (0, node.store.get_max_plan_bytes());
     for listed in fragments {
         let length = u64::from(listed.fragment.get_payload_length());
         batch_bytes += length;
         match batches.last_mut() {
-            Some(batch) if batch.len() < MAX_PULL_LENGTH && batch_bytes <= MAX_PLAN_BYTES => {
+            Some(batch) if batch.len() < MAX_PULL_LENGTH && batch_bytes <= max_bytes => {
                 batch.push(listed);
             }
             _ => {
@@ -107,7 +107,7 @@ async fn restore_batch(
     batch.retain(|listed| restored.binary_search(&listed.fragment.stripe.id).is_err());
 
     let pulls = (batch.iter())
-        .map(|listed| Pull::from_all_sources(listed.fragment.stripe.id, listed.sources.clone()));
+        .map(|listed| Pull::from_all_sources(listed.fragment.stripe.id, listed.sources.to_vec()));
     let restored = pull_and_store(node, slot, pulls.collect()).await?;
     batch.retain(|listed| restored.binary_search(&listed.fragment.stripe.id).is_err());
     Ok(batch)

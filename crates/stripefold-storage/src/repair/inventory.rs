@@ -63,7 +63,7 @@ pub fn create_missed_holder_error() -> Error {
 /// Succeeds once every holder was listed, or once the slot is reported as damaged.
 pub async fn compare_slot(node: &Node, slot: SlotId, group: Arc<PlacementGroup>) -> Result<()> {
     let mut listing = GroupListing::new(node, group.clone(), slot);
-    while let Some(mut page) = listing.read_page(false).await? {
+    while let Some(mut page) = listing.read_page().await? {
         page.retain(|listed| has_disagreement(&listing, &group, listed));
         let states =
             node.query_stripe_states(page.iter().map(|item| item.fragment.stripe.id)).await;

@@ -1,6 +1,6 @@
 //! The union of a placement group's listings, page by page.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -9,7 +9,8 @@ use futures::stream::FuturesUnordered;
 use stripefold_protocol::metadata::AbandonmentScope;
 use stripefold_protocol::{Error, Membership, PlacementGroup, Result, StripeId};
 
-use super::source::{FragmentPage, ListFragments, Source, list_sources};
+use super::log_order::LogOrder;
+use super::source::{ListFragmentRange, ListFragments, PositionedPage, Source, list_sources};
 use crate::node::Node;
 use crate::store::{Fragment, SlotId};
 
@@ -20,7 +21,7 @@ const MIN_SKIP_DELAY: Duration = Duration::from_millis(200);
 pub struct ListedFragment {
     pub fragment: Fragment,
     /// The sources that have a fragment of its stripe.
-    pub sources: Vec<Source>,
+    pub sources: Arc<[Source]>,
     /// Fewer than k slots list the stripe, although a stripe with all its fragments is in k of the
     /// listed ones. If it is uncommitted, then either the fence has failed its write for good, or
     /// that write has this epoch and goes to the target itself.
@@ -42,7 +43,9 @@ pub struct GroupListing<'a> {
     /// A slot's holder was late or has failed. If another node has lost a fragment unnoticed, only
     /// that holder may list it.
     pub has_missed_holder: bool,
-    after: Option<StripeId>,
+    /// Limit the listed stripe ids.
+    pub after: Option<StripeId>,
+    pub last: Option<StripeId>,
     is_finished: bool,
 }
 
@@ -57,22 +60,47 @@ impl<'a> GroupListing<'a> {
             slot_bytes: 0,
             has_missed_holder: false,
             after: None,
+            last: None,
             is_finished: false,
         }
     }
 
     /// Returns `None` at the end, and `Unavailable` if the union could lack a committed stripe.
-    pub async fn read_page(
+    pub async fn read_page(&mut self) -> Result<Option<Vec<ListedFragment>>> {
+        Ok(self.merge_pages(false).await?.map(|(fragments, _)| fragments))
+    }
+
+    /// Like [`Self::read_page`], but only the fragments that the target lacks. For rotating disks,
+    /// these are of many pages and in the order of the sources' logs.
+    pub async fn read_missing_fragments(
         &mut self,
         may_skip_late_source: bool,
     ) -> Result<Option<Vec<ListedFragment>>> {
+        let mut order = LogOrder::default();
+        while let Some((mut fragments, pages)) = self.merge_pages(may_skip_late_source).await? {
+            fragments.retain(|listed| !listed.sources.contains(&self.target));
+            if !self.node.store.scheduler.is_rotating {
+                return Ok(Some(fragments));
+            }
+            order.add_page(fragments, &pages);
+            if order.is_full() || self.is_finished {
+                return Ok(Some(self.node.runtime.run_blocking(|| order.sort_fragments()).await));
+            }
+        }
+        Ok(None)
+    }
+
+    async fn merge_pages(
+        &mut self,
+        may_skip_late_source: bool,
+    ) -> Result<Option<(Vec<ListedFragment>, Vec<(Source, PositionedPage)>)>> {
         if self.is_finished {
             return Ok(None);
         }
         let pages = self.collect_pages(may_skip_late_source).await;
         let abandonment_scope = self.check_coverage(&pages)?;
 
-        let end = pages.iter().filter_map(|(_, page)| page.end).min();
+        let end = pages.iter().filter_map(|(_, (page, _))| page.end).min();
         // A skipped source probably has the fragments, so it remains a spare for the pulls.
         let skipped_sources = select_without_page(self.sources.clone(), &pages);
         let is_holder = |source: &Source| {
@@ -81,42 +109,43 @@ impl<'a> GroupListing<'a> {
         self.has_missed_holder |=
             select_without_page(list_sources(&self.group), &pages).iter().any(is_holder);
         let mut fragments = BTreeMap::new();
-        for (source, page) in pages {
+        for (source, (page, _)) in &pages {
             self.slot_bytes = self.slot_bytes.max(page.slot_bytes);
-            let stripes = page.stripes.into_iter();
+            let stripes = page.stripes.iter().copied();
             let stripes = stripes.filter(|stripe| end.is_none_or(|end| stripe.id <= end));
             for fragment in
                 stripes.filter_map(|stripe| Fragment::find_in_slot(stripe, self.target.slot))
             {
-                let listed = ListedFragment {
-                    fragment,
-                    sources: skipped_sources.clone(),
-                    is_partial: false,
-                    abandonment_scope,
-                };
-                fragments.entry(fragment.stripe.id).or_insert(listed).sources.push(source);
+                let create_entry = || (fragment, skipped_sources.clone());
+                fragments.entry(fragment.stripe.id).or_insert_with(create_entry).1.push(*source);
             }
         }
-        for listed in fragments.values_mut() {
-            let sources = listed.sources[skipped_sources.len()..].iter();
-            let slot_mask = sources.fold(0u64, |mask, source| mask | 1 << source.slot.index);
-            listed.is_partial = slot_mask.count_ones() < listed.fragment.stripe.data_count.into();
-        }
+        // Most stripes have equal sources, and share that list.
+        let mut source_lists = BTreeSet::<Arc<[Source]>>::new();
+        let describe_fragment = |(fragment, sources): (Fragment, Vec<Source>)| {
+            let listed_sources = sources[skipped_sources.len()..].iter();
+            let slot_mask = listed_sources.fold(0u64, |mask, source| mask | 1 << source.slot.index);
+            let is_partial = slot_mask.count_ones() < fragment.stripe.data_count.into();
+            let sources = source_lists.get(&sources[..]).cloned().unwrap_or_else(|| sources.into());
+            source_lists.insert(sources.clone());
+            ListedFragment { fragment, sources, is_partial, abandonment_scope }
+        };
         (self.after, self.is_finished) = (end, end.is_none());
-        Ok(Some(fragments.into_values().collect()))
+        Ok(Some((fragments.into_values().map(describe_fragment).collect(), pages)))
     }
 
     /// The last source is late once it has taken twice as long as the others.
-    async fn collect_pages(&mut self, may_skip_late_source: bool) -> Vec<(Source, FragmentPage)> {
+    async fn collect_pages(&mut self, may_skip_late_source: bool) -> Vec<(Source, PositionedPage)> {
         let (node, start) = (self.node, self.node.runtime.now());
         let calls = self.sources.iter().map(|&source| {
-            let request = ListFragments {
+            let listing = ListFragments {
                 node: source.node,
                 group: PlacementGroup::clone(&self.group),
                 slot: source.slot.index,
                 target_slot: self.target.slot.index,
                 after: self.after,
             };
+            let request = ListFragmentRange { listing, last: self.last };
             async move { (source, source.list_fragments(node, request).await) }
         });
         let (mut calls, mut pages) = (calls.collect::<FuturesUnordered<_>>(), Vec::new());
@@ -141,7 +170,7 @@ impl<'a> GroupListing<'a> {
 
     /// A committed stripe has fragments in more than m slots, so it is in every union of listings
     /// that misses at most m. Returns [`ListedFragment::abandonment_scope`].
-    fn check_coverage(&self, pages: &[(Source, FragmentPage)]) -> Result<AbandonmentScope> {
+    fn check_coverage(&self, pages: &[(Source, PositionedPage)]) -> Result<AbandonmentScope> {
         let absent_sources = select_without_page(list_sources(&self.group), pages);
         let missed_slots = (0..).zip(&self.group.slots).filter(|(index, slot)| {
             slot.has_lost_fragments
@@ -169,7 +198,10 @@ impl<'a> GroupListing<'a> {
     }
 }
 
-fn select_without_page(mut sources: Vec<Source>, pages: &[(Source, FragmentPage)]) -> Vec<Source> {
+fn select_without_page(
+    mut sources: Vec<Source>,
+    pages: &[(Source, PositionedPage)],
+) -> Vec<Source> {
     sources.retain(|source| pages.iter().all(|(listed, _)| listed != source));
     sources
 }

@@ -251,7 +251,7 @@ async fn run_attempt(
     previous: Option<Outcome>,
 ) -> Result<Outcome> {
     let Some(previous) = previous else { return restore_slot(node, slot, group, true).await };
-    let sources = list_sources(&group);
+    let sources: Arc<[_]> = list_sources(&group).into();
     let remainder = discard_unneeded(&node, previous.remainder).await?.into_iter();
     let listed = remainder.map(|listed| ListedFragment { sources: sources.clone(), ..listed });
     let remainder = restore_needed(&node, slot, listed.collect()).await?;
@@ -267,12 +267,11 @@ async fn restore_slot(
     let node = &node;
     let pages =
         stream::try_unfold(GroupListing::new(node, group, slot), |mut listing| async move {
-            let Some(mut page) = listing.read_page(may_skip_late_source).await? else {
+            let Some(page) = listing.read_missing_fragments(may_skip_late_source).await? else {
                 return Ok(None);
             };
             let mut estimates = node.reports.expected_slot_bytes.lock();
             estimates.entry(slot).and_modify(|bytes| *bytes = Some(listing.slot_bytes));
-            page.retain(|listed| !listed.sources.contains(&listing.target));
             let has_missed_holder = listing.has_missed_holder;
             let restore = restore_needed(node, slot, page);
             Ok(Some((

@@ -5,13 +5,15 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
+use stripefold_disk::LogPosition;
 use stripefold_protocol::{
-    Address, Error, NodeId, PlacementGroup, Request, Result, Role, Stripe, StripeId, define_request,
+    Address, Error, Feature, NodeId, PlacementGroup, Request, Result, Role, Stripe, StripeId,
+    define_request,
 };
 
 use super::pacer::Activity;
 use crate::node::{Node, find_slot};
-use crate::store::{Fragment, FragmentKey, Reader, SlotId};
+use crate::store::{Fragment, FragmentKey, IndexEntry, Priority, Reader, SlotId};
 
 const LISTING_PAGE_LENGTH: usize = 2048;
 /// What one listed entry costs in the rate limit.
@@ -46,6 +48,18 @@ pub struct FragmentPage {
     pub slot_bytes: u64,
 }
 
+/// Replaces [`ListFragments`] with [`Feature::SlotInventories`]. The response also has the log position
+/// of each stripe.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ListFragmentRange {
+    pub listing: ListFragments,
+    /// The last page ends at this id.
+    pub last: Option<StripeId>,
+}
+define_request!(5401, ListFragmentRange => PositionedPage, Role::NODE, "ListFragments");
+
+pub type PositionedPage = (FragmentPage, Vec<LogPosition>);
+
 /// Returns the fragments that the node can read.
 /// Response payload: their payloads, which can be corrupt.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -77,11 +91,19 @@ pub fn list_sources(group: &PlacementGroup) -> Vec<Source> {
 }
 
 impl Source {
-    pub async fn list_fragments(self, node: &Node, request: ListFragments) -> Result<FragmentPage> {
+    /// Before [`Feature::SlotInventories`], the page has no positions and can exceed `request.last`.
+    pub async fn list_fragments(
+        self,
+        node: &Node,
+        request: ListFragmentRange,
+    ) -> Result<PositionedPage> {
         if self.node == node.id {
-            return serve_listing(node, request).await;
+            serve_listing(node, request).await
+        } else if node.cluster.get_map().supports(Feature::SlotInventories) {
+            Ok(call_node(node, self.node, &request).await?.0)
+        } else {
+            Ok((call_node(node, self.node, &request.listing).await?.0, Vec::new()))
         }
-        Ok(call_node(node, self.node, &request).await?.0)
     }
 
     pub async fn pull_fragments(
@@ -150,19 +172,21 @@ pub fn check_pull_length(count: usize) -> Result<()> {
     Ok(())
 }
 
-pub async fn serve_listing(node: &Node, request: ListFragments) -> Result<FragmentPage> {
+/// Runs `read` on the slot of `request`, behind the fence of its epoch.
+pub async fn read_fenced_slot<T: Send + 'static>(
+    node: &Node,
+    request: ListFragments,
+    read: impl FnOnce(Reader<'_>, SlotId) -> Result<T> + Send + 'static,
+) -> Result<T> {
     node.require_identity(request.node)?;
     node.require_membership().await?;
-    let ListFragments { group, after, .. } = request;
-    let slot = SlotId { group: group.id, index: request.slot };
-    let epoch = group.epoch;
-    node.cluster.update_placement_group(group);
+    let slot = SlotId { group: request.group.id, index: request.slot };
+    let epoch = request.group.epoch;
+    node.cluster.update_placement_group(request.group);
     node.store.fence_group(slot.group, epoch).await?;
-    let entries = {
+    let output = {
         let _permit = node.repair_reads.acquire().await;
-        let list =
-            move |reader: Reader<'_>| reader.index.list_slot(slot, after, LISTING_PAGE_LENGTH);
-        node.store.run_reader(list).await?
+        node.store.run_reader(move |reader| read(reader, slot)).await?
     };
     // Checked after the scan: a node that has left the slot can have deleted fragments during it.
     let map = node.cluster.get_map();
@@ -170,18 +194,26 @@ pub async fn serve_listing(node: &Node, request: ListFragments) -> Result<Fragme
     if !find_slot(&map, slot).is_some_and(|(group, _)| is_source(group)) {
         return Err(Error::Unavailable(format!("node is no source of {slot:?}")));
     }
+    Ok(output)
+}
+
+pub async fn serve_listing(node: &Node, request: ListFragmentRange) -> Result<PositionedPage> {
+    let ListFragmentRange { listing, last } = request;
+    let (after, target_slot) = (listing.after, usize::from(listing.target_slot));
+    let list_page = move |reader: Reader<'_>, slot| {
+        let entries = reader.index.list_slot(slot, after, last, LISTING_PAGE_LENGTH)?;
+        Ok((entries, reader.index.lock_summary().get_stored_bytes(slot)))
+    };
+    let (entries, slot_bytes) = read_fenced_slot(node, listing, list_page).await?;
     if !entries.is_empty() {
         let length = entries.len() as u64 * LISTING_ENTRY_BYTES;
         node.pacer.wait_for_budget(Activity::Serving, length).await;
     }
-    let stripes = entries.iter().map(|entry| entry.fragment.stripe);
-    let is_in_target =
-        |stripe: &Stripe| stripe.find_fragment_index(request.target_slot.into()).is_some();
-    Ok(FragmentPage {
-        end: entries.get(LISTING_PAGE_LENGTH - 1).map(|entry| entry.fragment.stripe.id),
-        stripes: stripes.filter(is_in_target).collect(),
-        slot_bytes: node.store.index.lock_summary().get_stored_bytes(slot),
-    })
+    let end = entries.get(LISTING_PAGE_LENGTH - 1).map(|entry| entry.fragment.stripe.id);
+    let listed = entries.iter().map(|entry| (entry.fragment.stripe, entry.position));
+    let (stripes, positions) =
+        listed.filter(|(stripe, _)| stripe.find_fragment_index(target_slot).is_some()).unzip();
+    Ok((FragmentPage { stripes, end, slot_bytes }, positions))
 }
 
 /// The transferred bytes that count as one restored byte in the rate limits. It is the group's k and
@@ -201,44 +233,49 @@ pub async fn serve_fragments(
     // The permit is held during the wait, which bounds the memory of responses that are not due.
     let _permit = node.repair_reads.acquire().await;
     let keys = stripes.into_iter().map(move |stripe| FragmentKey { slot, stripe });
-    let reads = node.store.run_reader(|reader| read_in_log_order(reader, keys)).await?;
-    reads.suspects.into_iter().for_each(|key| node.damage.add_suspect(key));
+    let entries = node.store.run_reader(|reader| find_in_log_order(reader, keys)).await?;
+    let reads = read_entries(node, &entries).await;
+    let length: u64 = reads.iter().map(|(_, payload)| payload.len() as u64).sum();
     let source_count = if is_copy { 1 } else { get_full_source_count(node, slot) };
-    node.pacer.wait_for_budget(Activity::Serving, reads.length / u64::from(source_count)).await;
-    metrics::counter!("stripefold_storage_rebuild_read_bytes_total").increment(reads.length);
-    Ok((reads.fragments, reads.payloads))
+    node.pacer.wait_for_budget(Activity::Serving, length / u64::from(source_count)).await;
+    metrics::counter!("stripefold_storage_rebuild_read_bytes_total").increment(length);
+    Ok(reads.into_iter().unzip())
 }
 
-#[derive(Default)]
-struct Reads {
-    fragments: Vec<Fragment>,
-    payloads: Vec<Bytes>,
-    length: u64,
-    suspects: Vec<FragmentKey>,
-}
-
-fn read_in_log_order(reader: Reader<'_>, keys: impl Iterator<Item = FragmentKey>) -> Result<Reads> {
-    let mut positions = Vec::new();
+fn find_in_log_order(
+    reader: Reader<'_>,
+    keys: impl Iterator<Item = FragmentKey>,
+) -> Result<Vec<IndexEntry>> {
+    let mut entries = Vec::new();
     for key in keys {
-        positions.extend(reader.index.get_entry(&key)?.map(|entry| (entry.position, key)));
+        entries.extend(reader.index.get_entry(&key)?);
     }
-    positions.sort_unstable();
-    let mut reads = Reads::default();
-    for (_, key) in positions {
-        let Ok((fragment, payload)) = reader.read_fragment(&key) else {
-            reads.suspects.push(key);
-            continue;
-        };
-        // A corrupt fragment is sent all the same, because its other blocks can be needed.
-        if fragment.verify_payload(&payload).is_err() {
-            reads.suspects.push(key);
+    entries.sort_unstable_by_key(|entry| entry.position);
+    let mut length = 0;
+    entries.retain(|entry| {
+        let is_included = length < MAX_PULL_BYTES;
+        length += u64::from(entry.fragment.get_payload_length());
+        is_included
+    });
+    Ok(entries)
+}
+
+/// Includes corrupt fragments, because their other blocks can be needed.
+async fn read_entries(node: &Node, entries: &[IndexEntry]) -> Vec<(Fragment, Bytes)> {
+    let (payloads, mut reads) =
+        (node.store.read_payloads(entries, Priority::Rebuild).await, Vec::new());
+    for (entry, payload) in entries.iter().zip(payloads) {
+        let key = entry.fragment.get_key();
+        if !payload.as_ref().is_ok_and(|payload| payload.is_valid) {
+            node.damage.add_suspect(key);
         }
-        reads.length += payload.len() as u64;
-        reads.fragments.push(fragment);
-        reads.payloads.push(payload);
-        if reads.length >= MAX_PULL_BYTES {
-            break;
+        match payload {
+            Ok(payload) => reads.push((entry.fragment, payload.bytes)),
+            // Compaction can have moved the record.
+            Err(_) => {
+                reads.extend(node.store.run_reader(move |reader| reader.read_fragment(&key)).await)
+            }
         }
     }
-    Ok(reads)
+    reads
 }

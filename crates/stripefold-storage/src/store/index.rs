@@ -179,21 +179,23 @@ impl Index {
         self.store.sync().await.map_err(|error| self.fail(convert_store_error(error)))
     }
 
-    /// Returns up to `limit` entries of `slot` in order of stripe id, starting behind `after`.
+    /// Returns up to `limit` entries of `slot` in order of stripe id, from behind `after` to `last`.
     pub fn list_slot(
         &self,
         slot: SlotId,
         after: Option<StripeId>,
+        last: Option<StripeId>,
         limit: usize,
     ) -> Result<Vec<IndexEntry>> {
-        let start = match after {
-            Some(stripe) => {
-                [&encode_fragment_key(&FragmentKey { slot, stripe })[..], &[0]].concat()
-            }
-            None => encode_slot_prefix(slot),
-        };
-        let end =
+        let encode_next_key =
+            |stripe| [&encode_fragment_key(&FragmentKey { slot, stripe })[..], &[0]].concat();
+        let start = after.map_or(encode_slot_prefix(slot), encode_next_key);
+        let slot_end =
             [&encode_slot_prefix(slot)[..], &[u8::MAX; StripeId::ENCODED_LENGTH + 1]].concat();
+        let end = last.map_or(slot_end, encode_next_key);
+        if start >= end {
+            return Ok(Vec::new());
+        }
         self.list_entries(&start, &end, limit, u64::MAX)
     }
 

@@ -4,6 +4,7 @@ mod index;
 mod reader;
 mod record;
 mod recovery;
+mod scheduler;
 mod space;
 mod summary;
 #[cfg(test)]
@@ -20,9 +21,10 @@ use stripefold_protocol::{Error, PlacementGroupId, Result, Settings, StripeId};
 use tokio::sync::{mpsc, oneshot};
 
 pub use index::Index;
-pub use reader::Reader;
+pub use reader::{Reader, StoredPayload};
 pub use record::{Fragment, FragmentKey, IndexEntry, Record, SlotId};
 pub use recovery::{check_segment_lengths, clear_damage_marker};
+pub use scheduler::{DiskScheduler, Priority};
 pub use space::{MAX_LIVE_SHARE_WHEN_FULL, SpaceLimits};
 pub use summary::SegmentUsage;
 pub use watchdog::{TICK_INTERVAL, Watchdog};
@@ -30,7 +32,9 @@ pub use writer::{Batch, measure_parts};
 use writer::{Submission, Writer};
 
 /// The limits of one background plan, which client writes can have to wait for.
-pub const MAX_PLAN_BYTES: u64 = 512 << 10;
+const MAX_PLAN_BYTES: u64 = 512 << 10;
+/// The transfer of this length takes 1.6 times as long as a seek.
+pub const ROTATING_PLAN_BYTES: u64 = 2 << 20;
 pub const MAX_PLAN_LENGTH: usize = 256;
 
 const CLIENT_QUEUE_LENGTH: usize = 1 << 16;
@@ -41,6 +45,7 @@ pub struct Store {
     pub segments: Segments,
     pub limits: SpaceLimits,
     pub watchdog: Arc<Watchdog>,
+    pub scheduler: DiskScheduler,
     /// Acknowledged fragments can be missing, and the controller may not know that.
     pub has_damage: bool,
     runtime: Runtime,
@@ -75,6 +80,7 @@ impl Store {
             segments: log.get_segments().clone(),
             limits: limits.clone(),
             watchdog: Arc::default(),
+            scheduler: DiskScheduler::new(platform.runtime.clone(), settings.rotating_disks),
             has_damage,
             runtime: platform.runtime.clone(),
             client_queue: client_sender,
@@ -114,10 +120,49 @@ impl Store {
         self.runtime.run_blocking(job).await
     }
 
+    pub fn get_max_plan_bytes(&self) -> u64 {
+        if self.scheduler.is_rotating { ROTATING_PLAN_BYTES } else { MAX_PLAN_BYTES }
+    }
+
+    /// Reads `entries`, which are in log order, in few transfers. Returns one result for each.
+    pub async fn read_payloads(
+        &self,
+        entries: &[IndexEntry],
+        priority: Priority,
+    ) -> Vec<Result<StoredPayload>> {
+        let spans = reader::split_spans(entries, self.scheduler.is_rotating);
+        let spans_per_job = if self.scheduler.is_rotating { 1 } else { usize::MAX };
+        let (guard, mut payloads) =
+            (self.scheduler.begin_background_io(priority).await, Vec::new());
+        for spans in spans.chunks(spans_per_job).map(<[_]>::to_vec) {
+            guard.yield_to_clients().await;
+            let read_spans = move |reader: Reader<'_>| {
+                spans.iter().flat_map(|span| reader.read_span(span)).collect::<Vec<_>>()
+            };
+            payloads.extend(self.run_reader(read_spans).await);
+        }
+        guard.finish().await;
+        payloads
+    }
+
+    /// Runs `write`, which commits one plan, between client requests.
+    pub async fn schedule_write(
+        &self,
+        priority: Priority,
+        write: impl Future<Output = Result<()>>,
+    ) -> Result<()> {
+        let guard = self.scheduler.begin_background_io(priority).await;
+        guard.yield_to_clients().await;
+        let result = write.await;
+        guard.finish().await;
+        result
+    }
+
     /// Returns when the fragment is durable. Fails with `Busy` if the epoch is fenced.
     ///
     /// The server's request budget limits the queue. A refusal would waste the stripe's other fragments.
     pub async fn write_fragment(&self, write: ClientWrite) -> Result<()> {
+        let _guard = self.scheduler.begin_client_io();
         submit_plan(&self.client_queue, |index, batch| write.plan_records(index, batch)).await
     }
 
@@ -150,15 +195,15 @@ impl Store {
 
     /// Stores verified fragments from rebuild or repair, in place of any earlier copies.
     pub async fn restore_fragments(&self, fragments: Vec<(Fragment, Vec<Bytes>)>) -> Result<()> {
-        submit_plan(&self.restore_queue, |_, batch| {
+        let write = submit_plan(&self.restore_queue, |_, batch| {
             let length = fragments.iter().map(|(_, parts)| measure_parts(parts)).sum();
             batch.require_space(length, batch.space.available_bytes)?;
             for (fragment, payload) in fragments {
                 batch.push_record(Record::Fragment(fragment), payload);
             }
             Ok(())
-        })
-        .await
+        });
+        self.schedule_write(Priority::Rebuild, write).await
     }
 
     /// Deletes the stripes' fragments in all slots.

@@ -14,6 +14,35 @@ use super::watchdog::Watchdog;
 /// A gap of this length between checksums and blocks is cheaper to read than a second call.
 const MAX_READ_GAP: usize = 8 << 10;
 
+/// A longer transfer would delay clients. The next one needs no seek unless a client comes between.
+const MAX_SPAN_LENGTH: u64 = 1 << 20;
+
+pub struct StoredPayload {
+    pub bytes: Bytes,
+    /// The record's checksum and the writer's checksums match.
+    pub is_valid: bool,
+}
+
+/// Splits `entries`, which are in log order, into the parts that one transfer reads.
+pub(super) fn split_spans(mut entries: &[IndexEntry], is_rotating: bool) -> Vec<Vec<IndexEntry>> {
+    // A seek takes longer than the transfer of any gap within a span.
+    let max_gap = if is_rotating { MAX_SPAN_LENGTH } else { MAX_READ_GAP as u64 };
+    let get_end = |entry: &IndexEntry| u64::from(entry.position.offset) + entry.get_disk_length();
+    let mut spans = Vec::new();
+    while let Some(first) = entries.first() {
+        let is_in_span = |pair: &&[IndexEntry]| {
+            let offset = u64::from(pair[1].position.offset);
+            pair[1].position.segment == first.position.segment
+                && offset <= get_end(&pair[0]) + max_gap
+                && offset < u64::from(first.position.offset) + MAX_SPAN_LENGTH
+        };
+        let (span, rest) = entries.split_at(1 + entries.windows(2).take_while(is_in_span).count());
+        spans.push(span.to_vec());
+        entries = rest;
+    }
+    spans
+}
+
 /// Methods block on the disk unless they say otherwise.
 #[derive(Clone, Copy)]
 pub struct Reader<'a> {
@@ -52,16 +81,29 @@ impl Reader<'_> {
         })
     }
 
-    /// Returns the payload after checking the record's checksum and the writer's checksums.
-    pub fn read_verified_payload(self, entry: &IndexEntry) -> Result<Bytes> {
-        let record = self.watchdog.watch_read(|| self.segments.read_record(entry.position))?;
-        let payload = record.slice(record.len().min(entry.get_payload_offset() as usize)..);
-        entry.fragment.verify_payload(&payload)?;
-        Ok(payload)
+    /// Reads entries of one segment in one transfer, or one by one if that fails.
+    pub(super) fn read_span(self, entries: &[IndexEntry]) -> Vec<Result<StoredPayload>> {
+        let records: Vec<_> =
+            entries.iter().map(|entry| (entry.position.offset, entry.record_length)).collect();
+        let read = || self.segments.read_records(entries[0].position.segment, &records);
+        let check_record = |(entry, (record, is_valid)): (&IndexEntry, (Bytes, bool))| {
+            let bytes = record.slice(entry.get_payload_offset() as usize..);
+            let is_valid = is_valid && entry.fragment.verify_payload(&bytes).is_ok();
+            Ok(StoredPayload { bytes, is_valid })
+        };
+        match self.watchdog.watch_read(read) {
+            Ok(records) => entries.iter().zip(records).map(check_record).collect(),
+            Err(error) if entries.len() == 1 => vec![Err(error)],
+            Err(_) => entries.chunks(1).flat_map(|entry| self.read_span(entry)).collect(),
+        }
     }
 
+    /// Checks the record's checksum and the writer's checksums.
     pub fn verify_fragment(self, key: &FragmentKey) -> Result<()> {
-        self.read_current(key, |entry| self.read_verified_payload(entry).map(drop))
+        self.read_current(key, |entry| match self.read_span(&[*entry]).remove(0)?.is_valid {
+            true => Ok(()),
+            false => Err(Error::Corrupt(format!("{entry:?} has a wrong checksum"))),
+        })
     }
 
     /// Returns the fragments that are not in the index.
@@ -73,6 +115,16 @@ impl Reader<'_> {
             }
         }
         Ok(absent_fragments)
+    }
+
+    /// Returns the entries that were neither deleted nor moved.
+    pub fn select_current(self, entries: Vec<IndexEntry>) -> Result<Vec<IndexEntry>> {
+        let mut current_entries = Vec::new();
+        for entry in entries {
+            let current = self.index.get_entry(&entry.fragment.get_key())?;
+            current_entries.extend(current.filter(|current| *current == entry));
+        }
+        Ok(current_entries)
     }
 
     /// Repeats `read` if compaction has moved the record in the meantime.

@@ -51,7 +51,7 @@ fn check_store(store: &Store, model: &Model) -> Result<()> {
     entries.sort_by_key(|entry| entry.fragment.stripe.id);
     assert_eq!(
         entries,
-        store.index.list_slot(SlotId { group: GROUP, index: 0 }, None, usize::MAX)?
+        store.index.list_slot(SlotId { group: GROUP, index: 0 }, None, None, usize::MAX)?
     );
     let summary = store.index.lock_summary();
     let lengths = entries.iter().map(|entry| u64::from(entry.fragment.stripe.length));

@@ -1,0 +1,63 @@
+//! Sorts listed fragments so that a batch is contiguous in the logs of its sources.
+//!
+//! The nodes of a group receive its stripes in nearly the same order, which is unrelated to their ids.
+
+use std::collections::BTreeMap;
+
+use stripefold_disk::LogPosition;
+use stripefold_protocol::Stripe;
+
+use super::listing::ListedFragment;
+use super::source::{PositionedPage, Source};
+
+/// A slot of a full node, in about 70 MB. A larger slot is read in several passes.
+const MAX_FRAGMENT_COUNT: usize = 1 << 18;
+
+#[derive(Default)]
+pub struct LogOrder {
+    fragments: Vec<ListedFragment>,
+    /// The log positions in each source, as one number, with their indexes in `fragments`.
+    positions: BTreeMap<Source, Vec<(u64, u32)>>,
+}
+
+impl LogOrder {
+    /// `fragments` are in order of stripe id.
+    pub fn add_page(&mut self, fragments: Vec<ListedFragment>, pages: &[(Source, PositionedPage)]) {
+        for (source, (page, positions)) in pages {
+            let locate_stripe = |(stripe, position): (&Stripe, &LogPosition)| {
+                let index =
+                    fragments.binary_search_by_key(&stripe.id, |listed| listed.fragment.stripe.id);
+                let index = self.fragments.len() + index.ok()?;
+                Some((position.segment << 32 | u64::from(position.offset), index as u32))
+            };
+            let positions = page.stripes.iter().zip(positions).filter_map(locate_stripe);
+            self.positions.entry(*source).or_default().extend(positions);
+        }
+        self.fragments.extend(fragments);
+    }
+
+    pub fn is_full(&self) -> bool {
+        self.fragments.len() >= MAX_FRAGMENT_COUNT
+    }
+
+    /// Uses the order of the first source. A narrow stripe that it lacks follows its predecessor in
+    /// the log of another source.
+    pub fn sort_fragments(self) -> Vec<ListedFragment> {
+        let mut logs: Vec<_> = self.positions.into_values().collect();
+        logs.sort_by_key(|log| std::cmp::Reverse(log.len()));
+        // The predecessor's rank, and a sequence number.
+        let (mut ranks, mut sequence) = (vec![None; self.fragments.len()], 0u32);
+        for (log_index, mut log) in logs.into_iter().enumerate() {
+            log.sort_unstable();
+            let mut previous_rank = 0;
+            for (_, index) in log {
+                sequence += 1;
+                let rank = if log_index == 0 { sequence } else { previous_rank };
+                previous_rank = ranks[index as usize].get_or_insert((rank, sequence)).0;
+            }
+        }
+        let mut fragments: Vec<_> = ranks.into_iter().zip(self.fragments).collect();
+        fragments.sort_by_key(|(rank, _)| *rank);
+        fragments.into_iter().map(|(_, listed)| listed).collect()
+    }
+}

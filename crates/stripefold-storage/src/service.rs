@@ -74,6 +74,9 @@ pub fn create_router(node: &Arc<Node>) -> Router {
     add_route(&mut router, node, |node, _: ProbeNode, _| async move {
         Ok((node.cluster.identify_process(node.id), Vec::new()))
     });
+    add_route(&mut router, node, |node, request, _| async move {
+        Ok((repair::serve_digests(&node, request).await?, Vec::new()))
+    });
     add_route(&mut router, node, |node, listing, _| async move {
         let request = repair::ListFragmentRange { listing, last: None };
         Ok((repair::serve_listing(&node, request).await?.0, Vec::new()))

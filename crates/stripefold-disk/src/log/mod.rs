@@ -4,6 +4,7 @@ mod format;
 mod scanner;
 mod segments;
 mod spare;
+mod summary;
 mod writer;
 
 use bytes::Bytes;
@@ -12,6 +13,7 @@ use serde::{Deserialize, Serialize};
 pub use format::{MAX_RECORD_LENGTH, RECORD_HEADER_LENGTH};
 pub use scanner::SegmentScanner;
 pub use segments::Segments;
+pub use summary::{RecordHead, SummaryReplay};
 pub use writer::SegmentLog;
 
 /// The start of a record. Later records have greater positions. Segment numbers start at 1 and

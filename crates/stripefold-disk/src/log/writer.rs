@@ -8,6 +8,7 @@ use stripefold_platform::{Disk, DiskFile, Runtime};
 use stripefold_protocol::{Error, Result};
 
 use super::format::{MAX_RECORD_LENGTH, RECORD_HEADER_LENGTH, RecordHeader, SegmentIdentity};
+use super::summary::{SummaryBuilder, SummaryReplay, read_summary};
 use super::{LogEvent, LogOptions, LogPosition, SegmentScanner, Segments};
 
 /// With the limit of `segment_size`, this keeps offsets below 2 GiB.
@@ -29,6 +30,7 @@ pub struct SegmentLog {
     options: LogOptions,
     segments: Segments,
     active: ActiveSegment,
+    summary: Option<SummaryBuilder>,
     window_sync_count: u32,
     window_bytes: u64,
     has_small_syncs: bool,
@@ -56,6 +58,18 @@ impl SegmentLog {
         disk: Arc<dyn Disk>,
         options: LogOptions,
         start: LogPosition,
+        visitor: impl FnMut(LogEvent) -> Result<()> + Send,
+    ) -> Result<Self> {
+        Self::open_with_summaries(runtime, disk, options, start, None, visitor).await
+    }
+
+    /// Like [`Self::open`]. With `summaries`, each segment that is sealed from now on gets a summary.
+    pub async fn open_with_summaries(
+        runtime: Runtime,
+        disk: Arc<dyn Disk>,
+        options: LogOptions,
+        start: LogPosition,
+        summaries: Option<SummaryReplay<'_>>,
         mut visitor: impl FnMut(LogEvent) -> Result<()> + Send,
     ) -> Result<Self> {
         let segments = Segments::load(&runtime, disk.clone(), options)?;
@@ -72,6 +86,15 @@ impl SegmentLog {
             let (identity, file) = segments.open_segment(number)?;
             let offset = if number == start.segment { start.offset } else { 0 };
             let is_last = numbers.last() == Some(&number);
+            if let Some(summaries) =
+                summaries.as_ref().filter(|item| number < item.end_number && !is_last)
+                && let Some(heads) = read_summary(&*file, identity)
+                && (summaries.apply_heads)(
+                    &heads[heads.partition_point(|head| head.position < start)..],
+                )?
+            {
+                continue;
+            }
             let mut scanner = SegmentScanner::new(file.clone(), identity, offset, is_last)?;
             while let Some(event) = scanner.read_event()? {
                 visitor(event)?;
@@ -90,12 +113,18 @@ impl SegmentLog {
             }
         };
         disk.sync_directory().await?;
+        let build_summary = |summaries: SummaryReplay<'_>| -> Result<_> {
+            let scanner = SegmentScanner::new(active.file.clone(), active.identity, 0, true)?;
+            Ok(SummaryBuilder::from_scan(summaries.measure_head, scanner, active.end_offset))
+        };
+        let summary = summaries.map(build_summary).transpose()?;
         Ok(Self {
             runtime,
             disk,
             options,
             segments,
             active,
+            summary,
             window_sync_count: 0,
             window_bytes: 0,
             has_small_syncs: false,
@@ -146,6 +175,12 @@ impl SegmentLog {
         }
         self.write_buffers(&buffers).await?;
         self.active.end_offset = offset;
+        if let Some(summary) = &mut self.summary {
+            positions
+                .iter()
+                .zip(records)
+                .for_each(|(position, parts)| summary.add_record(position.offset, parts));
+        }
         Ok(positions)
     }
 
@@ -169,10 +204,20 @@ impl SegmentLog {
         if !self.active.is_sealed {
             let active = &self.active;
             let seal = RecordHeader::create_seal(active.synced_offset);
-            self.write_buffers(&[seal.encode(active.identity, active.end_offset)]).await?;
+            let seal = seal.encode(active.identity, active.end_offset);
+            let summary =
+                self.summary.as_ref().and_then(|item| item.encode_summary(active.identity));
+            let mut summary = summary.unwrap_or_default();
+            // On a full disk, compaction must be able to seal a segment without its summary.
+            if self.write_buffers(&[seal.clone(), summary.clone()]).await.is_err() {
+                self.check_failure()?;
+                summary.clear();
+                self.write_buffers(&[seal]).await?;
+            }
             self.active.end_offset += RECORD_HEADER_LENGTH;
             self.active.is_sealed = true;
-            let result = self.active.file.truncate(self.active.end_offset.into());
+            let result =
+                self.active.file.truncate(u64::from(self.active.end_offset) + summary.len() as u64);
             self.require_success(result)?;
             self.sync().await?;
         }
@@ -184,6 +229,7 @@ impl SegmentLog {
             &self.segments,
             number,
         )?;
+        self.summary.iter_mut().for_each(SummaryBuilder::start_segment);
         let result = self.disk.sync_directory().await;
         self.require_success(result)
     }

@@ -4,8 +4,10 @@ mod damage;
 mod health;
 mod integrity;
 mod rebuild;
+mod rebuild_benchmark;
 mod rebuild_rate;
 mod requests;
+mod restarts;
 mod rotating_disks;
 mod space;
 

@@ -1,237 +1,66 @@
-//! Rebuilds at 8+3 on aged disks, with an open loop of client requests.
-//!
-//! The files hold zeros, which need no memory in a simulated disk.
+//! Nodes with `rotating_disks`.
 
-use std::cell::RefCell;
 use std::time::Duration;
 
-use futures::stream::FuturesUnordered;
-use futures::{StreamExt, stream};
-use stripefold_client::OpenOptions;
-use stripefold_protocol::{InodeId, Membership, NodeKind, Settings};
-use stripefold_sim::{
-    ClusterOptions, SimulatedCluster, SimulatedMount, SimulatedNode, create_location,
-};
-use stripefold_sim_platform::{DiskCounters, Simulation};
+use stripefold_sim_platform::CrashKind;
 
-const MIB: f64 = (1 << 20) as f64;
-const FILE_KIB_RANGE: [f64; 2] = [2.0, 16384.0];
-const READ_LENGTH: usize = 4096;
-const CREATE_LENGTH: usize = 256 << 10;
-/// Per node. Together they keep a rotating disk about a quarter busy.
-const READS_PER_SECOND: f64 = 15.0;
-const CREATES_PER_SECOND: f64 = 1.2;
-const LINK_RATE: u64 = 1_250_000_000;
-const TIMEOUT: Duration = Duration::from_secs(900);
+use crate::{Fixture, run_scenario_on_cluster};
 
-#[derive(Clone, Copy, Debug)]
-struct Scenario {
-    node_count: usize,
-    written_mib_per_node: f64,
-    deleted_share: f64,
-    is_disk_rotating: bool,
-    /// The setting.
-    rotating_disks: bool,
+/// Gives about two windows of clustering per node, and narrow stripes among wide ones.
+const FILE_LENGTHS: [usize; 3] = [20_000, 300_000, 400_000];
+const FILE_COUNT: usize = 750;
+
+fn run_rotating_scenario(scenario: impl AsyncFn(&mut Fixture)) {
+    run_scenario_on_cluster(
+        |options| {
+            options.storage_node_count = 7;
+            options.settings.rotating_disks = true;
+        },
+        scenario,
+    );
 }
 
-#[derive(Debug)]
-struct Outcome {
-    megabytes_per_second: f64,
-    /// The bytes that the sources read per rebuilt byte.
-    read_amplification: f64,
-}
-
-struct Fixture {
-    cluster: SimulatedCluster,
-    nodes: Vec<SimulatedNode>,
-    mount: SimulatedMount,
-    files: Vec<(InodeId, usize)>,
-}
-
-impl Fixture {
-    async fn start(world: &stripefold_sim_platform::World, scenario: Scenario) -> Self {
-        let settings = Settings {
-            erasure_code: Some("8+3".parse().unwrap()),
-            node_out_timeout: Duration::from_secs(2),
-            garbage_retention: Duration::from_secs(2),
-            rotating_disks: scenario.rotating_disks,
-            segment_size: bytesize::ByteSize::mib(16),
-            inline_limit: Settings::default().inline_limit,
-            ..ClusterOptions::default().settings
-        };
-        let options = ClusterOptions {
-            storage_node_count: scenario.node_count,
-            settings,
-            ..Default::default()
-        };
-        let cluster = SimulatedCluster::start(world, options).await;
-        let (nodes, mount) = (cluster.get_nodes(NodeKind::Storage), cluster.add_mount("a").await);
-        Self { cluster, nodes, mount, files: Vec::new() }
-    }
-
-    /// Writes files whose lengths have a uniform logarithm, and deletes a random part of them.
-    async fn age_disks(&mut self, scenario: Scenario) {
-        let world = self.cluster.get_world();
-        let mut remaining_bytes =
-            scenario.written_mib_per_node * MIB * scenario.node_count as f64 * 8.0 / 11.0;
-        let lengths = std::iter::from_fn(|| {
-            let [min, max] = FILE_KIB_RANGE.map(f64::ln);
-            let length = 1024.0 * world.generate_in_range(min..max).exp();
-            remaining_bytes -= length;
-            (remaining_bytes > 0.0).then_some(length as usize)
-        });
-        let writes = stream::iter(lengths.enumerate()).map(async |(index, length)| {
-            let location = create_location(InodeId::ROOT, index.to_string());
-            (self.mount.write_file(&location, &vec![0; length]).await.unwrap(), length, location)
-        });
-        let files: Vec<_> = writes.buffer_unordered(16).collect().await;
-        self.wait_until_idle().await;
-        for (inode, length, location) in files {
-            match world.generate_bool(scenario.deleted_share) {
-                true => self.mount.unlink(&location).await.unwrap(),
-                false => self.files.push((inode, length)),
-            }
-        }
-        self.wait_until_idle().await;
-    }
-
-    async fn wait_until_idle(&self) {
-        loop {
-            let written_bytes = self.sum_counters().written_bytes;
-            self.cluster.get_world().sleep(Duration::from_secs(8)).await;
-            if self.sum_counters().written_bytes - written_bytes < 4 << 20 {
-                return;
-            }
-        }
-    }
-
-    /// Without the first node.
-    fn sum_counters(&self) -> DiskCounters {
-        let counters = self.nodes[1..].iter().map(|node| node.machine.get_disk().get_counters());
-        counters.fold(DiskCounters::default(), |sum, counters| DiskCounters {
-            read_count: sum.read_count + counters.read_count,
-            read_bytes: sum.read_bytes + counters.read_bytes,
-            written_bytes: sum.written_bytes + counters.written_bytes,
-            busy_duration: sum.busy_duration + counters.busy_duration,
-        })
-    }
-
-    async fn run_request(&self, is_create: bool) {
-        let world = self.cluster.get_world();
-        if is_create {
-            let name = format!("new-{}", world.get_runtime().generate_u64());
-            let location = create_location(InodeId::ROOT, name);
-            self.mount.write_file(&location, &vec![0; CREATE_LENGTH]).await.unwrap();
-            return;
-        }
-        let &(inode, length) = world.choose_item(&self.files);
-        let file = self.mount.open_file(inode, OpenOptions::default()).await.unwrap();
-        // A read at offset 0 would start a readahead.
-        let offset = world.generate_in_range(1..length as u64);
-        let bytes = self.mount.client.read(file.handle, offset, READ_LENGTH).await.unwrap();
-        assert!(!bytes.is_empty() && bytes.iter().all(|byte| *byte == 0));
-        file.close().await.unwrap();
-    }
-
-    /// Returns the output of `phase`, and the p99 of the reads and of the creates that started during it.
-    async fn run_clients<T>(&self, phase: impl Future<Output = T>) -> (T, [Duration; 2]) {
-        let world = self.cluster.get_world();
-        let latencies = RefCell::new([Vec::new(), Vec::new()]);
-        let measure_request = async |is_create: bool| {
-            let start = world.now();
-            self.run_request(is_create).await;
-            latencies.borrow_mut()[usize::from(is_create)].push(world.now() - start);
-        };
-        let (mut phase, mut requests) = (std::pin::pin!(phase), FuturesUnordered::new());
-        let (node_rate, mut next_time) = (READS_PER_SECOND + CREATES_PER_SECOND, world.now());
-        let output = loop {
-            tokio::select! {
-                biased;
-                output = &mut phase => break output,
-                Some(()) = requests.next() => {}
-                () = world.sleep(next_time.saturating_sub(world.now())) => {
-                    requests.push(measure_request(world.generate_bool(CREATES_PER_SECOND / node_rate)));
-                    let gap = -world.generate_in_range(1e-9..1.0_f64).ln() / node_rate;
-                    next_time += Duration::from_secs_f64(gap / self.nodes.len() as f64);
-                }
-            }
-        };
-        requests.collect::<()>().await;
-        let compute_p99 = |mut latencies: Vec<Duration>| {
-            latencies.sort_unstable();
-            latencies.get(latencies.len() * 99 / 100).copied().unwrap_or_default()
-        };
-        (output, latencies.take().map(compute_p99))
-    }
-}
-
-fn measure_rebuild(seed: u64, scenario: Scenario) -> Outcome {
-    Simulation::new(seed).with_poll_limit(u64::MAX).run(async |world| {
-        let mut fixture = Fixture::start(&world, scenario).await;
-        fixture.age_disks(scenario).await;
-        let (admin, survivor_count) = (fixture.cluster.get_admin(), scenario.node_count as f64 - 1.0);
-        let write_amplification = fixture.sum_counters().written_bytes as f64
-            / (scenario.written_mib_per_node * MIB * survivor_count);
-        for node in &fixture.nodes {
-            world.get_network().set_link_rate(&node.machine, LINK_RATE);
-            if scenario.is_disk_rotating {
-                node.machine.get_disk().enable_rotation();
-            }
-        }
-        let normal_duration = Duration::from_secs_f64(scenario.written_mib_per_node.min(1200.0) / 40.0);
-        let ((), normal_tails) = fixture.run_clients(world.sleep(normal_duration)).await;
-        let normal_busy_share = fixture.sum_counters().busy_duration.div_duration_f64(normal_duration);
-
-        let lost_id = fixture.cluster.find_node_id(&fixture.nodes[0]).unwrap();
-        let status = fixture.cluster.get_status().await.unwrap();
-        fixture.nodes[0].machine.cut_power();
-        let is_out = || admin.get_map().nodes[&lost_id].membership == Membership::Out;
-        assert!(fixture.run_clients(world.wait_until(TIMEOUT, is_out)).await.0);
-        let (start, before) = (world.now(), fixture.sum_counters());
-        let is_rebuilt = || {
-            let groups = &admin.get_map().placement_groups;
-            !groups.iter().flat_map(|group| &group.slots).any(|slot| slot.has_source(lost_id))
-        };
-        let (is_rebuilt, tails) = fixture.run_clients(world.wait_until(TIMEOUT, is_rebuilt)).await;
-        assert!(is_rebuilt);
-        let (duration, after) = (world.now() - start, fixture.sum_counters());
-
-        world.sleep(Duration::from_secs(2)).await;
-        let lost_bytes = fixture.cluster.get_status().await.unwrap().usage.rebuilt_bytes as f64;
-        let outcome = Outcome {
-            megabytes_per_second: lost_bytes / 1e6 / survivor_count / duration.as_secs_f64(),
-            read_amplification: (after.read_bytes - before.read_bytes) as f64 / lost_bytes,
-        };
-        println!(
-            "seed {seed}: {outcome:.2?}\n  {:.0} MiB in {duration:.1?}, mean fragment {} KiB, written {:.2} times\n  \
-             {:.1} reads per MiB with those of clients, disks {:.0}% busy before and {:.0}% during\n  \
-             p99 of reads and creates: {normal_tails:.1?} before and {tails:.1?} during",
-            lost_bytes / MIB,
-            status.usage.stored_bytes / status.usage.fragment_count / 1024,
-            write_amplification,
-            (after.read_count - before.read_count) as f64 * MIB / lost_bytes,
-            100.0 * normal_busy_share / survivor_count,
-            100.0 * (after.busy_duration - before.busy_duration).div_duration_f64(duration) / survivor_count,
-        );
-        outcome
-    })
-}
-
-fn read_variable<T: std::str::FromStr>(name: &str, default: T) -> T {
-    let parse = |text: String| text.parse().unwrap_or_else(|_| panic!("{name} is invalid: {text}"));
-    std::env::var(name).map_or(default, parse)
+/// The read count and the read bytes of all nodes but the first.
+fn sum_reads(fixture: &Fixture) -> [u64; 2] {
+    let counters = fixture.nodes[1..].iter().map(|node| node.machine.get_disk().get_counters());
+    counters.fold([0, 0], |[count, bytes], item| [count + item.read_count, bytes + item.read_bytes])
 }
 
 #[test]
-#[ignore = "a measurement of some minutes; docs/benchmarking.md has its command"]
-fn measure_rebuild_of_aged_disks() {
-    let is_disk_rotating = read_variable("REBUILD_ROTATING_MODEL", true);
-    let scenario = Scenario {
-        node_count: read_variable("REBUILD_NODE_COUNT", 14),
-        written_mib_per_node: read_variable("REBUILD_MIB_PER_NODE", 1500.0),
-        deleted_share: read_variable("REBUILD_DELETED_SHARE", 0.25),
-        is_disk_rotating,
-        rotating_disks: read_variable("REBUILD_ROTATING_SETTING", is_disk_rotating),
-    };
-    measure_rebuild(0, scenario);
+fn clustering_survives_crashes_and_lets_a_rebuild_read_long_runs() {
+    run_rotating_scenario(async |fixture| {
+        let world = fixture.cluster.get_world().clone();
+        for (index, length) in FILE_LENGTHS.into_iter().cycle().take(FILE_COUNT).enumerate() {
+            fixture.write_file(length).await.unwrap();
+            if index % 50 == 49 {
+                // Only background work runs until the crash.
+                let node = world.choose_item(&fixture.nodes);
+                let kind = *world.choose_item(&[CrashKind::Kill, CrashKind::PowerLoss]);
+                node.machine
+                    .get_disk()
+                    .crash_after_operations(world.generate_in_range(0..200), kind);
+                world.wait_until(Duration::from_secs(2), || !node.machine.is_running()).await;
+                node.machine.get_disk().cancel_faults();
+                node.start();
+                fixture.sleep_seconds(3).await;
+            }
+        }
+        fixture.wait_for_redundancy().await;
+        fixture.sleep_seconds(10).await;
+
+        fixture.nodes.iter().for_each(|node| node.machine.get_disk().enable_rotation());
+        let (status, before) = (fixture.cluster.get_status().await.unwrap(), sum_reads(fixture));
+        let lost_id = fixture.cluster.find_node_id(&fixture.nodes[0]).unwrap();
+        let lost = status.nodes.iter().find(|entry| entry.node.id == lost_id).unwrap().usage;
+        fixture.nodes[0].machine.kill();
+        fixture.wait_for_incomplete_slots().await;
+        fixture.cluster.wait_until_healthy(crate::TIMEOUT).await;
+        let [read_count, read_bytes] =
+            [0, 1].map(|index| sum_reads(fixture)[index] - before[index]);
+        println!("{read_count} reads of {read_bytes} bytes for {lost:?}");
+        // At k = 4, a read per fragment would be 4, and reading through other slots many times the bytes.
+        assert!(read_count < 2 * lost.fragment_count && read_bytes < 12 * lost.stored_bytes);
+        fixture.nodes[1..3].iter().for_each(|node| node.machine.kill());
+        fixture.verify_files().await;
+    });
 }

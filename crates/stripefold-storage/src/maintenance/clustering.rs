@@ -14,14 +14,14 @@ use stripefold_protocol::Result;
 
 use super::compaction::move_records;
 use crate::node::Node;
-use crate::store::{IndexEntry, MAX_PLAN_LENGTH, Priority, ROTATING_PLAN_BYTES, SlotId};
+use crate::store::{
+    IndexEntry, MAX_PLAN_LENGTH, Priority, ROTATING_PLAN_BYTES, SlotId, measure_plan,
+};
 
-/// The mean length of the runs that one window yields.
-const WINDOW_BYTES_PER_SLOT: u64 = 8 << 20;
+/// The mean length of the runs that one window yields, unless that is over half of a segment.
+const MAX_WINDOW_BYTES_PER_SLOT: u64 = 32 << 20;
 /// A run of one whole plan stays. A window therefore leaves at most one plan per slot to the next.
-const MIN_RUN_BYTES: u64 = ROTATING_PLAN_BYTES;
-/// Shorter records count as this long, which bounds their number in a plan and in a window.
-const MIN_RECORD_BYTES: u64 = MIN_RUN_BYTES / MAX_PLAN_LENGTH as u64;
+const PLANS_PER_SLOT: u64 = MAX_WINDOW_BYTES_PER_SLOT / ROTATING_PLAN_BYTES;
 const PAGE_LENGTH: usize = 4096;
 const POLL_INTERVAL: Duration = Duration::from_secs(2);
 /// Holds the start of the current window. Without it, the scan starts at the beginning of the log.
@@ -30,18 +30,15 @@ const FILE_NAME: &str = "clustered-position";
 /// The records of short runs in a part of the log.
 #[derive(Default)]
 struct Window {
+    plan_bytes: u64,
     /// The scan continues here.
     end: LogPosition,
     entries: BTreeMap<SlotId, Vec<IndexEntry>>,
     bytes: u64,
-    /// The latest consecutive records of one slot, while they are shorter than `MIN_RUN_BYTES`.
+    /// The latest consecutive records of one slot, while they are shorter than a plan.
     run: Vec<IndexEntry>,
     run_slot: Option<SlotId>,
     run_bytes: u64,
-}
-
-fn get_counted_bytes(entry: &IndexEntry) -> u64 {
-    entry.get_disk_length().max(MIN_RECORD_BYTES)
 }
 
 /// Blocks on the disk.
@@ -53,7 +50,9 @@ pub async fn cluster_slots(node: Arc<Node>, platform: NodePlatform) {
     let start: LogPosition =
         read_record_file(&*platform.disk, FILE_NAME).ok().flatten().unwrap_or_default();
     let end = start.min(node.store.index.lock_summary().cursors.applied);
-    let mut window = Window { end, ..Window::default() };
+    let plan_bytes =
+        MAX_WINDOW_BYTES_PER_SLOT.min(node.store.limits.segment_size / 2) / PLANS_PER_SLOT;
+    let mut window = Window { plan_bytes, end, ..Window::default() };
     let mut worker = Worker::new(&node.runtime, "cluster the log by slot");
     loop {
         if worker.record_result(window.advance(&node, &*platform.disk).await) != Some(true) {
@@ -69,7 +68,8 @@ impl Window {
             let summary = node.store.index.lock_summary();
             (summary.slots.len().max(1) as u64, summary.cursors.applied)
         };
-        let missing_bytes = (slot_count * WINDOW_BYTES_PER_SLOT).saturating_sub(self.bytes);
+        let missing_bytes =
+            (slot_count * PLANS_PER_SLOT * self.plan_bytes).saturating_sub(self.bytes);
         if missing_bytes > 0 {
             let range = self.end..log_end;
             let entries = (node.store)
@@ -94,16 +94,21 @@ impl Window {
         Ok(true)
     }
 
+    /// Short records count for more, which bounds their number in a plan and in a window.
+    fn count_bytes(&self, entry: &IndexEntry) -> u64 {
+        entry.get_disk_length().max(self.plan_bytes.div_ceil(MAX_PLAN_LENGTH as u64))
+    }
+
     fn add_entry(&mut self, entry: IndexEntry) {
         let slot = entry.fragment.get_key().slot;
         if let Some(run_slot) = self.run_slot.replace(slot).filter(|run_slot| *run_slot != slot) {
-            self.bytes += self.run.iter().map(get_counted_bytes).sum::<u64>();
+            self.bytes += self.run.iter().map(|entry| self.count_bytes(entry)).sum::<u64>();
             self.entries.entry(run_slot).or_default().append(&mut self.run);
             self.run_bytes = 0;
         }
         self.run.push(entry);
-        self.run_bytes += get_counted_bytes(&entry);
-        if self.run_bytes >= MIN_RUN_BYTES {
+        self.run_bytes += self.count_bytes(&entry);
+        if self.run_bytes >= self.plan_bytes {
             self.run.clear();
         }
         self.end = entry.get_next_position();
@@ -111,26 +116,23 @@ impl Window {
 
     /// Returns false if space is short. The old records are garbage until the end of the window.
     async fn move_entries(&mut self, node: &Node) -> Result<bool> {
-        while let Some(slot_entries) = self.entries.first_entry() {
-            let entries = slot_entries.get().clone();
+        while let Some(entries) = self.entries.values().next().cloned() {
             let mut entries =
                 node.store.run_reader(|reader| reader.select_current(entries)).await?;
             while !entries.is_empty() {
                 if node.measure_space()?.available_bytes < 2 * self.bytes {
                     return Ok(false);
                 }
-                let mut plan_bytes = 0;
-                let is_in_plan = |entry: &&IndexEntry| {
-                    plan_bytes += get_counted_bytes(entry);
-                    plan_bytes - get_counted_bytes(entry) < MIN_RUN_BYTES
-                };
-                let count = entries.iter().take_while(is_in_plan).count();
+                let (count, _) = measure_plan(
+                    entries.iter().map(|entry| self.count_bytes(entry)),
+                    self.plan_bytes,
+                );
                 let plan: Vec<_> = entries.drain(..count).collect();
                 let length = plan.iter().map(IndexEntry::get_disk_length).sum();
                 move_records(node, plan, Priority::Deferrable).await?;
                 metrics::counter!("stripefold_storage_clustered_bytes_total").increment(length);
             }
-            slot_entries.remove();
+            self.entries.pop_first();
         }
         Ok(true)
     }

@@ -19,6 +19,8 @@ pub const CHECKPOINT_INTERVAL: Duration = Duration::from_secs(1);
 /// The live share up to which a segment is compacted. At 0.5, compaction at most doubles the bytes
 /// written.
 const MAX_LIVE_SHARE: f64 = 0.5;
+/// A rebuild on a rotating disk takes as long for the garbage within a run as for its fragments.
+const MAX_ROTATING_LIVE_SHARE: f64 = 0.8;
 /// The segment that receives appends is sealed early only for this much garbage.
 const MIN_ACTIVE_GARBAGE_BYTES: u64 = 256 << 10;
 /// Fragments of refused stripes become garbage when the sweep finds them, within about this time.
@@ -78,7 +80,11 @@ impl Compactor {
     fn select_segments(&mut self, node: &Node, is_full: bool) -> Vec<(u64, SegmentUsage)> {
         let now = node.runtime.now();
         self.retry_times.retain(|_, time| *time > now);
-        let max_live_share = if is_full { MAX_LIVE_SHARE_WHEN_FULL } else { MAX_LIVE_SHARE };
+        let max_live_share = match is_full {
+            true => MAX_LIVE_SHARE_WHEN_FULL,
+            false if node.store.scheduler.is_rotating => MAX_ROTATING_LIVE_SHARE,
+            false => MAX_LIVE_SHARE,
+        };
         let summary = node.store.index.lock_summary();
         let is_candidate = |number: u64, usage: &SegmentUsage| {
             let is_sealed = number < summary.cursors.applied.segment;
@@ -121,6 +127,7 @@ async fn compact_segment(node: &Node, number: u64, is_full: bool) -> Result<()> 
         )?;
         let Some(last_entry) = entries.last() else { break };
         range.start = last_entry.get_next_position();
+        let is_full = is_full || node.reclamation.has_waiters();
         if !is_full && !store.scheduler.is_rotating {
             let length = entries.iter().map(IndexEntry::get_disk_length).sum();
             node.pacer.wait_for_budget(Activity::Compaction, length).await;

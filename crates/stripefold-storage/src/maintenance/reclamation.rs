@@ -30,6 +30,12 @@ pub struct Reclamation {
     sweep_requested: Notify,
 }
 
+impl Reclamation {
+    pub(super) fn has_waiters(&self) -> bool {
+        !self.waiters.lock().is_empty()
+    }
+}
+
 /// The highest usable space of the recent past.
 #[derive(Default)]
 struct SpaceTrend {

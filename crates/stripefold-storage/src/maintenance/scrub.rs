@@ -24,12 +24,15 @@ pub async fn scrub_fragments(node: Arc<Node>) {
     node.wait_until_joined().await;
     let interval = node.cluster.get_settings().scrub_interval;
     let compare_periodically = async {
+        // The periodic listing does not rely on the digests.
+        let mut should_list_all = false;
         loop {
             let timeline = get_timeline(node.cluster.get_map().version);
-            compare_inventories(&node).await;
+            compare_inventories(&node, should_list_all).await;
             // A map that was rolled back can list slots that this node has given up since.
             let rollback = node.cluster.wait_for_map(|map| get_timeline(map.version) > timeline);
             drop(node.runtime.run_with_timeout(interval, rollback).await);
+            should_list_all = true;
         }
     };
     let verify_periodically = async {
@@ -40,7 +43,12 @@ pub async fn scrub_fragments(node: Arc<Node>) {
             node.runtime.sleep_until(cycle_end).await;
         }
     };
-    futures::future::join(compare_periodically, verify_periodically).await;
+    futures::future::join3(
+        node.store.complete_digests(),
+        compare_periodically,
+        verify_periodically,
+    )
+    .await;
 }
 
 /// Continues the cycle that a restart has interrupted, or runs a new one.

@@ -9,13 +9,13 @@ use futures::stream::FuturesUnordered;
 use futures::{StreamExt, TryStreamExt, stream};
 use serde::{Deserialize, Serialize};
 use stripefold_erasure::Decoder;
-use stripefold_protocol::{Result, StripeId};
+use stripefold_protocol::{Feature, Result, StripeId};
 use tokio::sync::SemaphorePermit;
 
 use super::decoder::decode_remotely;
 use super::listing::ListedFragment;
 use super::pacer::Activity;
-use super::source::{MAX_PULL_LENGTH, Source, get_full_source_count};
+use super::source::{MAX_PULL_BYTES, MAX_PULL_LENGTH, Source, get_full_source_count};
 use crate::node::Node;
 use crate::store::{Fragment, SlotId, measure_parts};
 
@@ -64,7 +64,11 @@ pub async fn restore_fragments(
     fragments: Vec<ListedFragment>,
 ) -> Result<Vec<ListedFragment>> {
     let mut batches: Vec<Vec<ListedFragment>> = Vec::new();
-    let (mut batch_bytes, max_bytes) = (0, node.store.get_max_plan_bytes());
+    // A batch costs each source a seek. Release 0.4.0 answers only half of the longest pull.
+    let is_batch_long = node.store.scheduler.is_rotating
+        && node.cluster.get_map().supports(Feature::SlotInventories);
+    let max_bytes = if is_batch_long { MAX_PULL_BYTES } else { node.store.get_max_plan_bytes() };
+    let mut batch_bytes = 0;
     for listed in fragments {
         let length = u64::from(listed.fragment.get_payload_length());
         batch_bytes += length;

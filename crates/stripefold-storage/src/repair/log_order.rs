@@ -40,7 +40,7 @@ impl LogOrder {
         self.fragments.len() >= MAX_FRAGMENT_COUNT
     }
 
-    /// Uses the order of the first source. A narrow stripe that it lacks follows its predecessor in
+    /// Uses the order of the source with the most stripes. A narrow stripe that it lacks follows its predecessor in
     /// the log of another source.
     pub fn sort_fragments(self) -> Vec<ListedFragment> {
         let mut logs: Vec<_> = self.positions.into_values().collect();
@@ -59,5 +59,63 @@ impl LogOrder {
         let mut fragments: Vec<_> = ranks.into_iter().zip(self.fragments).collect();
         fragments.sort_by_key(|(rank, _)| *rank);
         fragments.into_iter().map(|(_, listed)| listed).collect()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use stripefold_protocol::metadata::AbandonmentScope;
+    use stripefold_protocol::{Codec, NodeId, PlacementGroupId, SessionId, ShardId, StripeId};
+
+    use super::*;
+    use crate::repair::source::FragmentPage;
+    use crate::store::{Fragment, SlotId};
+
+    const GROUP: PlacementGroupId = PlacementGroupId(0);
+
+    fn create_stripe(sequence: u64) -> Stripe {
+        let id = StripeId { shard: ShardId(0), session: SessionId(0), sequence };
+        let (codec, slot_mask) = (Codec::CauchyReedSolomon, 0b111);
+        Stripe {
+            id,
+            group: GROUP,
+            codec,
+            data_count: 1,
+            parity_count: 2,
+            slot_mask,
+            rotation: 0,
+            length: 1,
+        }
+    }
+
+    #[test]
+    fn fragments_of_all_pages_follow_the_logs_of_their_sources() {
+        let logs: [&[u64]; 2] = [&[4, 0, 1, 3, 6], &[7, 5, 2, 4, 0, 1]];
+        let mut order = LogOrder::default();
+        for sequences in [0..4, 4..8] {
+            let list_log = |(index, log): (u8, &[u64])| {
+                let records = (0..).zip(log).filter(|(_, sequence)| sequences.contains(sequence));
+                let (stripes, positions) = records
+                    .map(|(offset, sequence)| {
+                        (create_stripe(*sequence), LogPosition { segment: 1, offset })
+                    })
+                    .unzip();
+                let source =
+                    Source { node: NodeId(index.into()), slot: SlotId { group: GROUP, index } };
+                (source, (FragmentPage { stripes, end: None, slot_bytes: 0 }, positions))
+            };
+            let pages: Vec<_> = (0..).zip(logs).map(list_log).collect();
+            let fragments = sequences.clone().map(|sequence| ListedFragment {
+                fragment: Fragment { stripe: create_stripe(sequence), index: 2 },
+                sources: [].into(),
+                is_partial: false,
+                abandonment_scope: AbandonmentScope::None,
+            });
+            order.add_page(fragments.collect(), &pages);
+        }
+        let fragments = order.sort_fragments().into_iter();
+        let sequences: Vec<_> =
+            fragments.map(|listed| listed.fragment.stripe.id.sequence).collect();
+        assert_eq!(sequences, [7, 5, 2, 4, 0, 1, 3, 6]);
     }
 }

@@ -17,7 +17,7 @@ mod window;
 pub use damage::{DamageQueue, persist_damage, repair_fragments};
 pub use decoder::{Decoders, serve_decoding};
 pub use fetch::BATCH_CONCURRENCY;
-pub use inventory::compare_inventories;
+pub use inventory::{compare_inventories, serve_digests};
 pub use pacer::{Activity, Pacer};
 pub use rebuild::rebuild_slots;
 pub use source::{ListFragmentRange, serve_fragments, serve_listing};

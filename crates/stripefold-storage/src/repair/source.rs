@@ -13,14 +13,14 @@ use stripefold_protocol::{
 
 use super::pacer::Activity;
 use crate::node::{Node, find_slot};
-use crate::store::{Fragment, FragmentKey, IndexEntry, Priority, Reader, SlotId};
+use crate::store::{Fragment, FragmentKey, IndexEntry, Priority, Reader, SlotId, measure_plan};
 
 const LISTING_PAGE_LENGTH: usize = 2048;
 /// What one listed entry costs in the rate limit.
 const LISTING_ENTRY_BYTES: u64 = 64;
 pub const MAX_PULL_LENGTH: usize = 256;
 /// A response ends with the fragment that reaches this length.
-const MAX_PULL_BYTES: u64 = 4 << 20;
+pub const MAX_PULL_BYTES: u64 = 8 << 20;
 /// Covers the source's rate limit. Pings detect a silent source sooner.
 const PEER_TIMEOUT: Duration = Duration::from_secs(30);
 const PEER_CHECK_INTERVAL: Duration = Duration::from_millis(500);
@@ -136,7 +136,7 @@ pub async fn call_for_fragments<R: Request<Response = Vec<Fragment>>>(
     Ok(fragments.into_iter().map(split_payload).collect())
 }
 
-async fn call_node<R: Request>(
+pub async fn call_node<R: Request>(
     node: &Node,
     peer: NodeId,
     request: &R,
@@ -251,12 +251,8 @@ fn find_in_log_order(
         entries.extend(reader.index.get_entry(&key)?);
     }
     entries.sort_unstable_by_key(|entry| entry.position);
-    let mut length = 0;
-    entries.retain(|entry| {
-        let is_included = length < MAX_PULL_BYTES;
-        length += u64::from(entry.fragment.get_payload_length());
-        is_included
-    });
+    let lengths = entries.iter().map(|entry| entry.fragment.get_payload_length().into());
+    entries.truncate(measure_plan(lengths, MAX_PULL_BYTES).0);
     Ok(entries)
 }
 

@@ -11,10 +11,11 @@ use bytes::Bytes;
 use parking_lot::{MappedMutexGuard, Mutex, MutexGuard};
 use rustc_hash::{FxHashMap, FxHashSet};
 use stripefold_disk::{LogPosition, RECORD_HEADER_LENGTH};
-use stripefold_platform::{KeyValueStore, WriteBatch};
+use stripefold_platform::{KeyValueReader, KeyValueStore, WriteBatch};
 use stripefold_protocol::{Error, Result, StripeId, decode, encode};
 use tokio::sync::watch;
 
+use super::digests::{DIGEST_PREFIX, Digests, ShardDigests};
 use super::record::{FragmentKey, IndexEntry, Record, SlotId};
 use super::summary::{Fence, SUMMARY_PREFIX, Summary};
 
@@ -22,12 +23,18 @@ const FRAGMENT_PREFIX: u8 = b'f';
 const POSITION_PREFIX: u8 = b'p';
 /// With this many changes in the overlay, the log writer waits for a flush.
 const MAX_OVERLAY_LENGTH: usize = 200_000;
+const DIGEST_PAGE_LENGTH: usize = 4096;
 const CACHE_GENERATION_LENGTH: usize = 50_000;
+
+/// The store when it was loaded, and the first key that the digests lack.
+type UndigestedEntries = (Arc<dyn KeyValueReader>, Vec<u8>);
 
 /// Methods block on the disk unless they say otherwise.
 pub struct Index {
     store: Arc<dyn KeyValueStore>,
     state: Mutex<State>,
+    /// `None` once the digests are complete.
+    undigested_entries: Mutex<Option<UndigestedEntries>>,
     /// Serializes flushes. Holds the summary changes of a flush that has failed.
     unwritten_summary: Mutex<Option<WriteBatch>>,
     /// `Corrupt` if the index must be rebuilt, and another error if the disk has failed.
@@ -37,6 +44,7 @@ pub struct Index {
 #[derive(Default)]
 struct State {
     summary: Summary,
+    digests: Digests,
     overlay: FxHashMap<FragmentKey, Change>,
     /// The previous overlay, while it is written to the store.
     flushing: Arc<FxHashMap<FragmentKey, Change>>,
@@ -74,13 +82,51 @@ impl Index {
         let index = Self {
             store,
             state: Mutex::default(),
+            undigested_entries: Mutex::default(),
             unwritten_summary: Mutex::default(),
             failure: watch::Sender::new(None),
         };
-        index.scan_store(&[SUMMARY_PREFIX], &[SUMMARY_PREFIX + 1], |key, value| {
-            index.lock_summary().load_item(&key[1..], value).map(ControlFlow::Continue)
+        let mut state = State::default();
+        index.scan_store(
+            &*index.store,
+            &[SUMMARY_PREFIX],
+            &[SUMMARY_PREFIX + 1],
+            |key, value| state.summary.load_item(&key[1..], value).map(ControlFlow::Continue),
+        )?;
+        index.scan_store(&*index.store, &[DIGEST_PREFIX], &[DIGEST_PREFIX + 1], |key, value| {
+            state.digests.load_item(&key[1..], value).map(ControlFlow::Continue)
         })?;
+        state.digests.check_position(state.summary.cursors.applied);
+        *index.undigested_entries.lock() = state
+            .digests
+            .is_incomplete
+            .then(|| (index.store.create_snapshot(), vec![FRAGMENT_PREFIX]));
+        *index.state.lock() = state;
         Ok(index)
+    }
+
+    /// Does not block on the disk. Returns `None` until [`Self::extend_digests`] has returned true.
+    pub fn list_digests(&self, slot: SlotId, other_index: u8) -> Option<ShardDigests> {
+        self.state.lock().digests.list_digests(slot, other_index)
+    }
+
+    /// Adds a page of the entries that release 0.4.0 has left. Returns true if none remains.
+    pub fn extend_digests(&self) -> Result<bool> {
+        let mut undigested_entries = self.undigested_entries.lock();
+        let Some((snapshot, start)) = &mut *undigested_entries else { return Ok(true) };
+        let mut fragments = Vec::new();
+        self.scan_store(&**snapshot, start, &[FRAGMENT_PREFIX + 1], |_, value| {
+            fragments.push(decode_entry(value)?.fragment);
+            let is_full = fragments.len() >= DIGEST_PAGE_LENGTH;
+            Ok(if is_full { ControlFlow::Break(()) } else { ControlFlow::Continue(()) })
+        })?;
+        let digests = &mut self.state.lock().digests;
+        fragments.iter().for_each(|item| digests.toggle_stripe(item.get_key().slot, &item.stripe));
+        match fragments.get(DIGEST_PAGE_LENGTH - 1) {
+            Some(last) => *start = encode_next_key(&last.get_key()),
+            None => (digests.is_incomplete, *undigested_entries) = (false, None),
+        }
+        Ok(undigested_entries.is_none())
     }
 
     /// Does not block on the disk.
@@ -137,10 +183,12 @@ impl Index {
             let previous = state.overlay.get(&key).map_or(stored_entry, |change| change.entry);
             if let Some(previous) = &previous {
                 state.summary.count_entry(key.slot, previous, -1);
+                state.digests.toggle_stripe(key.slot, &previous.fragment.stripe);
                 state.cache.iter_mut().for_each(|cache| _ = cache.remove(&key));
             }
             if let Some(entry) = entry {
                 state.summary.count_entry(key.slot, &entry, 1);
+                state.digests.toggle_stripe(key.slot, &entry.fragment.stripe);
                 state.cache_entry(key, Some(entry));
             }
             let previous_position = previous.map(|entry| entry.position);
@@ -168,7 +216,10 @@ impl Index {
         {
             let mut state = self.state.lock();
             state.flushing = Arc::new(std::mem::take(&mut state.overlay));
-            *unwritten_summary = Some(state.summary.take_changes());
+            let State { summary, digests, .. } = &mut *state;
+            *unwritten_summary = Some(
+                [summary.take_changes(), digests.take_changes(summary.cursors.applied)].concat(),
+            );
         }
         self.write_flushing_layer(&mut unwritten_summary)
     }
@@ -187,12 +238,11 @@ impl Index {
         last: Option<StripeId>,
         limit: usize,
     ) -> Result<Vec<IndexEntry>> {
-        let encode_next_key =
-            |stripe| [&encode_fragment_key(&FragmentKey { slot, stripe })[..], &[0]].concat();
-        let start = after.map_or(encode_slot_prefix(slot), encode_next_key);
+        let encode_bound = |stripe| encode_next_key(&FragmentKey { slot, stripe });
+        let start = after.map_or(encode_slot_prefix(slot), encode_bound);
         let slot_end =
             [&encode_slot_prefix(slot)[..], &[u8::MAX; StripeId::ENCODED_LENGTH + 1]].concat();
-        let end = last.map_or(slot_end, encode_next_key);
+        let end = last.map_or(slot_end, encode_bound);
         if start >= end {
             return Ok(Vec::new());
         }
@@ -222,7 +272,7 @@ impl Index {
     ) -> Result<Vec<IndexEntry>> {
         self.flush()?;
         let mut entries = Vec::new();
-        self.scan_store(start, end, |_, value| {
+        self.scan_store(&*self.store, start, end, |_, value| {
             let entry = decode_entry(value)?;
             entries.push(entry);
             byte_limit = byte_limit.saturating_sub(entry.get_disk_length());
@@ -234,12 +284,13 @@ impl Index {
 
     fn scan_store(
         &self,
+        store: &dyn KeyValueReader,
         start: &[u8],
         end: &[u8],
         mut visitor: impl FnMut(&[u8], &[u8]) -> Result<ControlFlow<()>>,
     ) -> Result<()> {
         let mut visit_result = Ok(());
-        let scan_result = self.store.scan(start, end, &mut |key, value| {
+        let scan_result = store.scan(start, end, &mut |key, value| {
             visitor(key, value).unwrap_or_else(|error| {
                 visit_result = Err(error);
                 ControlFlow::Break(())
@@ -311,6 +362,10 @@ fn encode_slot_prefix(slot: SlotId) -> Vec<u8> {
 
 fn encode_fragment_key(key: &FragmentKey) -> Bytes {
     [&encode_slot_prefix(key.slot)[..], &key.stripe.to_bytes()].concat().into()
+}
+
+fn encode_next_key(key: &FragmentKey) -> Vec<u8> {
+    [&encode_fragment_key(key)[..], &[0]].concat()
 }
 
 fn encode_position_key(position: LogPosition) -> Bytes {

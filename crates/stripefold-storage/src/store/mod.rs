@@ -1,5 +1,6 @@
 //! The local fragment store: a log, its index and the thread that writes both.
 
+mod digests;
 mod index;
 mod reader;
 mod record;
@@ -20,6 +21,7 @@ use stripefold_platform::{NodePlatform, Runtime};
 use stripefold_protocol::{Error, PlacementGroupId, Result, Settings, StripeId};
 use tokio::sync::{mpsc, oneshot};
 
+pub use digests::ShardDigests;
 pub use index::Index;
 pub use reader::{Reader, StoredPayload};
 pub use record::{Fragment, FragmentKey, IndexEntry, Record, SlotId};
@@ -145,6 +147,17 @@ impl Store {
         payloads
     }
 
+    /// Returns when the digests cover all entries, or when the index has failed.
+    pub async fn complete_digests(&self) {
+        loop {
+            let guard = self.scheduler.begin_background_io(Priority::Compaction).await;
+            if self.run_reader(|reader| reader.index.extend_digests()).await != Ok(false) {
+                return;
+            }
+            guard.finish().await;
+        }
+    }
+
     /// Runs `write`, which commits one plan, between client requests.
     pub async fn schedule_write(
         &self,
@@ -194,16 +207,24 @@ impl Store {
     }
 
     /// Stores verified fragments from rebuild or repair, in place of any earlier copies.
-    pub async fn restore_fragments(&self, fragments: Vec<(Fragment, Vec<Bytes>)>) -> Result<()> {
-        let write = submit_plan(&self.restore_queue, |_, batch| {
-            let length = fragments.iter().map(|(_, parts)| measure_parts(parts)).sum();
-            batch.require_space(length, batch.space.available_bytes)?;
-            for (fragment, payload) in fragments {
-                batch.push_record(Record::Fragment(fragment), payload);
-            }
-            Ok(())
-        });
-        self.schedule_write(Priority::Rebuild, write).await
+    pub async fn restore_fragments(
+        &self,
+        mut fragments: Vec<(Fragment, Vec<Bytes>)>,
+    ) -> Result<()> {
+        while !fragments.is_empty() {
+            let lengths = fragments.iter().map(|(_, parts)| measure_parts(parts));
+            let (count, length) = measure_plan(lengths, ROTATING_PLAN_BYTES);
+            let fragments: Vec<_> = fragments.drain(..count).collect();
+            let write = submit_plan(&self.restore_queue, move |_, batch| {
+                batch.require_space(length, batch.space.available_bytes)?;
+                for (fragment, payload) in fragments {
+                    batch.push_record(Record::Fragment(fragment), payload);
+                }
+                Ok(())
+            });
+            self.schedule_write(Priority::Rebuild, write).await?;
+        }
+        Ok(())
     }
 
     /// Deletes the stripes' fragments in all slots.
@@ -221,6 +242,18 @@ impl Store {
         }
         Ok(())
     }
+}
+
+/// Returns the count and the sum of the first `lengths`, up to the one that reaches `limit`.
+pub fn measure_plan(lengths: impl Iterator<Item = u64>, limit: u64) -> (usize, u64) {
+    let (mut count, mut sum) = (0, 0);
+    for length in lengths {
+        (count, sum) = (count + 1, sum + length);
+        if sum >= limit {
+            break;
+        }
+    }
+    (count, sum)
 }
 
 async fn submit_plan(

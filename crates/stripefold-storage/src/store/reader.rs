@@ -14,8 +14,10 @@ use super::watchdog::Watchdog;
 /// A gap of this length between checksums and blocks is cheaper to read than a second call.
 const MAX_READ_GAP: usize = 8 << 10;
 
-/// A longer transfer would delay clients. The next one needs no seek unless a client comes between.
-const MAX_SPAN_LENGTH: u64 = 1 << 20;
+/// A longer transfer delays clients. With shorter ones, more clients come between two and cost a seek.
+const MAX_SPAN_LENGTH: u64 = 3 << 20;
+/// The transfer of this length takes less time than a seek.
+const MAX_ROTATING_GAP: u64 = 1 << 20;
 
 pub struct StoredPayload {
     pub bytes: Bytes,
@@ -25,8 +27,7 @@ pub struct StoredPayload {
 
 /// Splits `entries`, which are in log order, into the parts that one transfer reads.
 pub(super) fn split_spans(mut entries: &[IndexEntry], is_rotating: bool) -> Vec<Vec<IndexEntry>> {
-    // A seek takes longer than the transfer of any gap within a span.
-    let max_gap = if is_rotating { MAX_SPAN_LENGTH } else { MAX_READ_GAP as u64 };
+    let max_gap = if is_rotating { MAX_ROTATING_GAP } else { MAX_READ_GAP as u64 };
     let get_end = |entry: &IndexEntry| u64::from(entry.position.offset) + entry.get_disk_length();
     let mut spans = Vec::new();
     while let Some(first) = entries.first() {

@@ -81,8 +81,17 @@ impl Record {
         [&(body.len() as u32).to_le_bytes()[..], &body].concat().into()
     }
 
+    pub fn measure_head(bytes: &[u8]) -> usize {
+        bytes.first_chunk().map_or(0, |length| 4 + u32::from_le_bytes(*length) as usize)
+    }
+
     pub fn decode(bytes: &[u8]) -> Result<Self> {
-        let (body, payload) = bytes
+        Self::decode_head(bytes, bytes.len())
+    }
+
+    /// `bytes` start with the head of a record of `record_length` bytes.
+    pub fn decode_head(bytes: &[u8], record_length: usize) -> Result<Self> {
+        let (body, _) = bytes
             .split_first_chunk()
             .and_then(|(length, rest)| rest.split_at_checked(u32::from_le_bytes(*length) as usize))
             .ok_or_else(|| {
@@ -98,8 +107,8 @@ impl Record {
             }
             _ => 0,
         };
-        if payload.len() != expected_length as usize {
-            return Err(Error::Corrupt(format!("{record:?} has {} payload bytes", payload.len())));
+        if record_length != Self::measure_head(bytes) + expected_length as usize {
+            return Err(Error::Corrupt(format!("{record:?} has {record_length} bytes")));
         }
         Ok(record)
     }

@@ -1,6 +1,8 @@
 //! Brings the index up to date with the log at start.
 
-use stripefold_disk::{LogEvent, LogOptions, LogPosition, SegmentLog, Segments};
+use stripefold_disk::{
+    LogEvent, LogOptions, LogPosition, RecordHead, SegmentLog, Segments, SummaryReplay,
+};
 use stripefold_platform::{Disk, NodePlatform};
 use stripefold_protocol::{Error, Result};
 
@@ -19,14 +21,15 @@ pub struct Recovered {
     pub has_damage: bool,
 }
 
-/// Rebuilds the index from the whole log if `is_index_corrupt`, or if it does not match the log.
+/// Rebuilds the index from the summaries of the segments if `is_index_corrupt`, or if it does not match the log.
 pub async fn recover_store(
     platform: &NodePlatform,
     segment_size: u64,
     is_index_corrupt: bool,
 ) -> Result<Recovered> {
+    let mut damaged_segment = u64::MAX;
     if !is_index_corrupt {
-        match replay_log(platform, segment_size).await {
+        match replay_log(platform, segment_size, &mut damaged_segment).await {
             Err(Error::Corrupt(reason)) => tracing::warn!(reason, "rebuilding the fragment index"),
             result => return result,
         }
@@ -38,7 +41,7 @@ pub async fn recover_store(
     }
     disk.remove_store(INDEX_NAME)?;
     disk.open_file(DAMAGE_MARKER_NAME)?;
-    replay_log(platform, segment_size).await
+    replay_log(platform, segment_size, &mut damaged_segment).await
 }
 
 /// Blocks on the disk.
@@ -72,10 +75,31 @@ pub fn check_segment_lengths(segments: &Segments, index: &Index) -> Result<()> {
     Ok(())
 }
 
-async fn replay_log(platform: &NodePlatform, segment_size: u64) -> Result<Recovered> {
+/// `damaged_segment` is where a replay has found damage, which a summary would hide from the next one.
+async fn replay_log(
+    platform: &NodePlatform,
+    segment_size: u64,
+    damaged_segment: &mut u64,
+) -> Result<Recovered> {
     let index = Index::load(platform.disk.open_store(INDEX_NAME).map_err(convert_store_error)?)?;
     let start = index.lock_summary().cursors.applied;
     let mut has_damage = has_damage_marker(&*platform.disk)?;
+    let is_rebuilding = has_damage || start == LogPosition::default();
+    let apply_heads = |heads: &[RecordHead]| {
+        let decode_head = |item: &RecordHead| Record::decode_head(&item.head, item.length as usize);
+        let Ok(records) = heads.iter().map(decode_head).collect::<Result<Vec<_>>>() else {
+            return Ok(false);
+        };
+        for (item, record) in heads.iter().zip(records) {
+            index.apply_record(item.position, item.length, &record)?;
+        }
+        index.limit_overlay().map(|()| true)
+    };
+    let summaries = SummaryReplay {
+        measure_head: Record::measure_head,
+        end_number: if is_rebuilding { *damaged_segment } else { 0 },
+        apply_heads: &apply_heads,
+    };
     let apply_event = |event| {
         let position = match event {
             LogEvent::Record { position, payload } => match Record::decode(&payload) {
@@ -88,6 +112,9 @@ async fn replay_log(platform: &NodePlatform, segment_size: u64) -> Result<Recove
             LogEvent::Corruption { position } => position,
         };
         if start != LogPosition::default() {
+            if !is_rebuilding {
+                *damaged_segment = position.segment;
+            }
             return Err(Error::Corrupt(format!("the log is damaged at {position:?}")));
         }
         // This includes the gaps that compaction leaves between segments.
@@ -99,7 +126,15 @@ async fn replay_log(platform: &NodePlatform, segment_size: u64) -> Result<Recove
     };
     let options = LogOptions { name: LOG_NAME, version: 1, segment_size };
     let (runtime, disk) = (platform.runtime.clone(), platform.disk.clone());
-    let log = SegmentLog::open(runtime, disk, options, start, apply_event).await?;
+    let log = SegmentLog::open_with_summaries(
+        runtime,
+        disk,
+        options,
+        start,
+        Some(summaries),
+        apply_event,
+    )
+    .await?;
     reconcile_segments(&log, &index)?;
     check_segment_lengths(log.get_segments(), &index)?;
     Ok(Recovered { log, index, has_damage })

@@ -11,13 +11,13 @@ use stripefold_platform::{Instant, Runtime};
 use tokio::sync::{MutexGuard, Notify};
 
 /// Clients that keep the disk busy delay each background transfer by this much.
-const MAX_YIELD_DURATION: Duration = Duration::from_millis(25);
+const MAX_YIELD_DURATION: Duration = Duration::from_millis(60);
 /// Clients and rebuilds count as active for this long after their last I/O.
 const ACTIVITY_TIMEOUT: Duration = Duration::from_millis(500);
 /// The share of the disk's time that one maintenance task may use while clients are active.
 const MAINTENANCE_SHARE: f64 = 0.25;
 /// The share of a deferrable task during a rebuild.
-const DEFERRED_SHARE: f64 = 0.04;
+const DEFERRED_SHARE: f64 = 0.01;
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum Priority {

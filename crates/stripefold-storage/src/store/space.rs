@@ -20,12 +20,15 @@ const MAX_WRITE_RESERVE: u64 = 64 << 30;
 pub const MAX_LIVE_SHARE_WHEN_FULL: f64 = 0.95;
 const MIN_SEGMENT_SIZE: u64 = 256 << 10;
 const MIN_SEGMENT_COUNT: u64 = 32;
+/// Segments grow in proportion on a larger disk, because a start reads the inode of each one.
+const MAX_UNSCALED_CAPACITY: u64 = 3_000_000_000_000;
+const MAX_SEGMENT_SIZE: u64 = 1 << 30;
 
 #[derive(Clone)]
 pub struct SpaceLimits {
     disk: Arc<dyn Disk>,
     capacity_limit: u64,
-    /// The `segment_size` setting, reduced on a small disk.
+    /// The `segment_size` setting, reduced on a small disk and raised on a large one.
     pub segment_size: u64,
 }
 
@@ -46,8 +49,11 @@ impl SpaceLimits {
     pub fn new(disk: Arc<dyn Disk>, settings: &Settings) -> Result<Self> {
         let capacity_limit = settings.storage_capacity.map_or(u64::MAX, |capacity| capacity.0);
         let capacity = disk.get_space()?.capacity_bytes.min(capacity_limit);
-        let segment_size =
-            (capacity / MIN_SEGMENT_COUNT).max(MIN_SEGMENT_SIZE).min(settings.segment_size.0);
+        let scaled_size =
+            settings.segment_size.0.saturating_mul(capacity.div_ceil(MAX_UNSCALED_CAPACITY).max(1));
+        let segment_size = (capacity / MIN_SEGMENT_COUNT)
+            .clamp(MIN_SEGMENT_SIZE, MAX_SEGMENT_SIZE)
+            .min(scaled_size);
         Ok(Self { disk, capacity_limit, segment_size })
     }
 

@@ -9,6 +9,7 @@ use stripefold_sim_platform::{CrashKind, Simulation};
 use super::*;
 
 const GROUP: PlacementGroupId = PlacementGroupId(3);
+const SLOT: SlotId = SlotId { group: GROUP, index: 0 };
 
 fn create_write(sequence: u64, group_epoch: u64) -> ClientWrite {
     let stripe = Stripe {
@@ -49,16 +50,24 @@ fn check_store(store: &Store, model: &Model) -> Result<()> {
     let whole_log = LogPosition::default()..LogPosition { segment: u64::MAX, offset: 0 };
     let mut entries = store.index.list_positions(whole_log, usize::MAX, u64::MAX)?;
     entries.sort_by_key(|entry| entry.fragment.stripe.id);
-    assert_eq!(
-        entries,
-        store.index.list_slot(SlotId { group: GROUP, index: 0 }, None, None, usize::MAX)?
-    );
+    assert_eq!(entries, store.index.list_slot(SLOT, None, None, usize::MAX)?);
+    let mut digests = digests::Digests::default();
+    entries.iter().for_each(|entry| digests.toggle_stripe(SLOT, &entry.fragment.stripe));
+    assert_eq!(store.index.list_digests(SLOT, 1), digests.list_digests(SLOT, 1));
     let summary = store.index.lock_summary();
     let lengths = entries.iter().map(|entry| u64::from(entry.fragment.stripe.length));
     assert_eq!(summary.total.stored_bytes, lengths.sum::<u64>());
     let live_bytes: u64 = summary.segments.values().map(|usage| usage.live_bytes).sum();
     assert_eq!(live_bytes, entries.iter().map(IndexEntry::get_disk_length).sum::<u64>());
     Ok(())
+}
+
+async fn start_segment(store: &Store) -> Result<()> {
+    let plan = |_: &Index, batch: &mut Batch| {
+        batch.should_start_segment = true;
+        Ok(())
+    };
+    store.commit_plan(plan).await
 }
 
 async fn change_until_crash(platform: NodePlatform, model: Model) -> Result<()> {
@@ -78,6 +87,7 @@ async fn change_until_crash(platform: NodePlatform, model: Model) -> Result<()> 
         match platform.runtime.generate_index(20) {
             0 => store.index.write_checkpoint().await?,
             1 => check_store(&store, &model)?,
+            2 => start_segment(&store).await?,
             _ => {}
         }
     }
@@ -96,6 +106,11 @@ fn acknowledged_changes_and_usage_survive_any_crash() {
                 assert!(!machine.is_running(), "the store failed without a crash: {result:?}");
             }
             assert!(!model.lock().is_empty());
+            // The summaries of the segments yield the same index.
+            machine.get_disk().cancel_faults();
+            machine.get_disk().edit_stores(|entries| entries.clear());
+            let store = Store::open(&machine.start(Role::Node), &Settings::default(), false).await;
+            check_store(&store.unwrap(), &model).unwrap();
         });
     }
 }
@@ -113,6 +128,89 @@ fn fence_survives_power_loss_and_an_index_rebuild() {
             assert_eq!(store.write_fragment(create_write(1, 4)).await, Err(Error::Busy));
             assert_eq!(store.write_fragment(create_write(2, 5)).await, Ok(()));
         }
+    });
+}
+
+#[test]
+fn digests_are_computed_again_after_release_0_4_0_has_used_the_index() {
+    Simulation::new(0).run(async |world| {
+        let (machine, settings) = (world.add_machine("node"), Settings::default());
+        let open_store =
+            async || Store::open(&machine.start(Role::Node), &settings, false).await.unwrap();
+        let write_fragments = async |store: &Store, sequences: std::ops::Range<u64>| {
+            let writes = sequences.map(|sequence| {
+                let mut write = create_write(0, 1);
+                write.fragment.stripe.id.sequence = sequence;
+                store.write_fragment(write)
+            });
+            futures::future::try_join_all(writes).await.unwrap();
+            store.index.write_checkpoint().await.unwrap();
+        };
+        let (store, mut stale_entries) = (open_store().await, BTreeMap::new());
+        write_fragments(&store, 0..10).await;
+        machine.get_disk().edit_stores(|entries| stale_entries = entries.clone());
+        stale_entries.retain(|key, _| key[0] == digests::DIGEST_PREFIX);
+        write_fragments(&store, 10..5000).await;
+        machine.kill();
+        machine.get_disk().edit_stores(|entries| entries.extend(stale_entries.clone()));
+
+        let store = open_store().await;
+        assert_eq!(store.index.extend_digests(), Ok(false));
+        assert_eq!(store.index.list_digests(SLOT, 1), None);
+        let get_id = |sequence| StripeId { sequence, ..create_write(0, 1).fragment.stripe.id };
+        store.delete_stripes(&[(GROUP, get_id(3)), (GROUP, get_id(4999))]).await.unwrap();
+        write_fragments(&store, 5000..5010).await;
+        store.complete_digests().await;
+        store.index.write_checkpoint().await.unwrap();
+        check_store(&open_store().await, &Model::default()).unwrap();
+    });
+}
+
+#[test]
+fn a_damaged_summary_costs_no_fragment() {
+    Simulation::new(0).run(async |world| {
+        let (machine, settings) = (world.add_machine("node"), Settings::default());
+        let store = Store::open(&machine.start(Role::Node), &settings, false).await.unwrap();
+        store.write_fragment(create_write(1, 1)).await.unwrap();
+        let end = store.index.lock_summary().cursors.applied;
+        start_segment(&store).await.unwrap();
+        let summary_offset = u64::from(end.offset + stripefold_disk::RECORD_HEADER_LENGTH);
+        let summary_range = summary_offset..store.segments.get_file_length(end.segment).unwrap();
+        assert!(!summary_range.is_empty());
+        let disk = machine.get_disk();
+        let name =
+            disk.list_files().into_iter().find(|name| name.starts_with("fragments-0")).unwrap();
+        machine.kill();
+        disk.edit_stores(|entries| entries.clear());
+        let snapshot = disk.create_snapshot();
+        for offset in summary_range {
+            disk.restore_snapshot(&snapshot);
+            disk.flip_bit(&name, offset);
+            let store = Store::open(&machine.start(Role::Node), &settings, false).await.unwrap();
+            check_store(&store, &Arc::new(Mutex::new([(1, true)].into()))).unwrap();
+            machine.kill();
+        }
+    });
+}
+
+#[test]
+fn a_summary_does_not_hide_damage_that_the_replay_has_found() {
+    Simulation::new(0).run(async |world| {
+        let (machine, settings) = (world.add_machine("node"), Settings::default());
+        let store = Store::open(&machine.start(Role::Node), &settings, false).await.unwrap();
+        store.write_fragment(create_write(1, 1)).await.unwrap();
+        store.index.write_checkpoint().await.unwrap();
+        store.write_fragment(create_write(2, 1)).await.unwrap();
+        let end = store.index.lock_summary().cursors.applied;
+        start_segment(&store).await.unwrap();
+        machine.kill();
+        let disk = machine.get_disk();
+        let name =
+            disk.list_files().into_iter().find(|name| name.starts_with("fragments-0")).unwrap();
+        disk.flip_bit(&name, u64::from(end.offset) - 1);
+        let store = Store::open(&machine.start(Role::Node), &settings, false).await.unwrap();
+        assert!(store.has_damage);
+        assert_eq!(store.index.lock_summary().total.fragment_count, 1);
     });
 }
 

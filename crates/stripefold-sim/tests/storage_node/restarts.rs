@@ -1,0 +1,94 @@
+//! The work of a restart, at two sizes that are ten times apart.
+
+use std::time::Duration;
+
+use futures::{StreamExt, stream};
+use stripefold_protocol::{InodeId, NodeKind, ProtocolVersions};
+use stripefold_sim::{ClusterOptions, SimulatedCluster, create_location};
+use stripefold_sim_platform::Simulation;
+
+use crate::TIMEOUT;
+
+const FILE_LENGTH: usize = 64 << 10;
+const OBSERVED_DURATION: Duration = Duration::from_secs(10);
+
+/// Means over the storage nodes, in bytes.
+#[derive(Debug)]
+struct RestartCost {
+    stored: u64,
+    /// After a power cut of all nodes, and more than by idle nodes.
+    sent: u64,
+    read: u64,
+    /// After the loss of all indexes.
+    read_without_index: u64,
+}
+
+fn measure_restart(file_count: usize, newest_version: u16) -> RestartCost {
+    Simulation::new(0).with_poll_limit(u64::MAX).run(async |world| {
+        let mut options = ClusterOptions::default();
+        options.settings.garbage_retention = Duration::from_secs(3600);
+        let versions = ProtocolVersions { newest: newest_version, ..Default::default() };
+        let cluster = SimulatedCluster::start_with_versions(&world, options, versions).await;
+        let (nodes, mount) = (cluster.get_nodes(NodeKind::Storage), cluster.add_mount("a").await);
+        let write_file = async |index: usize| {
+            let location = create_location(InodeId::ROOT, index.to_string());
+            mount.write_file(&location, &[0; FILE_LENGTH]).await.unwrap();
+        };
+        stream::iter(0..file_count).for_each_concurrent(32, write_file).await;
+        world.sleep(OBSERVED_DURATION).await;
+        let usage = cluster.get_status().await.unwrap().usage;
+
+        let sum_counters = || {
+            let machines = nodes.iter().map(|node| &node.machine);
+            let sent_bytes =
+                machines.clone().map(|machine| world.get_network().get_sent_bytes(machine));
+            let read_bytes = machines.map(|machine| machine.get_disk().get_counters().read_bytes);
+            [sent_bytes.sum::<u64>(), read_bytes.sum()].map(|sum| sum / nodes.len() as u64)
+        };
+        let measure_fault = async |inject_fault: &dyn Fn()| {
+            let before = sum_counters();
+            inject_fault();
+            world.sleep(OBSERVED_DURATION).await;
+            cluster.wait_until_healthy(TIMEOUT).await;
+            [0, 1].map(|index| sum_counters()[index] - before[index])
+        };
+        let restart_all = || {
+            nodes.iter().for_each(|node| node.machine.cut_power());
+            nodes.iter().for_each(|node| node.start());
+        };
+        let [idle_sent, _] = measure_fault(&|| {}).await;
+        let [sent, read] = measure_fault(&restart_all).await;
+        let [_, read_without_index] = measure_fault(&|| {
+            nodes.iter().for_each(|node| node.machine.get_disk().corrupt_stores());
+            restart_all();
+        })
+        .await;
+        let recovered_usage = cluster.get_status().await.unwrap().usage;
+        assert_eq!(recovered_usage.fragment_count, usage.fragment_count);
+        let stored = usage.stored_bytes / nodes.len() as u64;
+        let cost = RestartCost { stored, sent: sent - idle_sent, read, read_without_index };
+        let fragment_count = usage.fragment_count / nodes.len() as u64;
+        println!("version {newest_version}, {fragment_count} fragments per node: {cost:?}");
+        cost
+    })
+}
+
+#[test]
+fn a_restart_neither_lists_the_fragments_nor_reads_their_payloads() {
+    let [small, large] =
+        [400, 4000].map(|count| measure_restart(count, ProtocolVersions::default().newest));
+    assert!(large.sent < small.sent * 3 / 2);
+    // The last segment, and the first page of the scrub.
+    assert!(large.read < large.stored / 4);
+    assert!(large.read_without_index < large.stored / 4);
+}
+
+#[test]
+#[ignore = "a measurement of some minutes; docs/benchmarking.md has its command"]
+fn measure_restart_with_and_without_digests() {
+    for newest_version in [4, ProtocolVersions::default().newest] {
+        for file_count in [5000, 50_000] {
+            measure_restart(file_count, newest_version);
+        }
+    }
+}

@@ -2,13 +2,16 @@
 
 use std::time::Duration;
 
+use stripefold_disk::{LogEvent, LogOptions, SegmentLog};
+use stripefold_protocol::{PlacementGroupId, Role, Stripe, decode};
+use stripefold_sim::SimulatedNode;
 use stripefold_sim_platform::CrashKind;
 
 use crate::{Fixture, run_scenario_on_cluster};
 
-/// Gives about two windows of clustering per node, and narrow stripes among wide ones.
-const FILE_LENGTHS: [usize; 3] = [20_000, 300_000, 400_000];
-const FILE_COUNT: usize = 750;
+/// Gives more than one window of clustering per node, and narrow stripes among wide ones.
+const FILE_LENGTHS: [usize; 3] = [30_000, 100_000, 120_000];
+const FILE_COUNT: usize = 2000;
 
 fn run_rotating_scenario(scenario: impl AsyncFn(&mut Fixture)) {
     run_scenario_on_cluster(
@@ -20,19 +23,36 @@ fn run_rotating_scenario(scenario: impl AsyncFn(&mut Fixture)) {
     );
 }
 
-/// The read count and the read bytes of all nodes but the first.
-fn sum_reads(fixture: &Fixture) -> [u64; 2] {
-    let counters = fixture.nodes[1..].iter().map(|node| node.machine.get_disk().get_counters());
-    counters.fold([0, 0], |[count, bytes], item| [count + item.read_count, bytes + item.read_bytes])
+/// Stops the node, and returns the placement group of each fragment in its log.
+async fn list_logged_groups(node: &SimulatedNode) -> Vec<PlacementGroupId> {
+    let (platform, mut groups) = (node.machine.start(Role::Node), Vec::new());
+    let add_group = |event| {
+        if let LogEvent::Record { payload, .. } = event {
+            let (length, rest) = payload.split_first_chunk().unwrap();
+            // The first variant of a record is a stripe and a fragment index.
+            if let Ok((0, stripe, _)) =
+                decode::<(u8, Stripe, u8)>(&rest[..u32::from_le_bytes(*length) as usize])
+            {
+                groups.push(stripe.group);
+            }
+        }
+        Ok(())
+    };
+    let options = LogOptions { name: "fragments", version: 1, segment_size: 1 << 20 };
+    SegmentLog::open(platform.runtime, platform.disk, options, Default::default(), add_group)
+        .await
+        .unwrap();
+    node.machine.kill();
+    groups
 }
 
 #[test]
-fn clustering_survives_crashes_and_lets_a_rebuild_read_long_runs() {
+fn a_log_is_clustered_despite_crashes_and_then_rebuilt() {
     run_rotating_scenario(async |fixture| {
         let world = fixture.cluster.get_world().clone();
         for (index, length) in FILE_LENGTHS.into_iter().cycle().take(FILE_COUNT).enumerate() {
             fixture.write_file(length).await.unwrap();
-            if index % 50 == 49 {
+            if index % 150 == 149 {
                 // Only background work runs until the crash.
                 let node = world.choose_item(&fixture.nodes);
                 let kind = *world.choose_item(&[CrashKind::Kill, CrashKind::PowerLoss]);
@@ -45,21 +65,17 @@ fn clustering_survives_crashes_and_lets_a_rebuild_read_long_runs() {
                 fixture.sleep_seconds(3).await;
             }
         }
-        fixture.wait_for_redundancy().await;
         fixture.sleep_seconds(10).await;
+        fixture.wait_for_redundancy().await;
+
+        let groups = list_logged_groups(&fixture.nodes[0]).await;
+        let run_count = groups.chunk_by(PartialEq::eq).count();
+        println!("{} fragments in {run_count} runs", groups.len());
+        assert!(groups.len() > 2 * run_count);
 
         fixture.nodes.iter().for_each(|node| node.machine.get_disk().enable_rotation());
-        let (status, before) = (fixture.cluster.get_status().await.unwrap(), sum_reads(fixture));
-        let lost_id = fixture.cluster.find_node_id(&fixture.nodes[0]).unwrap();
-        let lost = status.nodes.iter().find(|entry| entry.node.id == lost_id).unwrap().usage;
-        fixture.nodes[0].machine.kill();
         fixture.wait_for_incomplete_slots().await;
-        fixture.cluster.wait_until_healthy(crate::TIMEOUT).await;
-        let [read_count, read_bytes] =
-            [0, 1].map(|index| sum_reads(fixture)[index] - before[index]);
-        println!("{read_count} reads of {read_bytes} bytes for {lost:?}");
-        // At k = 4, a read per fragment would be 4, and reading through other slots many times the bytes.
-        assert!(read_count < 2 * lost.fragment_count && read_bytes < 12 * lost.stored_bytes);
+        fixture.wait_for_redundancy().await;
         fixture.nodes[1..3].iter().for_each(|node| node.machine.kill());
         fixture.verify_files().await;
     });

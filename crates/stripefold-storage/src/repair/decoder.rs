@@ -22,8 +22,11 @@ use crate::store::{Fragment, SlotId};
 
 /// Bounds the data that queues on a node's link ahead of client writes.
 const DECODE_CONCURRENCY: usize = 2;
-/// After this time without a permit, the receiver asks another node.
-const PERMIT_TIMEOUT: Duration = Duration::from_millis(100);
+/// After a part of `max_latency` without a permit, the receiver asks another node. That time grows with
+/// the attempts, so that slow disks do not use them up.
+const PERMIT_TIMEOUT_DIVISOR: u32 = 10;
+const MIN_PERMIT_TIMEOUT: Duration = Duration::from_millis(100);
+const MAX_PERMIT_TIMEOUT: Duration = Duration::from_secs(5);
 const MAX_ATTEMPT_COUNT: u32 = 64;
 /// A decode is late after this multiple of the median latency.
 const LATE_FACTOR: u32 = 2;
@@ -120,7 +123,9 @@ pub async fn serve_decoding(
     node.require_identity(request.node)?;
     check_pull_length(request.pulls.len())?;
     let Node { runtime, decoders, .. } = node;
-    let permit = runtime.run_with_timeout(PERMIT_TIMEOUT, decoders.permits.acquire());
+    let timeout = (request.max_latency / PERMIT_TIMEOUT_DIVISOR)
+        .clamp(MIN_PERMIT_TIMEOUT, MAX_PERMIT_TIMEOUT);
+    let permit = runtime.run_with_timeout(timeout, decoders.permits.acquire());
     let _permit = permit.await.map_err(|_| Error::Busy)?;
     if decoders.loads.estimate_delay(runtime, node.id) > request.max_latency {
         return Err(Error::Busy);

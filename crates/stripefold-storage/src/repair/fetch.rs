@@ -22,6 +22,8 @@ use crate::store::{Fragment, SlotId, measure_parts};
 /// Overlaps the pulls of one batch with the decoding and the sync of others. The limit is per node,
 /// so that the last slot is rebuilt as fast as several.
 pub const BATCH_CONCURRENCY: usize = 8;
+/// Limits the disk time of a batch whose fragments are scattered.
+const MAX_BATCH_SEEK_COUNT: usize = 16;
 /// A batch that needs more source bytes per restored byte is decoded by one of its sources.
 const MAX_LOCAL_AMPLIFICATION: u64 = 2;
 const MIN_HEDGE_DELAY: Duration = Duration::from_millis(20);
@@ -68,17 +70,17 @@ pub async fn restore_fragments(
     let is_batch_long = node.store.scheduler.is_rotating
         && node.cluster.get_map().supports(Feature::SlotInventories);
     let max_bytes = if is_batch_long { MAX_PULL_BYTES } else { node.store.get_max_plan_bytes() };
-    let mut batch_bytes = 0;
+    let (mut batch_bytes, mut seek_count) = (0, 0);
     for listed in fragments {
         let length = u64::from(listed.fragment.get_payload_length());
-        batch_bytes += length;
+        (batch_bytes, seek_count) =
+            (batch_bytes + length, seek_count + usize::from(listed.needs_seek));
+        let has_room = batch_bytes <= max_bytes && seek_count < MAX_BATCH_SEEK_COUNT;
         match batches.last_mut() {
-            Some(batch) if batch.len() < MAX_PULL_LENGTH && batch_bytes <= max_bytes => {
-                batch.push(listed);
-            }
+            Some(batch) if batch.len() < MAX_PULL_LENGTH && has_room => batch.push(listed),
             _ => {
                 batches.push(vec![listed]);
-                batch_bytes = length;
+                (batch_bytes, seek_count) = (length, 0);
             }
         }
     }

@@ -29,6 +29,8 @@ pub struct ListedFragment {
     /// `None` unless every source that has not listed its slot is removed. `Committed` if there is such
     /// a source, and more than m slots are missing.
     pub abandonment_scope: AbandonmentScope,
+    /// A rotating disk of a source has it far from the previous fragment of the listing.
+    pub needs_seek: bool,
 }
 
 pub struct GroupListing<'a> {
@@ -128,7 +130,7 @@ impl<'a> GroupListing<'a> {
             let is_partial = slot_mask.count_ones() < fragment.stripe.data_count.into();
             let sources = source_lists.get(&sources[..]).cloned().unwrap_or_else(|| sources.into());
             source_lists.insert(sources.clone());
-            ListedFragment { fragment, sources, is_partial, abandonment_scope }
+            ListedFragment { fragment, sources, is_partial, abandonment_scope, needs_seek: false }
         };
         (self.after, self.is_finished) = (end, end.is_none());
         Ok(Some((fragments.into_values().map(describe_fragment).collect(), pages)))

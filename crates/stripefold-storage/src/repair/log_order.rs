@@ -12,6 +12,8 @@ use super::source::{PositionedPage, Source};
 
 /// A slot of a full node, in about 70 MB. A larger slot is read in several passes.
 const MAX_FRAGMENT_COUNT: usize = 1 << 18;
+/// The longest fragment and the longest gap that a source reads through.
+const MAX_DISTANCE_WITHOUT_SEEK: u64 = 2 << 20;
 
 #[derive(Default)]
 pub struct LogOrder {
@@ -42,13 +44,18 @@ impl LogOrder {
 
     /// Uses the order of the source with the most stripes. A narrow stripe that it lacks follows its predecessor in
     /// the log of another source.
-    pub fn sort_fragments(self) -> Vec<ListedFragment> {
+    pub fn sort_fragments(mut self) -> Vec<ListedFragment> {
         let mut logs: Vec<_> = self.positions.into_values().collect();
         logs.sort_by_key(|log| std::cmp::Reverse(log.len()));
         // The predecessor's rank, and a sequence number.
         let (mut ranks, mut sequence) = (vec![None; self.fragments.len()], 0u32);
         for (log_index, mut log) in logs.into_iter().enumerate() {
             log.sort_unstable();
+            for pair in
+                log.windows(2).filter(|pair| pair[1].0 - pair[0].0 > MAX_DISTANCE_WITHOUT_SEEK)
+            {
+                self.fragments[pair[1].1 as usize].needs_seek = true;
+            }
             let mut previous_rank = 0;
             for (_, index) in log {
                 sequence += 1;
@@ -109,6 +116,7 @@ mod tests {
                 fragment: Fragment { stripe: create_stripe(sequence), index: 2 },
                 sources: [].into(),
                 is_partial: false,
+                needs_seek: false,
                 abandonment_scope: AbandonmentScope::None,
             });
             order.add_page(fragments.collect(), &pages);

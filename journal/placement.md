@@ -40,12 +40,48 @@ are upper bounds. The layouts are those of `planning/tests.rs`.
 | Adding 5% more nodes: moves, and moves for a perfect balance | 7,500, 7,619 | 18,700, 19,047 |
 | Slots per node afterwards | 375 to 383 | 374 to 382 |
 
-The busiest source is in 22 of the 400 groups, against a mean of 10.5, because pairs of nodes are random
-and not balanced. That costs up to 2x in a rebuild that is limited by source disks.
+The table predates the [balancing of pairs](#the-busiest-survivor).
 
 One simulator run had 7 metadata nodes with 256 shards, and 400 stand-in storage nodes that started 10 ms
 apart. The cluster was healthy after 10 s of virtual time, with no slot moved. Idle, the metadata nodes sent
 150 kB/s in total. One node's death and rebuild took 13 map versions and 54 MB to all watchers together.
+
+## The busiest survivor
+
+Measured in the tree of `experiments/unlanded-work.patch`, and ported from there.
+
+We lost each of 100 nodes of a real layout in turn: 400 nodes, 8+3, one failure domain each, 400 slots per node.
+
+**As a receiver**, the busiest survivor always got 2 slots: 0.5% of the lost node, or twice the mean. 400 slots do not divide among 399 nodes.
+That costs no time, because receivers restore in proportion to their remaining bytes and the sources decode. For 12 TB in an hour it writes 17 MB/s.
+
+**As a source**, a survivor is in 10 of the lost node's groups on average. With random groups the busiest was in twice as many. New groups now swap
+members whenever that evens out the number of groups that two nodes share.
+
+| Swap attempts per slot | Groups of the busiest source: median, range | Planning time, dev profile on a busy machine |
+|---|---|---|
+| 0 | 20, 18 to 24 | 44 ms |
+| 4 (chosen) | 13, 13 to 15 | 290 ms |
+| 16 | 13, 12 to 14 | 690 ms |
+| 64 | 12.5, 12 to 14 | 4 s |
+| 4, with 20 failure domains | 15, 14 to 16 | 135 ms |
+| 4, after 40 nodes were replaced one by one | 17, 15 to 25 | |
+
+A decode needs 8 of 10 sources. Without any steering, a source in 13 groups sends 2.6% of the lost bytes instead of 4.0%, against a mean of 2.0%.
+For 12 TB in an hour that is 87 instead of 133 MB/s. Rebuilds and rebalancing ignore the pairs, so the last row has lost half of the gain.
+
+## Outages of a failure domain
+
+A rack of a full cluster holds about 330 TB, and was rebuilt after 60 s like a single node. With three parities, its data still survives two failures.
+
+| Option | Result |
+|---|---|
+| A longer timeout while the whole domain is down | Not built. When its first node returns, all others are overdue at once |
+| A second counter and a shared setting | Not built. Both would need new formats |
+| The node's one downtime counter advances at a thirtieth of the rate | Chosen. It is replicated already, and after ten minutes it leaves 40 s for the last nodes |
+
+Nodes that have just returned still count towards the outage. In the simulator, an outage of ten timeouts with a new controller and a staggered return moves
+no slot. With one more failure, the existing rule for groups with two lost slots starts the rebuild within a sixth of the timeout.
 
 ## What went wrong
 

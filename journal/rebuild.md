@@ -14,13 +14,12 @@ needs the second index key, position to fragment, which compaction and scrub use
 **The slot is part of the key.** With (group, stripe id) alone, a node that receives slot t of a group
 whose slot s it held before would take its old fragment for the new one.
 
-**Inventory by listing, not by digest.** A digest per pair of slots would make the comparison at start
-nearly free, but under load the digests always differ by the writes in flight, and the fallback is the
-listing. So there is only the listing, which the rebuild needs anyway.
+**Inventory by listing.** Under load, one digest per pair of slots would always differ by the writes in flight. So at first there was only
+the listing, which the rebuild needs anyway. A start now compares [digests of ranges](storage-restart.md).
 
 **Rate control.** A mean latency does not protect a p99: 25 writes of 1 MiB per second delay about 2% of
-the syncs and hardly move the mean. The node therefore estimates its normal p99 with multiplicative
-steps and adapts the rate to the share of requests above it. The floor counts restored bytes, so it
+the syncs and hardly move the mean. The rate therefore follows the clients' p99
+([details](#one-rate-for-the-cluster)). The floor counts restored bytes, so it
 means the same for a copy and for a decode from k sources.
 
 ## Measurements
@@ -180,6 +179,76 @@ We expected shorter responses to shorten the queues, and pulled fragments in par
 with 132 KiB, but the medians of the seconds' p99 were 92, 94 and 104 ms. That was removed again.
 
 In the third run the longest create took 786 and 590 ms when the machines were destroyed, against a goal of 100 ms more than normal. That was not traced.
+
+## One rate for the cluster
+
+Measured in the tree of `experiments/unlanded-work.patch`, and ported from there.
+
+Rebuilds stayed at the floor while the p99 did not move. Each node limited its estimate of the normal p99 to three medians, so an ordinary tail counted as congestion. A node also
+had only tens of samples per second, and one without clients for 500 ms rebuilt without a limit, at the cost of other nodes' clients. Heartbeats now carry histograms, and the controller sets one rate.
+
+All runs below are at 8+3 on virtual machines, under an open loop of creates of 2 KiB to 1 MiB on real mounts. A second node falls silent during the rebuild. One run each:
+
+| Survivors | Controller | MB/s per survivor | p99 before, during |
+|---|---|---|---|
+| 12 of 4 cores | Target 1.8 for writes, undamped | 12.8; 24 to 27 for 4 s | 55, 74 ms; 49 to 57 ms in those seconds |
+| 12 of 4 cores, other machines | Target 2, square root (chosen) | 13.9; at most 19 | 51, 61 ms |
+| 26 with 2 cores each | As in the first row | 10.4 | 45, 57 ms |
+| 13, most of 4 cores; files of 4 to 64 KiB, three losses | As in the first row | 9 to 15 in each full second, but only 0.3 GB per lost node | 59, 55 ms |
+
+**The goal of 25 MB/s is missed.** The first run shows that 4 cores can do it. Its tail then rose, and stayed high at the floor, for a reason that we did not find.
+The controller is also conservative: it sees fragment writes, whose p99 doubles while that of a create grows by a fifth. A higher target would not be safe for an `fsync`, which is one write and one commit.
+
+## A window of pulls
+
+Measured in the tree of `experiments/unlanded-work.patch`, and ported from there.
+
+We suspected shared syncs, but a client's write spent 3 ms in the node, against 1 ms without a rebuild. The delay is in the network queues. A node that cannot reach its rate
+had up to 14 pulls of 512 KiB in flight. These variants alternated every 4 s within a rebuild, for 6 to 12 s each:
+
+| Variant | 1 core, saturated | 2 cores, at the floor; two rebuilds | 2 cores, saturated |
+|---|---|---|---|
+| No rebuild | 43 ms | 51; 37 ms | 37 ms |
+| A source decodes, no window | 188 ms | 9.5 MB/s, 59; 70 ms | |
+| The receiver decodes if it can, as in the rows below | 213 ms | 9.4 MB/s, 61; 61 ms | |
+| With a read buffer below TLS | 6.8 MB/s, 229 ms | 9.5 MB/s, 59 ms | |
+| Window of 1 | 4.6 MB/s, 82 ms | 6.5 MB/s, 45; 49 ms | |
+| Window of 2 | 6.0 MB/s, 102 ms | 9.5 MB/s, 59; 49 ms | |
+| Window of 3 (chosen) | 6.3 MB/s, 139 ms | 9.5 MB/s, 59 ms | 12.1 MB/s, 70 ms |
+| Partial sums | 188 ms | 9.3 MB/s, 94 ms | 11.9 MB/s, 147 ms |
+
+So the window matters only at saturation. Decoding at the receiver and the buffer gained nothing, and were removed. So was a hedge at three times the median of all pulls, which
+lost 15% with a slow node in the simulator. One core moved 72 MB/s each way with plain TCP, which allows 9.0 MB/s at most.
+
+**Busy nodes of 2 cores are still a miss.** On 13 of them, 70 to 75% busy, both versions restored 9.3 to 9.6 MB/s. A client machine lost up to 23% of its CPU time, which spoiled the normal p99 of the new version:
+
+| Creates/s | 0.2.0: p99 before, during | Now |
+|---|---|---|
+| 450 | 61, 262 ms | 279, 156 ms; 2.6 times the 61 ms |
+| 750 | 139, 442 ms | 295, 524 ms |
+
+With 400 nodes on 12 machines that were 96% busy, sources read 15 to 19 bytes per restored byte. A pull failed as soon as its peer left a ping unanswered for 500 ms, and
+the batch was then pulled from all sources. A call now waits 4 s, or until the peer is down. That gave 8.6 bytes, and the rebuild ended after about 33 s, whereas half of the
+groups had been incomplete after 42 s. The p99 was 1.1 and 1.4 s instead of 65 ms, because the floors and windows of 33 nodes on one machine add up.
+
+## 400 nodes
+
+Measured in the tree of `experiments/unlanded-work.patch`, and ported from there.
+
+Two runs had the load and machine sizes of that tree's `docs/scale.md`, on different machines.
+
+| | MB/s per survivor | p99 before; during the rebuild |
+|---|---|---|
+| First run | 8.4 | 147; 1,638 ms |
+| With sweep offsets and one stripe query at a time per shard | 7.8 | 127; 139 ms |
+
+In the first run, a metadata node lost its leaderships. The first guesses were a stalled log write and the controller's work for 400 nodes. But that node's
+user time had tripled in that second, the burst followed one shard to its next two leaders, and another had come exactly 60 s earlier. That is the period of
+the sweep for orphaned fragments. The storage nodes had started together, so all of them asked for the states of a minute's stripes at once, and the leader
+ran every query in its own thread. The two changes were measured only together. Afterwards no metadata node used over 1.3 cores of user time in any second, against 3.1.
+
+The second run misses the promised rate although the p99 of whole creates rose by only 10%. The rate control sees only storage requests, whose p99 rose
+more, so it stayed near `min_rebuild_rate`. A higher minimum was not measured.
 
 ## Mistakes
 

@@ -23,7 +23,7 @@ use crate::store::{Fragment, SlotId, measure_parts};
 /// so that the last slot is rebuilt as fast as several.
 pub const BATCH_CONCURRENCY: usize = 8;
 /// Limits the disk time of a batch whose fragments are scattered.
-const MAX_BATCH_SEEK_COUNT: usize = 16;
+const MAX_BATCH_SEEK_COUNT: usize = 32;
 /// A batch that needs more source bytes per restored byte is decoded by one of its sources.
 const MAX_LOCAL_AMPLIFICATION: u64 = 2;
 const MIN_HEDGE_DELAY: Duration = Duration::from_millis(20);

@@ -101,7 +101,7 @@ mod tests {
         let mut order = LogOrder::default();
         for sequences in [0..4, 4..8] {
             let list_log = |(index, log): (u8, &[u64])| {
-                let records = (0..).zip(log).filter(|(_, sequence)| sequences.contains(sequence));
+                let records = (0..).zip(log).filter(|(_, sequence)| sequences.contains(*sequence));
                 let (stripes, positions) = records
                     .map(|(offset, sequence)| {
                         (create_stripe(*sequence), LogPosition { segment: 1, offset })

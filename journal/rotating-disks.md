@@ -1,0 +1,72 @@
+# Rebuilds on rotating disks
+
+## Problem
+
+Every earlier rebuild read from the page cache. The simulator now has a disk of 150 I/Os and 200 MB per second, on which a rebuild gave
+2.4 MB/s per survivor instead of 8.4, at over 4 times the normal p99.
+
+## Roofline
+
+At 8+3 and 8.4 MB/s, each survivor reads 67 MB/s and writes 8.4. The transfers alone take 38% of its time.
+
+| Mean read | Seeks | Disk time without clients |
+|---|---|---|
+| 128 KiB | 513/s | 380% |
+| 512 KiB, the longest fragment of a client | 128/s | 123% |
+| 1 MiB, the longest of any stripe | 64/s | 81% |
+| 2 MiB | 32/s | 59% |
+| 3 MiB | 21/s | 52% |
+
+So larger fragments are not enough. Nor is sorting: a source shares 10 of its 400 slots with the lost node, so its fragments are megabytes apart. **Slots must be clustered.**
+Garbage within a run costs its transfer, and each client request within a run costs one more seek.
+
+## Options
+
+| Option | Result |
+|---|---|
+| A file per slot | Not built. A sync could no longer cover the writes of all slots |
+| Merge each slot in order of stripe id, which needs no new request | Not built. Ids start with the shard and session, so that rewrites a slot many times |
+| Rewrite windows of the log by slot, and rebuild in log order | Chosen. The nodes of a group have nearly the same order without any coordination |
+| Detect a rotating disk | Not built. Virtual disks often claim to rotate, and clustering doubles the wear of an SSD |
+
+## Simulated
+
+14 nodes at 8+3. Files of 2 KiB to 16 MiB give fragments of 250 KiB on average, and a quarter of them is deleted. Open-loop cold reads of 4 KiB and creates of
+256 KiB keep the disks 27% busy. There is no page cache, and index reads are free. One seed each; the p99 is that of the reads, as a multiple of about 45 ms.
+
+| Batch, MiB | Window per slot | Span | Compacted at | Other | MB/s | p99 |
+|---|---|---|---|---|---|---|
+| 0.5 | None | A fragment | 50% | Without `rotating_disks` | 2.4 | 4.3 |
+| 2 | 8 | 1 | 50% | Segments of 16 MiB, and a live unclustered end | 4.3 | 1.8 |
+| 4 | 8 | 1 | 50% | | 3.9 | 2.9 |
+| 4 | 8 | 1 | 80% | | 6.2 | 1.7 |
+| 4 | 8 | 1 | 80% | Hedges delayed, as in the next two rows | 5.9 | 1.8 |
+| 4 | 8 | 2 | 80% | | 6.6 | 1.9 |
+| 8 | 16 | 1 | 80% | | 6.6 | 1.8 |
+| 8 | 16 | 2 | 80% | | 7.1 | 2.2 |
+| 8 | 32 | 3 | 80% | | 8.1 | 2.0 |
+| 8 | 32 | 3 | 80% | Clients first for 60 instead of 25 ms; clustering gets 1% instead of 4% | 8.3 | 1.8 |
+| 8 | 32 | 3 | 80% | The same in order of stripe id | 5.8 | 1.5 |
+| 8 | None | 3 | 80% | The same without clustering | **0.5** | 1.9 |
+| 8 | None | 3 | 80% | With at most 16 seeks per batch and longer waits for a decoder; a third of the data | 2.1 | 1.4 |
+| 8 | 32 | 3 | 80% | With those two changes | 8.1 | 2.0 |
+
+The chosen limit is 32 seeks; [docs/scale.md](../docs/scale.md#rotating-disks) has its results. The disks are then 95% busy, so little is left to gain.
+
+## Mistakes
+
+- We expected hedges to waste disk time. Delaying them gained nothing.
+- We expected short transfers to be free if they are consecutive. With 40 other I/Os per second, most are interrupted.
+- Long batches collapsed on scattered data: sources read 49 bytes per rebuilt byte. The likely cause is that a batch used up its 64 attempts at busy decoders in 6 s, which
+  restarted its slot. The two changes were measured only together.
+- The first test of clustering clustered nothing, because each of its fragments was as long as a whole run at its tiny segment size.
+
+## Costs
+
+Data is written 2.4 times in these runs, against 1.02. Clustering reads each fragment with a seek unless it is still cached. At a quarter of the disk's time that is
+about 4 MB/s for fragments of 120 KB, so an existing full disk needs about a month, or 9 days without clients. Both are computed.
+
+## Throttled devices
+
+`scripts/bench-rebuild` confirms the reads: 11.5 per MiB instead of 37. It cannot confirm the latency. The kernel's throttle admits 15 I/Os per 100 ms and
+then stalls all others, so the p99 of every rebuild is about 100 ms, with or without the setting. It also limits reads, writes and bytes separately, which is more lenient than a disk.

@@ -121,9 +121,15 @@ fn interrupted_uploads_are_absent_and_reclaimed() {
     assert_eq!(BufReader::new(stream).lines().next().unwrap().unwrap(), "HTTP/1.1 201 Created");
     assert!(stopped.process.wait().unwrap().success());
 
-    let gateway = fixture.start_gateway(&["--upload-timeout=1s"]);
     // The root, `served`, the staging directory, `bucket` and its two files.
-    fixture.wait_for_inode_count(6);
+    let final_inode_count = 6;
+    // Both figures lag, so they must first show the abandoned part and its directory.
+    wait_until("the part is reported", || {
+        fixture.count_inodes() >= final_inode_count + 2
+            && fixture.cluster.get_status().stored_bytes > 0
+    });
+    let gateway = fixture.start_gateway(&["--upload-timeout=1s"]);
+    wait_until("the uploads are purged", || fixture.count_inodes() == final_inode_count);
     wait_until("the stripes are deleted", || fixture.cluster.get_status().stored_bytes == 0);
     gateway
         .send_s3("owner", &format!("GET /bucket/abandoned?uploadId={id}"), b"")

@@ -12,7 +12,7 @@ use std::os::unix::fs::PermissionsExt;
 use std::path::{Path, PathBuf};
 use std::process::{Child, Command, Stdio};
 
-use crate::harness::{ClusterBuilder, TestCluster, wait_until};
+use crate::harness::{ClusterBuilder, TestCluster};
 
 /// The uid and gid of `owner` are those of the test. Each secret is the id followed by `-secret`.
 const OTHER_KEYS: [(&str, &str); 3] = [
@@ -105,12 +105,6 @@ impl Fixture {
     }
 
     /// Unlike a listing, it includes unnamed files and the staging directory, which only root can list.
-    fn wait_for_inode_count(&self, expected: u64) {
-        wait_until(&format!("the cluster has {expected} inodes"), || {
-            self.count_inodes() == expected
-        });
-    }
-
     fn count_inodes(&self) -> u64 {
         let count_inodes = |name| self.cluster.read_metric(name, "stripefold_metadata_inodes");
         ["metadata-0", "metadata-1", "metadata-2"].map(count_inodes).iter().sum::<f64>() as u64

@@ -35,9 +35,10 @@ async fn look_up_name(
         Ok(Exposure { value: (found, is_leased), index })
     };
     let entry = match is_prefetch {
-        true => leader.query_in_background(read_entry).await?,
-        false => leader.query(read_entry).await?,
+        true => leader.query_in_background(read_entry).await,
+        false => leader.query(read_entry).await,
     };
+    let entry = leader.order_after_revocations(cache, entry).await?;
     let mark_hidden = |(found, _): &mut (Option<FoundEntry>, bool)| {
         found.iter_mut().for_each(|found| found.is_hidden = true);
     };
@@ -115,16 +116,18 @@ pub fn add_query_routes(routes: &mut Routes<'_>) {
     routes.add(
         |request: &ReadDirectory| request.shard,
         |leader, _, request| async move {
-            let (directory, pool_leader) = (request.directory, leader.clone());
+            let (directory, cache, pool_leader) =
+                (request.directory, request.cache, leader.clone());
             leader.reads.record_load(directory, DirectoryLoad::ONE_READ);
             let page = leader.query_in_pool(move |reader| {
-                pool_leader.check_no_logged_changes(reader, directory, request.cache)?;
+                pool_leader.check_no_logged_changes(reader, directory, cache)?;
                 reader.read_directory(&request)
             });
+            let page = leader.order_after_revocations(cache, page.await).await?;
             let mark_hidden = |page: &mut DirectoryPage| {
                 page.entries.iter_mut().for_each(|(_, found)| found.is_hidden = true);
             };
-            leader.expose_entries(directory, page.await?, mark_hidden).await
+            leader.expose_entries(directory, page, mark_hidden).await
         },
     );
     routes.add(

@@ -103,16 +103,14 @@ fn target_is_visible_after_an_exclusive_create_of_the_source() {
 }
 
 #[test]
-#[should_panic(expected = "the target is absent")]
-fn known_issue_target_is_visible_after_a_lookup_misses_the_source() {
+fn target_is_visible_after_a_lookup_misses_the_source() {
     check_target_after_observation(FileKind::Regular, async |fixture| {
         assert!(!has_name(&fixture.observer, &fixture.source).await);
     });
 }
 
 #[test]
-#[should_panic(expected = "the target is absent")]
-fn known_issue_target_is_visible_after_a_listing_lacks_the_source() {
+fn target_is_visible_after_a_listing_lacks_the_source() {
     check_target_after_observation(FileKind::Regular, async |fixture| {
         let handle = fixture.observer.open_directory(fixture.source.0);
         let entries = fixture.observer.read_directory(handle, 0, usize::MAX).await.unwrap();
@@ -134,8 +132,7 @@ fn target_is_visible_after_it_fails_a_rename_from_any_shard() {
 }
 
 #[test]
-#[should_panic(expected = "both names are present")]
-fn known_issue_source_is_absent_once_the_target_is_visible_in_another_shard() {
+fn source_is_absent_once_the_target_is_visible_in_another_shard() {
     let configure = |settings: &mut Settings| settings.unowned_write_back = false;
     run_scenario(1, configure, async |scenario| {
         let (a, observer) = (&scenario.a, connect_slow_client(scenario).await);
@@ -144,8 +141,11 @@ fn known_issue_source_is_absent_once_the_target_is_visible_in_another_shard() {
         a.make_node(&source, FileKind::Regular).await.unwrap();
         scenario.warm_name(&observer, &source).await;
         let check_names = async {
-            scenario.sleep(PROPAGATION_DELAY / 3).await;
-            assert!(has_name(&observer, &target).await);
+            let lookup_target =
+                async || observer.lookup_uncached(target.0, &target.1).await.unwrap();
+            while matches!(lookup_target().await, LookupReply::Absent(_)) {
+                scenario.sleep(PROPAGATION_DELAY / 30).await;
+            }
             assert!(!has_name(&observer, &source).await, "both names are present");
         };
         futures::join!(a.rename(&source, &target, RenameMode::Replace), check_names).0.unwrap();

@@ -182,8 +182,7 @@ impl Leader {
         });
         let wait_for_revocations =
             || self.wait_for_revocations(&transaction.lease_keys, transaction.cache);
-        // After a split, other shards change what the revoked leases cover. Any other transaction
-        // unlocks its names first, because a read that waits for one can block a revocation.
+        // After a split, other shards change what the revoked leases cover.
         let revocations = OptionFuture::from(transaction.is_split().then(wait_for_revocations));
         let (results, revocation_result) = join(join_all(deliveries), revocations).await;
         revocation_result.transpose()?;
@@ -229,6 +228,8 @@ impl Leader {
             step: step.clone(),
         };
         if transaction.is_rename_target_step(step) {
+            // A mount that finds the target must not find the source in its cache afterwards.
+            self.wait_for_revocations(&transaction.lease_keys, transaction.cache).await?;
             match self.cluster.call_leader(shard, &request, deadline).await {
                 Ok(result) => return result,
                 // The shard answers a known `id` with its recorded result.

@@ -69,7 +69,8 @@ impl Leader {
             false if !should_materialize && reader.is_in_attached_image(id)? => Ok(None),
             false => reader.read_idle_directory(id, cache),
         });
-        let Versioned { index, value: content } = query.await?;
+        let Versioned { index, value: content } =
+            self.order_after_revocations(cache, query.await).await?;
         Ok(TreeItem { id, index, content })
     }
 }

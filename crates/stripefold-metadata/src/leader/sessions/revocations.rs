@@ -5,7 +5,7 @@ use std::sync::Arc;
 use stripefold_platform::Instant;
 use stripefold_protocol::metadata::{LeaseKey, Revocation, Versioned};
 use stripefold_protocol::timing::Tunable;
-use stripefold_protocol::{CacheId, InodeId, Result, SessionId};
+use stripefold_protocol::{CacheId, Error, InodeId, Result, SessionId};
 use stripefold_shard::Exposure;
 use tokio::sync::futures::OwnedNotified;
 
@@ -106,12 +106,20 @@ impl Leader {
         result.ok().flatten()
     }
 
-    /// Like [`Self::wait_for_session_revocations`], for a step, which names no session of this shard.
+    /// Like [`Self::wait_for_session_revocations`], for a request that names no session of this shard.
     pub async fn wait_for_cache_revocations(&self, cache: CacheId) -> Result<()> {
         match self.read(|reader| reader.state.leases.find_revoked_session(cache)) {
             Some(id) => self.wait_for_session_revocations(id).await,
             None => Ok(()),
         }
+    }
+
+    /// Returns the `result` of a read of names after [`Self::wait_for_cache_revocations`].
+    pub async fn order_after_revocations<T>(&self, cache: CacheId, result: Result<T>) -> Result<T> {
+        if matches!(result, Ok(_) | Err(Error::Posix(_))) {
+            self.wait_for_cache_revocations(cache).await?;
+        }
+        result
     }
 
     /// The lowest log index at which a reply has started to wait for revocations, and still waits.

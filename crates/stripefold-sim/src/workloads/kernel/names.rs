@@ -1,5 +1,6 @@
 //! Threads on all mounts read and change a few names in a few directories. No `stat` or `access` may use
-//! a name's previous inode or an inode's previous mode once the change has returned (I7).
+//! a name's previous inode or an inode's previous mode once the change has returned (I7), and no mount
+//! may see half of another mount's rename.
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
@@ -9,7 +10,7 @@ use std::time::Duration;
 use futures::future::join_all;
 use parking_lot::Mutex;
 use stripefold_protocol::metadata::RenameMode;
-use stripefold_protocol::{FileKind, InodeId, Result};
+use stripefold_protocol::{ClientId, FileKind, InodeId, Result};
 use stripefold_sim_platform::World;
 
 use super::KernelWorkload;
@@ -29,6 +30,14 @@ struct Slot {
     name: AtomicUsize,
     /// The lock lets one thread at a time change the name or its inode.
     target: tokio::sync::Mutex<Target>,
+    /// The rename in progress, and what the name refers to after it.
+    rename: Mutex<Option<(Arc<PendingRename>, Option<InodeId>)>>,
+}
+
+struct PendingRename {
+    client: ClientId,
+    /// The mounts that have seen the new state of either name.
+    observers: Mutex<BTreeSet<ClientId>>,
 }
 
 pub struct KernelNames {
@@ -54,7 +63,8 @@ impl KernelNames {
         for index in 0..DIRECTORY_COUNT {
             mount.make_directory(root, index.to_string()).await?;
         }
-        let create_slot = |name: usize| Slot { name: name.into(), target: None.into() };
+        let create_slot =
+            |name: usize| Slot { name: name.into(), target: None.into(), rename: None.into() };
         Ok(Self {
             world: mount.world.clone(),
             slots: (0..SLOT_COUNT).map(create_slot).collect(),
@@ -89,7 +99,11 @@ impl KernelNames {
             2..6 if may_change => self.change_slot(thread, directories, slot).await.map(|()| None),
             _ => {
                 let is_access = self.world.generate_bool(1.0 / 3.0);
-                self.read_slot(thread, directories, slot, is_access).await.map(Some)
+                let is_cached = self.read_slot(thread, directories, slot, is_access).await?;
+                for slot in self.slots.iter().filter(|slot| slot.rename.lock().is_some()) {
+                    self.read_slot(thread, directories, slot, false).await?;
+                }
+                Ok(Some(is_cached))
             }
         }
     }
@@ -103,13 +117,26 @@ impl KernelNames {
     ) -> Result<bool> {
         let (start, request_count) = (self.world.now(), thread.get_request_count());
         let name = slot.name.load(Relaxed);
-        let path = &create_path(directories, name);
+        let (path, client) = (&create_path(directories, name), thread.kernel.client.get_id());
+        let rename = slot.rename.lock().clone().filter(|(rename, _)| rename.client != client);
+        let has_seen_rename =
+            rename.as_ref().is_some_and(|(rename, _)| rename.observers.lock().contains(&client));
         let (dentry, found) = match is_access {
             true => thread.access_path(path).await?,
             false => thread.stat_path(path).await?,
         };
-        let (span, client) = (start..self.world.now(), thread.kernel.client.get_id());
-        let target = found.map(|found| found.inode);
+        let (span, target) = (start..self.world.now(), found.map(|found| found.inode));
+        if let Some((rename, new_target)) = rename
+            && slot.rename.lock().as_ref().is_some_and(|(other, _)| Arc::ptr_eq(other, &rename))
+        {
+            if target == new_target {
+                rename.observers.lock().insert(client);
+            }
+            assert!(
+                target == new_target || !has_seen_rename,
+                "[stale answer] {client} saw half of a rename: name {name} was {target:?} in {span:?}"
+            );
+        }
         self.names.lock().record_read(client, name, span.clone(), target);
         if let Some(found) = found {
             self.modes.lock().record_read(client, found.inode, span, found.mode);
@@ -165,7 +192,15 @@ impl KernelNames {
                 });
                 let mode = if can_replace { RenameMode::Replace } else { RenameMode::Exchange };
                 *target = std::mem::replace(&mut **other, *target).filter(|_| !can_replace);
-                thread.rename_path(path, &create_path(directories, other_name), mode).await
+                let client = thread.kernel.client.get_id();
+                let rename = Arc::new(PendingRename { client, observers: Mutex::default() });
+                for (slot, target) in [(slot, *target), (other_slot, **other)] {
+                    *slot.rename.lock() = Some((rename.clone(), target.map(|(inode, _)| inode)));
+                }
+                let result =
+                    thread.rename_path(path, &create_path(directories, other_name), mode).await;
+                [slot, other_slot].iter().for_each(|slot| *slot.rename.lock() = None);
+                result
             }
             (Some((_, kind)), None) => {
                 *target = None;

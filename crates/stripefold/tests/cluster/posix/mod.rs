@@ -13,6 +13,7 @@ mod differential;
 mod directory_lock;
 mod faults;
 mod features;
+mod half_renames;
 mod isolation;
 mod link_counts;
 mod lock_sharing;

@@ -25,3 +25,5 @@ and of a thread that `/proc` does not show, whose capabilities the mount cannot 
 **Tests.** `former_owner_loses_its_rights_*`, `root_of_a_user_namespace_can_change_*`,
 `chmod_after_a_remote_chgrp_sets_no_setgid_bit_of_another_group_needs_root` and the expected failure
 `known_issue_new_owner_has_its_rights_after_a_remote_chown_needs_root`.
+
+**Later.** [names-and-owners.md](../names-and-owners.md) has the rule for the remaining cases.

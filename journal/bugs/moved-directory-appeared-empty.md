@@ -46,3 +46,5 @@ second is due to the aliases of `check_sources`, which record no displacement. T
 
 A test of the fix exchanged directories between two parents. One then stayed empty by path for visible callers too, in 2 of 983 rounds (before: 1 of 579).
 That is not traced, and has no test of its own.
+
+**Later.** [names-and-owners.md](../names-and-owners.md) has the rule for the remaining cases.

@@ -40,3 +40,5 @@ link has broken, they can take up to `lease_term`, once. Not measured.
 **Tests.** `late_revocations::target_is_visible_after_*`. The finder's scripts lost 0 of 108 updates and 0 of 18 Git updates, and
 missed 0 of 144 targets.
 `target_is_visible_after_a_logged_create_of_the_source` also passes without the wait of the grant, so no test shows that part.
+
+**Later.** [names-and-owners.md](../names-and-owners.md) has the rule for the remaining cases.

@@ -16,3 +16,5 @@ of the finder's script then matched tmpfs.
 **Tests.** `former_owner_loses_its_rights_as_user_0_without_capabilities_needs_root`,
 `dac_override_in_a_user_namespace_permits_touch_after_a_remote_chown_needs_root` and
 `overlayfs_keeps_the_capabilities_of_its_mounter_after_a_remote_chown_needs_root`, which fails without the exemption.
+
+**Later.** [names-and-owners.md](../names-and-owners.md) has the rule for the remaining cases.

@@ -12,7 +12,7 @@ use stripefold_protocol::{FileKind, Inode, InodeId, Name};
 use crate::alias_ids::{FIRST_ALIAS, compute_hashed_alias, decode_inode_id, list_encoded_aliases};
 use crate::directory::Sequence;
 use crate::state::State;
-use crate::{Coherence, KernelId, Location, ThreadId};
+use crate::{Coherence, KernelId, Location};
 
 /// Bounds the search for an ancestor, since an unconfirmed move can leave a cycle in the table.
 const MAX_DEPTH: usize = 4096;
@@ -41,25 +41,9 @@ pub struct Dentry {
     lookup_count: u64,
     #[serde(default, skip_serializing_if = "Usage::is_used")]
     pub usage: Usage,
-    /// The kernel takes it for removed (`S_DEAD`), and shows it as empty for good.
+    /// The kernel shows it as empty (`S_DEAD`). Set only in the state that release 0.4.0 hands over.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub is_dead: bool,
-}
-
-#[derive(Clone, Copy)]
-pub struct RemovalTarget {
-    id: KernelId,
-    /// Set if the kernel will repeat the call after `ESTALE`.
-    pub expected_inode: Option<InodeId>,
-}
-
-/// A LOOKUP has shown that the directory `id` is no longer at `location`. A call that holds the
-/// parent's lock can still use it there, and the thread of that LOOKUP then waits for the lock.
-#[derive(Clone)]
-pub struct Displacement {
-    location: Location,
-    id: KernelId,
-    sequence: Sequence,
 }
 
 impl Usage {
@@ -120,6 +104,10 @@ impl Aliases {
         self.by_location.get(location).copied()
     }
 
+    pub fn find_directory_inode(&self, location: &Location) -> Option<InodeId> {
+        self.find_directory(location).map(|id| self.get_inode_id(id))
+    }
+
     /// The dentry of `id`, and those of its ancestors below the root.
     fn list_ancestors(&self, id: KernelId) -> impl Iterator<Item = &Dentry> {
         let find_dentry =
@@ -151,7 +139,7 @@ impl Aliases {
 
     /// True if the kernel has the directory `id` under another id too, and would apply an own change
     /// to only one of them.
-    pub fn has_twin(&self, id: KernelId) -> bool {
+    pub fn has_several_ids(&self, id: KernelId) -> bool {
         !self.inodes_by_alias.is_empty() && self.list_dentries(self.get_inode_id(id)).len() > 1
     }
 
@@ -321,30 +309,6 @@ impl Coherence {
         aliases.find_dentry(id).into_iter().for_each(|dentry| dentry.usage = Usage::Used);
     }
 
-    /// The directory that the kernel has at `location`, which `thread` is about to remove or replace.
-    /// Call it before [`Self::begin_change`].
-    pub fn find_removal_target(
-        &self,
-        thread: ThreadId,
-        location: &Location,
-    ) -> Option<RemovalTarget> {
-        self.poll_threads(|_, other| {
-            other.reply.displacements.iter().any(|displacement| displacement.location == *location)
-        });
-        let id = self.0.state.lock().find_resolved_directory(thread, location)?;
-        let is_repeatable = thread != 0 && self.is_first_attempt(thread, None);
-        Some(RemovalTarget { id, expected_inode: is_repeatable.then(|| self.get_inode_id(id)) })
-    }
-
-    /// If another mount has moved `target` away in time, its next LOOKUP gets an alias.
-    pub fn record_removal(&self, target: Option<RemovalTarget>) {
-        if let Some(RemovalTarget { id, .. }) = target
-            && let Some(dentry) = self.0.state.lock().aliases.find_dentry(id)
-        {
-            dentry.is_dead = true;
-        }
-    }
-
     /// Call it for each FORGET.
     pub fn forget_inode(&self, id: KernelId, lookup_count: u64) {
         self.0.state.lock().aliases.forget(id, lookup_count);
@@ -352,53 +316,6 @@ impl Coherence {
 }
 
 impl State {
-    /// The directory that the call of `thread` has found at `location`. Revalidations need no lock, so
-    /// those of other threads can have replaced or moved its record since.
-    fn find_resolved_directory(&self, thread: ThreadId, location: &Location) -> Option<KernelId> {
-        let recorded = self.aliases.find_directory(location);
-        let change_end = self.directories.get(&location.0).map_or(0, |parent| parent.change_end);
-        // The call has got the lock after `change_end`, which a sweep can have dropped.
-        let start = change_end.max(self.previous_period_start);
-        let resolved = match self.find_last_lookup(thread, location, start) {
-            Some(None) => None,
-            Some(Some(inode))
-                if recorded.is_some_and(|id| self.aliases.get_inode_id(id) == inode) =>
-            {
-                None
-            }
-            Some(Some(inode)) => (self.aliases.list_dentries(inode).iter())
-                .max_by_key(|dentry| (!dentry.is_dead, dentry.location.0 == location.0))
-                .map(|dentry| dentry.id),
-            None => (self.threads.values().flat_map(|other| &other.reply.displacements))
-                .filter(|displaced| displaced.location == *location && displaced.sequence > start)
-                .min_by_key(|displaced| displaced.sequence)
-                .map(|displaced| displaced.id),
-        };
-        resolved.or(recorded)
-    }
-
-    /// Call it before the table follows a LOOKUP of `thread` that finds `inode` at `location`.
-    pub fn record_displacements(
-        &mut self,
-        thread: ThreadId,
-        location: &Location,
-        inode: Option<InodeId>,
-    ) {
-        let aliases = &self.aliases;
-        let replaced = (aliases.find_directory(location))
-            .filter(|id| Some(aliases.get_inode_id(*id)) != inode)
-            .and_then(|id| aliases.list_ancestors(id).next());
-        let moved =
-            (inode.iter().flat_map(|inode| aliases.list_dentries(*inode))).filter(|dentry| {
-                dentry.location != *location && aliases.find_hashed_location(dentry).is_some()
-            });
-        let dentries = replaced.into_iter().chain(moved).filter(|dentry| !dentry.is_dead);
-        for Dentry { location, id, .. } in Vec::from_iter(dentries.cloned()) {
-            let displacement = Displacement { location, id, sequence: self.create_sequence() };
-            self.threads.entry(thread).or_default().reply.displacements.push(displacement);
-        }
-    }
-
     /// Counts a reply with the result.
     pub fn create_alias(&mut self, inode: &Inode, location: &Location) -> KernelId {
         self.aliases.alias_count += 1;

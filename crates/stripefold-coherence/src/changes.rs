@@ -93,6 +93,10 @@ impl Coherence {
                 state.record_rename(request, change);
                 state.apply_change(change, &validities, now);
             }
+            state
+                .threads
+                .entry(request.thread)
+                .and_modify(|thread| thread.getattr_count_since_block = None);
             state.mutex_holder_count -= change.count_mutex_holders();
             change
                 .list_directories()
@@ -169,7 +173,7 @@ impl State {
             self.ensure_directory(id).short_timeouts_until =
                 self.kernel.read_clock() + SHORT_TIMEOUTS_DURATION.get_value();
         }
-        self.actions.has_progress |= !self.is_open(id);
+        self.actions.has_progress |= self.has_hazards(id);
     }
 
     fn record_rename(&mut self, &Request { thread, arrival, .. }: &Request, change: &Change) {

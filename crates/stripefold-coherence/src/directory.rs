@@ -1,8 +1,8 @@
 //! The state machine of one directory.
 //!
-//! A directory is *open* while a lease covers every name that the kernel may hold in it. Any other
-//! name is a [`Hazard`], which *closes* the directory: its attributes have no timeout, so each path
-//! walk sends a GETATTR for its permission check, and that GETATTR waits for the hazards.
+//! A name that the kernel may cache without a lease is a [`Hazard`]. The attributes of a directory with
+//! hazards have no timeout, so each path walk sends a GETATTR for its permission check, and that GETATTR
+//! waits until the hazards are invalidated.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -129,7 +129,7 @@ impl Hazard {
 
 /// What a GETATTR of the directory has to do next.
 pub enum GetattrAction {
-    Pass,
+    Reply,
     /// Compare the answer of each hazard with the shard's.
     Verify(Vec<(Sequence, Name, CachedAnswer)>),
     /// Only hazards with a wrong or unknown answer remain, which helpers can end.
@@ -182,8 +182,8 @@ pub struct Directory {
 }
 
 impl Directory {
-    pub fn is_open(&self) -> bool {
-        self.hazards.is_empty()
+    pub fn has_hazards(&self) -> bool {
+        !self.hazards.is_empty()
     }
 
     pub fn suspend_caching(&mut self, end: Instant) {
@@ -214,7 +214,7 @@ impl Directory {
         now: Instant,
     ) -> GetattrAction {
         let (mut checks, can_hold_lock) = (Vec::new(), arrival > self.lock_event);
-        let mut action = GetattrAction::Pass;
+        let mut action = GetattrAction::Reply;
         for (&id, hazard) in self.list_blocking_hazards(arrival, verified, now) {
             let answer = match (hazard.kind, &hazard.answer) {
                 (HazardKind::Unleased(inode), _) => &CachedAnswer::Target(Some(inode)),

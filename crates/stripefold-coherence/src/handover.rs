@@ -24,13 +24,13 @@ impl Coherence {
     /// Complete only while the client's leases are suspended, which makes each cached name a hazard.
     pub fn save_state(&self) -> SavedCoherence {
         let state = self.0.state.lock();
-        let closed = state.directories.iter().filter(|(_, directory)| !directory.is_open());
+        let directories = state.directories.iter().filter(|(_, directory)| directory.has_hazards());
         SavedCoherence {
             sequence: state.sequence,
             longest_name_timeout: state.longest_name_timeout,
             aliases: state.aliases.clone(),
             threads: state.threads.clone(),
-            hazards: closed.map(|(id, directory)| (*id, directory.hazards.clone())).collect(),
+            hazards: directories.map(|(id, directory)| (*id, directory.hazards.clone())).collect(),
         }
     }
 

@@ -159,6 +159,12 @@ impl Coherence {
         }
     }
 
+    /// Returns true if a helper has taken and released the lock of `id`.
+    pub async fn confirm_free_lock(&self, id: KernelId, kind: FileKind) -> bool {
+        let mut call = self.start_helper((id, kind), HelperAction::LockInode, None);
+        call.wait_for_outcome().await == Outcome::Succeeded
+    }
+
     fn generate_unused_name(&self) -> Name {
         let name =
             format!("{TEMPORARY_NAME_PREFIX}{:x}", self.0.client.get_runtime().generate_u64());
@@ -318,7 +324,8 @@ impl Coherence {
         Ok(false)
     }
 
-    async fn refresh_permissions(&self, id: KernelId, kind: FileKind) -> Result<bool> {
+    /// Like [`Self::apply_permissions`], for a request that the caller answers with an error.
+    pub async fn refresh_permissions(&self, id: KernelId, kind: FileKind) -> Result<bool> {
         let (runtime, mut setattr_call) = (self.0.client.get_runtime(), None);
         let timeout = self.0.client.get_cluster().get_settings().request_timeout;
         let mut total_delay = std::time::Duration::ZERO;

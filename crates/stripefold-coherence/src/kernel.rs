@@ -131,6 +131,9 @@ pub trait Threads: Send + Sync + 'static {
     /// True only if `thread` is not between receiving a reply and applying it.
     fn is_idle(&self, thread: ThreadId) -> bool;
 
+    /// True if `thread` is in an uninterruptible sleep, as in a wait for a directory lock.
+    fn is_uninterruptible(&self, thread: ThreadId) -> bool;
+
     /// True only if `thread` waits for a directory lock, or for another thread's LOOKUP of its name.
     fn is_blocked(&self, thread: &HelperThread) -> bool;
 

@@ -6,15 +6,16 @@
 
 mod alias_ids;
 mod aliases;
+mod cached_names;
 mod changes;
 mod directory;
-mod gate;
 mod handover;
 mod helpers;
 mod kernel;
 mod locked_replies;
 mod moved_directories;
 mod moved_sources;
+mod removals;
 mod repetitions;
 mod replies;
 mod sources;
@@ -37,9 +38,9 @@ use self::directory::Sequence;
 pub use self::handover::SavedCoherence;
 use self::helpers::{Helper, Helpers};
 pub use self::kernel::*;
+pub use self::removals::RemovalTargets;
 pub use self::replies::{EntryTimeouts, ReplyKind};
 use self::state::{Actions, State, Thread};
-pub use crate::aliases::RemovalTarget;
 
 const SWEEP_INTERVAL: Tunable = Tunable::from_secs(2);
 
@@ -170,6 +171,10 @@ impl Coherence {
         self.update_state(|state| {
             state.confirm_reply(thread);
             state.end_path_walk(thread);
+            state
+                .threads
+                .entry(thread)
+                .and_modify(|thread| thread.getattr_count_since_block = None);
         });
     }
 

@@ -11,7 +11,7 @@ use stripefold_protocol::timing::Tunable;
 use stripefold_protocol::{InodeId, Name};
 
 use crate::directory::{Hazard, HazardKind, Sequence};
-use crate::state::{SentReply, State};
+use crate::state::{SentReply, State, Thread};
 use crate::{Coherence, KernelId, ThreadId};
 
 /// The holder of the lock can be waiting for the revocation.
@@ -72,9 +72,43 @@ impl Coherence {
             }
             !state.actions.probes.is_empty()
         });
-        let wait =
-            async move { self.wait_until(delay, |state| list_directories(state).is_empty()).await };
+        let wait = async move {
+            self.wait_until(delay, |state| list_directories(state).is_empty()).await;
+            if !list_directories(&self.0.state.lock()).is_empty() {
+                self.mark_blocked_threads();
+            }
+        };
         has_replies.then(|| wait.boxed())
+    }
+
+    /// True if the GETATTR of `thread` seems to hold the lock of `id`, and the threads of the unconfirmed
+    /// replies to wait for it. Of the threads that were blocked at a revocation, the oldest request counts.
+    pub(crate) fn is_likely_lock_holder(&self, thread: ThreadId, id: KernelId) -> bool {
+        let state = self.0.state.lock();
+        let candidates = state.threads.iter().filter(|(_, other)| {
+            other.getattr_count_since_block.is_some() && other.pending_reply.strong_count() > 0
+        });
+        let oldest = candidates.min_by_key(|(_, other)| other.request).map(|(id, _)| *id);
+        let unconfirmed = state
+            .threads
+            .iter()
+            .filter(|(_, other)| other.reply.hazards.iter().any(|(directory, _)| *directory == id));
+        let unconfirmed = Vec::from_iter(unconfirmed.map(|(id, _)| *id));
+        drop(state);
+        oldest == Some(thread)
+            && unconfirmed.into_iter().all(|id| self.0.threads.is_uninterruptible(id))
+    }
+
+    /// A rename between directories holds one lock while it waits for the other, or for a GETATTR of the other.
+    fn mark_blocked_threads(&self) {
+        let mut ids = Vec::from_iter(self.0.state.lock().threads.keys().copied());
+        ids.retain(|id| self.0.threads.is_uninterruptible(*id));
+        let mut state = self.0.state.lock();
+        for (id, thread) in state.threads.iter_mut().filter(|(id, _)| **id != 0) {
+            if ids.contains(id) || thread.pending_reply.strong_count() > 0 {
+                thread.getattr_count_since_block = Some(0);
+            }
+        }
     }
 }
 
@@ -97,6 +131,14 @@ impl State {
             let replies = self.threads.values().map(|thread| &thread.reply);
             replies.filter(move |reply| reply.directory == Some(id) && reply.arrival >= start)
         })
+    }
+
+    pub fn count_getattr(&mut self, thread: ThreadId) {
+        if let Some(Thread { getattr_count_since_block: count, .. }) = self.threads.get_mut(&thread)
+        {
+            // A rename checks each of its two directories once.
+            *count = count.map(|count| count + 1).filter(|count| *count <= 2);
+        }
     }
 
     pub fn has_locked_reply(&self, id: KernelId) -> bool {

@@ -134,7 +134,7 @@ impl State {
 
     /// Counts a reply with the directory `inode`. Returns its id, and whether its attributes must come
     /// from a GETATTR. Returns `None` if a listing must not carry it.
-    pub fn place_directory(
+    pub fn record_directory_reply(
         &mut self,
         request: &Request,
         kind: ReplyKind,

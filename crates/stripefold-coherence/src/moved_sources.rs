@@ -19,10 +19,11 @@ const POLL_INTERVAL: Tunable = Tunable::from_millis(1);
 const PURGE_TIMEOUT: Tunable = Tunable::from_millis(200);
 
 #[derive(Clone)]
-struct ResolvedName {
+pub struct ResolvedName {
     location: Location,
-    inode: Option<InodeId>,
-    arrival: Sequence,
+    pub inode: Option<InodeId>,
+    is_directory: bool,
+    pub arrival: Sequence,
 }
 
 /// The last LOOKUP of a thread.
@@ -82,7 +83,13 @@ impl Coherence {
         } else if !can_have_alias || call.is_some() && self.is_first_attempt(request.thread, call) {
             Err(request_repetition())
         } else {
-            Ok(Some(self.update_state(|state| state.create_alias(inode, target))))
+            Ok(Some(self.update_state(|state| {
+                // A removal can follow, and no thread id links it to this LOOKUP.
+                if request.thread == 0 && inode.kind == FileKind::Directory {
+                    state.record_source(target, inode.id);
+                }
+                state.create_alias(inode, target)
+            })))
         }
     }
 
@@ -128,10 +135,12 @@ impl Coherence {
 }
 
 impl Thread {
-    /// The directory of its last request, if that can have resolved the source of a rename.
+    /// The directory of its last LOOKUP, if that can have resolved the source of a rename, or a
+    /// directory that its call removes.
     pub fn find_source_directory(&self) -> Option<KernelId> {
         let last = &self.lookups.as_ref()?.last;
-        (last.inode.is_some() && self.request <= last.arrival).then_some(last.location.0)
+        (last.is_directory || last.inode.is_some() && self.request <= last.arrival)
+            .then_some(last.location.0)
     }
 
     /// The lock of `id` has been free after `end`.
@@ -148,15 +157,14 @@ impl State {
         }
     }
 
-    /// The result of the last LOOKUP of `thread`, if that was of `location` and arrived after `start`.
+    /// The last LOOKUP of `thread`, if that was of `location`.
     pub(crate) fn find_last_lookup(
         &self,
         thread: ThreadId,
         location: &Location,
-        start: Sequence,
-    ) -> Option<Option<InodeId>> {
+    ) -> Option<&ResolvedName> {
         let last = &self.threads.get(&thread)?.lookups.as_ref()?.last;
-        (last.arrival > start && last.location == *location).then_some(last.inode)
+        (last.location == *location).then_some(last)
     }
 
     /// Returns the other names under which the call of `request` can have found `inode`.
@@ -183,8 +191,9 @@ impl State {
             history => history.map(|history| history.last),
         };
         if request.thread != 0 {
+            let is_directory = inode.is_some_and(|inode| inode.kind == FileKind::Directory);
             let (inode, arrival) = (inode.map(|inode| inode.id), request.arrival);
-            let last = ResolvedName { location: location.clone(), inode, arrival };
+            let last = ResolvedName { location: location.clone(), inode, is_directory, arrival };
             thread.lookups = Some(LookupHistory { last, preceding: preceding.clone() });
         }
         // A rename sends no GETATTR between resolving its source and its target.
@@ -203,7 +212,7 @@ impl State {
     }
 
     /// Starts the purge of `source`, for which a repeated call then waits in its path walk.
-    fn invalidate_source(&mut self, source: &Location, inode: InodeId) {
+    pub(crate) fn invalidate_source(&mut self, source: &Location, inode: InodeId) {
         let record = self.ensure_directory(source.0).sources.entry((source.1.clone(), inode));
         record.and_modify(|record| record.is_moved = true);
         self.revoke_directory(source.0);

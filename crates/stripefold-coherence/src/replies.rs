@@ -45,7 +45,7 @@ impl Coherence {
     pub fn grant_acl(&self, id: KernelId, validity: &Validity) -> bool {
         let now = self.0.client.get_runtime().now();
         let mut state = self.0.state.lock();
-        let is_covered = !validity.get_timeout(now).is_zero() && !state.aliases.has_twin(id);
+        let is_covered = !validity.get_timeout(now).is_zero() && !state.aliases.has_several_ids(id);
         if is_covered {
             state.record_inode(id, validity);
         }
@@ -61,7 +61,6 @@ impl Coherence {
     ) -> Duration {
         let now = self.0.client.get_runtime().now();
         self.update_state(|state| {
-            state.record_displacements(request.thread, &location, None);
             state.aliases.clear_location(&location);
             if !state.begin_grant(request, ReplyKind::Lookup, location.0) {
                 return Duration::ZERO;
@@ -116,12 +115,9 @@ impl State {
         now: Instant,
     ) -> Option<EntryTimeouts> {
         let inode = &attributes.inode;
-        if kind == ReplyKind::Lookup {
-            self.record_displacements(request.thread, &location, Some(inode.id));
-        }
         let (id, needs_getattr) = match inode.kind {
             FileKind::Directory => {
-                let placement = self.place_directory(request, kind, &location, inode)?;
+                let placement = self.record_directory_reply(request, kind, &location, inode)?;
                 let reply = &mut self.threads.entry(request.thread).or_default().reply;
                 reply.placements.push((placement.0, location.0));
                 placement
@@ -196,7 +192,7 @@ impl State {
         }
         if inode.kind == FileKind::Directory {
             let is_outdated = request.arrival < self.ensure_directory(id).times_change;
-            if is_outdated || !self.is_open(id) || self.aliases.has_twin(id) {
+            if is_outdated || self.has_hazards(id) || self.aliases.has_several_ids(id) {
                 return Duration::ZERO;
             }
             let thread = if self.has_unapplied_attributes(id) { 0 } else { request.thread };
@@ -249,7 +245,7 @@ impl State {
         let is_covered = !remaining_term.is_zero()
             && deadline <= now + remaining_term
             && self.name_count < MAX_NAME_COUNT
-            && !self.aliases.has_twin(*directory);
+            && !self.aliases.has_several_ids(*directory);
         let Some(lease) = validity.list_leases().next().filter(|_| is_covered) else {
             return false;
         };

@@ -1,4 +1,4 @@
-//! The names under which a rename in progress can have found an inode without telling the mount.
+//! The names under which a rename or removal in progress can have found an inode without telling the mount.
 //!
 //! A rename holds the lock of its source's directory. So a name stops being a possible source once the
 //! kernel no longer caches it and that lock has been free, however long that takes.
@@ -85,12 +85,18 @@ impl State {
         sources.flat_map(|(_, location)| location)
     }
 
-    pub fn list_source_inodes(&self, (id, name): &Location) -> Vec<InodeId> {
+    pub fn list_source_inodes(&self, location: &Location) -> Vec<InodeId> {
+        self.list_sources_after(location, 0)
+    }
+
+    /// The inodes at `location` whose last reply followed `start`.
+    pub fn list_sources_after(&self, (id, name): &Location, start: Sequence) -> Vec<InodeId> {
         let sources = self
             .directories
             .get(id)
             .map(|directory| directory.sources.range(to_source_range(name)));
-        sources.into_iter().flatten().map(|((_, inode), _)| *inode).collect()
+        let sources = sources.into_iter().flatten().filter(|(_, source)| source.sequence > start);
+        sources.map(|((_, inode), _)| *inode).collect()
     }
 
     /// Removes the sources at `location` whose last reply preceded `end`.

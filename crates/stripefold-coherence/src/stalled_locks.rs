@@ -17,7 +17,7 @@ impl Coherence {
             for &id in &directories {
                 state.ensure_directory(id).stalled_count += 1;
                 if state.ensure_directory(id).stalled_count == 1 {
-                    state.close_directory(id);
+                    state.require_getattr(id);
                 }
             }
         });

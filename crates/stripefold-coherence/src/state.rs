@@ -11,7 +11,7 @@ use stripefold_platform::Instant;
 use stripefold_protocol::timing::MAX_KERNEL_TIMEOUT_DELAY;
 use stripefold_protocol::{Inode, InodeId, Name};
 
-use crate::aliases::{Aliases, Displacement};
+use crate::aliases::Aliases;
 use crate::directory::{CachedAnswer, Directory, Expiry, Hazard, HazardKind, Sequence};
 use crate::moved_directories::MoveAttempt;
 use crate::moved_sources::LookupHistory;
@@ -48,9 +48,6 @@ pub struct SentReply {
     pub revalidation: Option<(InodeId, Vec<Location>)>,
     /// The directories whose dentries the reply puts into a parent, with or without a timeout.
     pub placements: Vec<(KernelId, KernelId)>,
-    /// The directories whose names the reply takes away.
-    #[serde(skip)]
-    pub displacements: Vec<Displacement>,
     /// The hazards that depend on the application of the reply.
     pub hazards: Vec<(KernelId, Sequence)>,
     /// The longest of `entries`.
@@ -97,6 +94,9 @@ pub struct Thread {
     /// Whether `/proc` hides its system call. `None` until its first change in this sweep period.
     #[serde(skip)]
     pub is_call_hidden: Option<bool>,
+    /// Its GETATTRs since a revocation could not get a directory lock, if it was blocked then.
+    #[serde(skip)]
+    pub getattr_count_since_block: Option<u32>,
     /// The last time at which it was waiting for a GETATTR, on the kernel's clock.
     #[serde(skip)]
     pub getattr_time: Instant,
@@ -179,8 +179,8 @@ impl State {
         self.directories.entry(id).or_default()
     }
 
-    pub fn is_open(&self, id: KernelId) -> bool {
-        self.directories.get(&id).is_none_or(Directory::is_open)
+    pub fn has_hazards(&self, id: KernelId) -> bool {
+        self.directories.get(&id).is_some_and(Directory::has_hazards)
     }
 
     /// The time by which a `timeout` that has started has ended.
@@ -204,7 +204,7 @@ impl State {
         times.chain(record.map(|record| self.compute_expiry_time(record.timeout))).max()
     }
 
-    pub fn close_directory(&mut self, directory: KernelId) {
+    pub fn require_getattr(&mut self, directory: KernelId) {
         if self.actions.invalid_attributes.last() != Some(&directory) {
             self.actions.invalid_attributes.push(directory);
         }
@@ -222,7 +222,7 @@ impl State {
     /// restore them. An invalidation prevents that, and costs the next path walk a GETATTR.
     pub fn refresh_times(&mut self, directory: KernelId) {
         if self.has_unapplied_attributes(directory) {
-            self.close_directory(directory);
+            self.require_getattr(directory);
         }
         let sequence = self.create_sequence();
         let directory = self.ensure_directory(directory);
@@ -235,10 +235,10 @@ impl State {
         kind: HazardKind,
         expiry: Expiry,
     ) -> (Sequence, &mut Hazard) {
-        self.close_directory(directory);
+        self.require_getattr(directory);
         let id = self.create_sequence();
         let directory = self.ensure_directory(directory);
-        directory.has_deadlocked &= !directory.is_open();
+        directory.has_deadlocked &= directory.has_hazards();
         (
             id,
             directory.hazards.entry(id).or_insert(Hazard {
@@ -292,7 +292,7 @@ impl State {
 
     /// Turns the names of `directory` under `lease`, or else all of them, into hazards.
     fn revoke_names(&mut self, directory: KernelId, lease: Option<LeaseId>) {
-        self.close_directory(directory);
+        self.require_getattr(directory);
         let is_revoked = |other: LeaseId| lease.is_none_or(|lease| lease == other);
         self.revoke_previous_names(directory);
         let min_expiry_time = self.compute_expiry_time(Duration::ZERO);
@@ -405,6 +405,7 @@ impl State {
         if let Some(thread) = self.threads.get_mut(&id).filter(|thread| thread.request == request) {
             // A thread that has just been active can be waiting for its next request to be read.
             thread.repeated_call.take_if(|_| request < self.period_start);
+            thread.getattr_count_since_block = None;
             self.confirm_reply(id);
         }
     }
@@ -453,7 +454,7 @@ impl State {
         names.iter().for_each(|(name, _)| directory.record_expiry(name, now));
         directory.remove_expired_hazards(now);
         let is_in_use = !directory.names.is_empty()
-            || !directory.is_open()
+            || directory.has_hazards()
             || directory.is_purging
             || directory.is_probing
             || !directory.sources.is_empty()

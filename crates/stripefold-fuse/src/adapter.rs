@@ -13,7 +13,7 @@ use stripefold_client::{
     AttributeReply, Client, DirectoryEntry, DirectoryHandle, EntryReply, LookupReply, Remover,
 };
 use stripefold_coherence::{
-    Coherence, KernelId, Location, Notifications, RemovalTarget, Request, Resolution,
+    Coherence, KernelId, Location, Notifications, RemovalTargets, Request, Resolution,
 };
 use stripefold_protocol::metadata::{NewInode, RenameMode};
 use stripefold_protocol::{
@@ -183,12 +183,15 @@ impl Adapter {
         caller: CallerIds,
         location: (InodeId, &Name),
         is_directory: bool,
-        target: Option<RemovalTarget>,
+        targets: Option<RemovalTargets>,
     ) -> Result<()> {
-        let remove = async |remover: &Remover<'_>| {
-            self.client.remove_name_as(location, is_directory, remover).await
+        let remove = |expected_directory| async move {
+            let remove = async |remover: &Remover<'_>| {
+                self.client.remove_name_as(location, is_directory, remover).await
+            };
+            self.apply_sticky_rule(caller, &[location], expected_directory, remove).await
         };
-        for inode in &self.apply_sticky_rule(caller, &[location], target, remove).await? {
+        for inode in &self.coherence.remove_target(targets, remove).await? {
             self.prepare_link_decrement(request, inode).await;
         }
         Ok(())
@@ -200,12 +203,15 @@ impl Adapter {
         caller: CallerIds,
         names: [(InodeId, &Name); 2],
         mode: RenameMode,
-        target: Option<RemovalTarget>,
+        targets: Option<RemovalTargets>,
     ) -> Result<()> {
-        let rename =
-            async |remover: &Remover<'_>| self.client.rename_as(names, mode, remover).await;
+        let rename = |expected_directory| async move {
+            let rename =
+                async |remover: &Remover<'_>| self.client.rename_as(names, mode, remover).await;
+            self.apply_sticky_rule(caller, &names, expected_directory, rename).await
+        };
         // The kernel may not know the target, and hold the replaced file under another name.
-        if let Some(replaced) = self.apply_sticky_rule(caller, &names, target, rename).await? {
+        if let Some(replaced) = self.coherence.remove_target(targets, rename).await? {
             self.invalidator.invalidate_attributes(replaced.id.into());
             self.prepare_link_decrement(request, &replaced).await;
         }

@@ -31,6 +31,7 @@ use crate::handover::KernelProtocol;
 use crate::helper_directory;
 use crate::kernel::{Device, Host, TaskSpawner};
 use crate::mount::MountOptions;
+use crate::owner_checks::OwnerChange;
 use crate::response::{ChangedAttributes, ErrorReply, XattrData};
 use crate::root_binding::BOUND_ROOT_NODE;
 use crate::slow_operations::Opcode;
@@ -240,10 +241,11 @@ impl RequestHandler {
         });
         respond!(call, reply, |adapter| {
             let acl = parse_acl_name(name.as_bytes());
-            let is_outside_group =
-                acl.is_some() && adapter.check_owner(caller, id, &Default::default()).await?;
-            let sets_mode = acl == Some(SecurityXattr::AccessAcl) && value.is_some();
-            if should_clear_setgid || is_outside_group && sets_mode {
+            let change = OwnerChange::Acl {
+                sets_mode: acl == Some(SecurityXattr::AccessAcl) && value.is_some(),
+            };
+            let is_outside_group = acl.is_some() && adapter.check_owner(caller, id, change).await?;
+            if should_clear_setgid || is_outside_group {
                 adapter.clear_setgid_bit(inode).await?;
             }
             let (name, value) = (name.as_bytes(), value.as_deref());
@@ -324,7 +326,7 @@ impl Filesystem for RequestHandler {
         let tracking = call.track_request();
         let Call { caller, inode, kernel_id, .. } = call;
         respond!(call, reply, |adapter| {
-            adapter.coherence.pass_gate(&tracking, kernel_id).await?;
+            adapter.coherence.verify_cached_names(&tracking, kernel_id).await?;
             adapter.wait_for_link_count(caller, inode).await;
             if adapter.coherence.is_refreshing_helper(caller.thread_id) && adapter.is_lowering_size(inode) {
                 adapter.lease_reply_size(caller.thread_id, inode).await;
@@ -357,7 +359,7 @@ impl Filesystem for RequestHandler {
         respond!(call.with_accesses(|_| size_access), reply, |adapter| {
             let mut changes = AttributeChanges { should_clear_setid, ..changes };
             let has_owner_check = fields.size.is_none() && to_attribute_changes(&fields) != Default::default();
-            if has_owner_check && adapter.check_owner(caller, kernel_id, &changes).await? {
+            if has_owner_check && adapter.check_owner(caller, kernel_id, OwnerChange::Attributes(changes)).await? {
                 changes.mode = changes.mode.map(|mode| mode & !SETGID_BIT);
             }
             let attributes = adapter.set_attributes(caller, id, fields.size, changes, handle.is_some()).await?;
@@ -427,8 +429,8 @@ impl Filesystem for RequestHandler {
         let name = validate!(reply, parse_name(name));
         let (call, parent) = self.begin_change(Opcode::Rmdir, request, parent, &name);
         let (tracking, caller) = (call.tracking.clone().expect("a change is tracked"), get_caller_ids(request));
-        let target = self.0.coherence.find_removal_target(request.pid(), &(call.kernel_id, name.clone()));
-        respond!(call, reply, |adapter| adapter.remove_name(&tracking, caller, (parent, &name), true, target).await);
+        let targets = self.0.coherence.list_removal_targets(request.pid(), (call.kernel_id, name.clone()));
+        respond!(call, reply, |adapter| adapter.remove_name(&tracking, caller, (parent, &name), true, Some(targets)).await);
     }
 
     fn rename(
@@ -440,14 +442,15 @@ impl Filesystem for RequestHandler {
         let mode = validate!(reply, to_rename_mode(flags, owner));
         let (mut call, parent) = self.begin_change(Opcode::Rename, request, parent, &name);
         let location = (self.0.invalidator.to_kernel_id(new_parent), new_name.clone());
-        let target = self.0.coherence.find_removal_target(request.pid(), &location).filter(|_| mode != RenameMode::Exchange);
+        let can_replace = matches!(mode, RenameMode::Replace | RenameMode::Whiteout { can_replace: true, .. });
+        let targets = can_replace.then(|| self.0.coherence.list_removal_targets(request.pid(), location.clone()));
         let rename_target = Some((location, mode));
         call.change = call.change.map(|change| Change { rename_target, ..change });
         let new_parent = self.get_inode_id(new_parent);
         let call = call.with_accesses(|_| [(new_parent, RootAccess::Entry(new_name.clone()))]);
         let (tracking, caller) = (call.tracking.clone().expect("a change is tracked"), get_caller_ids(request));
         respond!(call, reply, |adapter| {
-            adapter.rename(&tracking, caller, [(parent, &name), (new_parent, &new_name)], mode, target).await
+            adapter.rename(&tracking, caller, [(parent, &name), (new_parent, &new_name)], mode, targets).await
         });
     }
 

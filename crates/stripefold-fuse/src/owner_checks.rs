@@ -1,60 +1,121 @@
-//! Repeats the kernel's owner checks after another mount's `chown`.
+//! The owner checks of `chmod`, `chown`, `utimensat` and changes of ACLs after another mount's `chown`.
 //!
-//! `chmod`, `chown`, `utimensat` and changes of ACLs use the kernel's cached owner, even if that is invalidated.
+//! The kernel makes them under the inode lock, against its cached owners, even if those are invalidated.
+//! Its result counts only if that lock has been free since the kernel got the current owners. Otherwise
+//! the mount repeats the check. If that needs credentials that `/proc` does not show, the kernel gets the
+//! current owners, and the call fails with `ESTALE`.
 
 use stripefold_coherence::KernelId;
 use stripefold_protocol::metadata::{AttributeChanges, TimeChange};
-use stripefold_protocol::{Capability, Errno, Inode, Result, UserCredentials, WRITE_ACCESS};
+use stripefold_protocol::{
+    Capability, Errno, Inode, Result, SETGID_BIT, UserCredentials, WRITE_ACCESS,
+};
 
 use crate::adapter::{Adapter, CallerIds};
 
-/// True if `changes` only set both times to the current time, for which write permission suffices.
-fn is_touch(changes: &AttributeChanges) -> bool {
-    [changes.atime, changes.mtime] == [Some(TimeChange::Now); 2]
+/// A change for which the kernel checks the owner.
+#[derive(Clone, Copy)]
+pub enum OwnerChange {
+    Attributes(AttributeChanges),
+    /// `sets_mode` is true for a new access ACL.
+    Acl {
+        sets_mode: bool,
+    },
 }
 
-fn find_required_capability(
-    user: &UserCredentials,
-    inode: &Inode,
-    changes: &AttributeChanges,
-) -> Option<Capability> {
-    if is_touch(changes) && user.check_access(&inode.get_access_rules(), WRITE_ACCESS).is_ok() {
-        return None;
+impl OwnerChange {
+    /// The capabilities of which `user` needs one, if any, and the error without them.
+    fn list_required_capabilities(
+        self,
+        user: &UserCredentials,
+        inode: &Inode,
+    ) -> (&'static [Capability], Errno) {
+        let changes =
+            if let Self::Attributes(changes) = self { changes } else { Default::default() };
+        let is_touch = [changes.atime, changes.mtime] == [Some(TimeChange::Now); 2];
+        let is_owner_change = user.uid == inode.uid
+            && changes.uid.is_none_or(|uid| uid == inode.uid)
+            && changes
+                .gid
+                .is_none_or(|gid| gid == inode.gid || user.is_in_group(gid) == Some(true));
+        if is_owner_change
+            || is_touch && user.check_access(&inode.get_access_rules(), WRITE_ACCESS).is_ok()
+        {
+            (&[], Errno::NotPermitted)
+        } else if is_touch {
+            (&[Capability::Fowner, Capability::DacOverride], Errno::AccessDenied)
+        } else if changes.uid.or(changes.gid).is_some() {
+            (&[Capability::Chown], Errno::NotPermitted)
+        } else {
+            (&[Capability::Fowner], Errno::NotPermitted)
+        }
     }
-    let is_permitted = user.uid == inode.uid
-        && changes.uid.is_none_or(|uid| uid == inode.uid)
-        && changes.gid.is_none_or(|gid| gid == inode.gid || user.is_in_group(gid) == Some(true));
-    let is_chown = changes.uid.or(changes.gid).is_some();
-    let capability = if is_chown { Capability::Chown } else { Capability::Fowner };
-    (!is_permitted).then_some(capability)
+
+    /// True if the change sets a mode with the setgid bit, which needs a member of the group.
+    fn has_setgid_bit(self, inode: &Inode) -> bool {
+        let mode = match self {
+            Self::Attributes(changes) => changes.mode,
+            Self::Acl { sets_mode } => sets_mode.then_some(inode.mode),
+        };
+        mode.is_some_and(|mode| mode & SETGID_BIT != 0)
+    }
 }
 
 impl Adapter {
-    /// Fails unless `caller` may make `changes`, or change an ACL if they are empty. Returns true if the
-    /// change must clear the setgid bit, which the kernel can have kept for the former group.
+    /// Fails unless `caller` may make `change`. Returns true if that must clear the setgid bit, which the
+    /// kernel can have kept for the former group.
     pub async fn check_owner(
         &self,
         caller: CallerIds,
         id: KernelId,
-        changes: &AttributeChanges,
+        change: OwnerChange,
     ) -> Result<bool> {
         let inode = self.client.get_owners(self.coherence.get_inode_id(id)).await?;
-        if !self.kernel_permissions.has_remote_chown(id, &inode) {
+        let Some(version) = self.kernel_permissions.find_unconfirmed_owners(id, &inode) else {
             return Ok(false);
-        }
-        let Some(user) = self.find_credentials(caller) else { return Ok(false) };
-        let runtime = self.client.get_runtime();
-        let lacks_capability = |capability| {
-            self.processes.lacks_capability(runtime, caller.0, &user, capability, &inode)
         };
-        if let Some(capability) = find_required_capability(&user, &inode, changes)
-            && lacks_capability(capability).await
-            && (!is_touch(changes) || lacks_capability(Capability::DacOverride).await)
-        {
-            return Err(
-                if is_touch(changes) { Errno::AccessDenied } else { Errno::NotPermitted }.into()
-            );
+        if let Some(result) = Box::pin(self.repeat_owner_check(caller, &inode, change)).await {
+            return result;
         }
-        Ok(user.is_in_group(inode.gid) == Some(false) && lacks_capability(Capability::Fsetid).await)
+        // This request holds the inode lock, so every later check follows the refresh.
+        if Box::pin(self.coherence.refresh_permissions(id, inode.kind)).await? {
+            self.kernel_permissions.confirm_owners(id, version);
+        }
+        Err(Errno::Stale.into())
+    }
+
+    /// The result of [`Self::check_owner`], or `None` if it depends on unknown credentials.
+    async fn repeat_owner_check(
+        &self,
+        (thread_id, ids): CallerIds,
+        inode: &Inode,
+        change: OwnerChange,
+    ) -> Option<Result<bool>> {
+        let (ids, processes) = (ids?, &self.processes);
+        let user = &processes.read_credentials(thread_id, ids.0, ids.1);
+        let has_any_capability = async |capabilities: &[Capability]| {
+            let is_shown = |capability: &Capability| {
+                processes.find_inode_capability(thread_id, ids, *capability, inode) == Some(true)
+            };
+            if capabilities.iter().any(is_shown) {
+                return Some(true);
+            }
+            for &capability in capabilities {
+                let runtime = self.client.get_runtime();
+                processes
+                    .lacks_capability(runtime, thread_id, user, capability, inode)
+                    .await
+                    .then_some(())?;
+            }
+            Some(false)
+        };
+        let (capabilities, errno) = change.list_required_capabilities(user, inode);
+        if !capabilities.is_empty() && !has_any_capability(capabilities).await? {
+            return Some(Err(errno.into()));
+        }
+        let can_keep_setgid_bit = !change.has_setgid_bit(inode)
+            || user.is_in_group(inode.gid)?
+            || has_any_capability(&[Capability::Fsetid]).await?;
+        Some(Ok(!can_keep_setgid_bit))
     }
 }

@@ -9,7 +9,7 @@ use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 use stripefold_client::{AttributeReply, Permissions, get_permissions};
 use stripefold_coherence::KernelId;
-use stripefold_protocol::{Inode, Result};
+use stripefold_protocol::{Inode, Result, Timestamp};
 
 use crate::adapter::Adapter;
 use crate::dispatch::Caller;
@@ -24,9 +24,12 @@ pub struct PermissionRecord {
     version: u64,
     /// The last version that the kernel is known to have applied.
     applied_version: u64,
-    /// The owners in `sent` have changed since the last own `chmod` or `chown`.
+    /// An owner check under the inode lock can have used other owners than those in `sent`.
     #[serde(default)]
     has_remote_chown: bool,
+    /// The latest version and ctime in any reply, with its user and group.
+    #[serde(skip)]
+    latest_owners: Option<((u64, Timestamp), (u32, u32))>,
     /// The replies that the kernel has not forgotten.
     lookup_count: u64,
     #[serde(default)]
@@ -55,13 +58,19 @@ impl KernelPermissions {
                 version: 0,
                 applied_version: 0,
                 has_remote_chown: false,
+                latest_owners: None,
                 lookup_count: 0,
                 size,
                 link_count,
             }
         });
         let (_, uid, gid) = record.sent;
-        record.has_remote_chown |= (uid, gid) != (inode.uid, inode.gid);
+        let latest = record.latest_owners.get_or_insert((Default::default(), (uid, gid)));
+        let current = ((inode.version, inode.ctime), (inode.uid, inode.gid));
+        // The kernel discards a reply that an own `chown` or a helper's refresh has overtaken.
+        if current.0 >= latest.0 {
+            record.has_remote_chown |= std::mem::replace(latest, current).1 != current.1;
+        }
         record.version += u64::from(std::mem::replace(&mut record.sent, sent) != sent);
         record.lookup_count += lookup_count;
     }
@@ -74,10 +83,27 @@ impl KernelPermissions {
         self.0.lock().entry(id).and_modify(|record| record.has_remote_chown = false);
     }
 
-    /// True if a check under the inode lock can have used other owners than those of `inode`.
-    pub fn has_remote_chown(&self, id: KernelId, inode: &Inode) -> bool {
+    /// The version of `inode`, if a check under the inode lock can have used other owners.
+    pub fn find_unconfirmed_owners(&self, id: KernelId, inode: &Inode) -> Option<u64> {
         self.record_reply(id, inode, 0);
-        self.0.lock().get(&id).is_some_and(|record| record.has_remote_chown)
+        self.0.lock().get(&id).filter(|record| record.has_remote_chown).map(|record| record.version)
+    }
+
+    /// The kernel has applied `version`, and each check that precedes that has released the inode lock.
+    pub fn confirm_owners(&self, id: KernelId, version: u64) {
+        self.confirm_version(id, version);
+        self.0
+            .lock()
+            .entry(id)
+            .and_modify(|record| record.has_remote_chown &= record.version != version);
+    }
+
+    /// If true, an entry with `id` gets no attribute timeout, so that a GETATTR confirms the owners.
+    pub fn has_unapplied_owners(&self, id: KernelId) -> bool {
+        let records = self.0.lock();
+        records.get(&id).is_some_and(|record| {
+            record.has_remote_chown && record.applied_version < record.version
+        })
     }
 
     pub fn forget_inode(&self, id: KernelId, lookup_count: u64) {
@@ -123,6 +149,12 @@ impl Adapter {
             let refresh = self.coherence.apply_permissions(caller.thread_id, id, reply.inode.kind);
             if Box::pin(refresh).await? {
                 self.kernel_permissions.confirm_version(id, version);
+                // Otherwise a hidden caller's `futimens` after this `open` would get `ESTALE`.
+                if self.kernel_permissions.find_unconfirmed_owners(id, &reply.inode).is_some()
+                    && Box::pin(self.coherence.confirm_free_lock(id, reply.inode.kind)).await
+                {
+                    self.kernel_permissions.confirm_owners(id, version);
+                }
             } else {
                 // Without a helper, only this reply can give the kernel the new permissions.
                 self.clear_pending_decrement(reply.inode.id);

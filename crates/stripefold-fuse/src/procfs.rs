@@ -354,6 +354,11 @@ impl Threads for ProcessTable {
         }
     }
 
+    fn is_uninterruptible(&self, thread_id: ThreadId) -> bool {
+        let status = self.read_file(thread_id, "status").unwrap_or_default();
+        find_field(&status, "State:").is_some_and(|state| state.starts_with('D'))
+    }
+
     fn is_blocked(&self, thread: &HelperThread) -> bool {
         let symbol =
             self.host.read_proc_file(&format!("{}/wchan", thread.proc_path)).unwrap_or_default();

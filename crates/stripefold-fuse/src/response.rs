@@ -70,7 +70,9 @@ impl Call {
         let attributes = self.export_attributes(timeouts.id, &entry.attributes.inode, 1);
         let inode = entry.attributes.inode.id;
         self.adapter.invalidator.get_job_guards().observe_name(self.inode, name, Some(inode));
-        if self.adapter.acls.is_kernel_outdated(inode) {
+        if self.adapter.acls.is_kernel_outdated(inode)
+            || self.adapter.kernel_permissions.has_unapplied_owners(timeouts.id)
+        {
             timeouts.attribute_timeout = Duration::ZERO;
         }
         Some((FileAttr { ino: INodeNo(timeouts.id.0), ..attributes }, timeouts))

@@ -347,7 +347,9 @@ impl Client {
         self.load_fallback_quotas((directory, name)).await;
         self.0.quotas.record_usage_release();
         let guess = self.guess_named_inode((directory, name));
-        if let Some(inode) = metadata.log.log_removal(directory, name, is_directory).await {
+        if let Some(inode) =
+            metadata.log.log_removal(directory, name, is_directory, expected_directory).await
+        {
             self.0.quotas.forget_moved_name(inode.id, directory);
             self.0.files.record_removed_name(
                 directory,

@@ -91,10 +91,15 @@ impl OperationLog {
         directory: InodeId,
         name: &Name,
         is_directory: bool,
+        expected_inode: Option<InodeId>,
     ) -> Option<Arc<Inode>> {
         let partition = self.cache.locate_name(directory, name);
-        let log =
-            |cache: &mut ShardCache, time| cache.log_removal(partition, name, is_directory, time);
+        let log = |cache: &mut ShardCache, time| {
+            if let Some(expected) = expected_inode {
+                cache.find_name(partition, name)?.filter(|entry| entry.inode == expected)?;
+            }
+            cache.log_removal(partition, name, is_directory, time)
+        };
         let inode = self.log_change(partition.shard, directory, log).await?;
         self.cache.refresh_directory_times(directory);
         Some(inode)

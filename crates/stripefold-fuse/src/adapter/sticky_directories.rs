@@ -9,7 +9,6 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
 use stripefold_client::{LookupReply, Remover};
-use stripefold_coherence::RemovalTarget;
 use stripefold_protocol::{Capability, Errno, Inode, InodeId, Name, Result};
 
 use crate::adapter::{Adapter, CallerIds};
@@ -68,7 +67,7 @@ impl Adapter {
         &self,
         (thread_id, ids): CallerIds,
         locations: &[(InodeId, &Name)],
-        target: Option<RemovalTarget>,
+        expected_directory: Option<InodeId>,
         change: impl AsyncFnOnce(&Remover<'_>) -> Result<T>,
     ) -> Result<T> {
         let is_undecided = AtomicBool::new(false);
@@ -83,9 +82,7 @@ impl Adapter {
             })
         };
         let (uid, has_privilege) = (ids.map(|(uid, _)| uid), &has_privilege);
-        let expected_directory = target.and_then(|target| target.expected_inode);
         let result = change(&Remover { uid, has_privilege, expected_directory }).await;
-        self.coherence.record_removal(target.filter(|_| result.is_ok()));
         let is_undecided = is_undecided.load(Ordering::Relaxed);
         self.watched_names.set_watched(locations, is_undecided);
         if is_undecided { Err(Errno::Stale.into()) } else { result }

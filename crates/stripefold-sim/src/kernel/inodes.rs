@@ -32,6 +32,8 @@ pub struct InodeState {
     attribute_version: u64,
     pub is_size_unstable: bool,
     pub lookup_count: u64,
+    /// `S_DEAD`.
+    pub is_dead: bool,
     /// The one dentry of a directory.
     pub alias: Weak<Dentry>,
     pub pages: BTreeMap<usize, Arc<Page>>,
@@ -58,6 +60,7 @@ impl KernelInode {
             attribute_version: 0,
             is_size_unstable: false,
             lookup_count: 0,
+            is_dead: false,
             alias: Weak::new(),
             pages: BTreeMap::new(),
             mapped_files: Vec::new(),
@@ -69,6 +72,11 @@ impl KernelInode {
     /// Without a check of their validity.
     pub fn get_attributes(&self) -> Attributes {
         self.state.lock().attributes
+    }
+
+    /// True for a directory that the kernel takes for removed.
+    pub fn is_dead(&self) -> bool {
+        self.state.lock().is_dead
     }
 
     pub(super) fn get_size(&self) -> usize {

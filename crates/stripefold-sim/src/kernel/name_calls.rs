@@ -150,6 +150,7 @@ impl Thread {
             let _inode_lock = inode.lock.write().await;
             self.send_request(path.encode_request(opcode, &[])).await?;
             path.0.invalidate_attributes(ALL_ATTRIBUTES);
+            inode.state.lock().is_dead |= kind == FileKind::Directory;
             self.kernel.advance_version(inode, TIMES);
             self.kernel.unhash_dentry(&dentry);
             Ok(())
@@ -189,6 +190,8 @@ impl Thread {
             kernel.move_dentry(&moved, target);
             if is_exchange {
                 kernel.move_dentry(&replaced, source);
+            } else if let Some(replaced) = &replaced.inode {
+                replaced.state.lock().is_dead |= replaced.kind == FileKind::Directory;
             }
             Ok(())
         })

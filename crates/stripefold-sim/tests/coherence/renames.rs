@@ -164,3 +164,81 @@ fn opens_with_a_thread_id_outlast_remote_renames() {
 fn known_issue_opens_without_a_thread_id_outlast_remote_renames() {
     check_racing_opens(Visibility::OtherNamespace);
 }
+
+/// Removes or replaces a name while another mount exchanges its directory, which has an entry, with an
+/// empty one. Returns the number of calls that have failed with `ESTALE`.
+async fn race_removals_with_exchanges(world: World, visibility: Visibility) -> usize {
+    let cluster = SimulatedCluster::start(&world, ClusterOptions::default()).await;
+    let mover = cluster.add_mount("mover").await;
+    let mut parents = Vec::new();
+    for name in ["0", "1"] {
+        parents.push(mover.make_directory(InodeId::ROOT, name).await.unwrap());
+    }
+    let options = KernelOptions { visibility, ..KernelOptions::HEALTHY };
+    let mount = cluster.with_kernel(Some(options)).add_mount("remover").await;
+    let sleep = || world.sleep(world.generate_duration(Duration::ZERO..=Duration::from_millis(3)));
+    let mut stale_count = 0;
+    for round in 0..4 * ROUND_COUNT {
+        let (thread, mut names) = (Thread::new(mount.get_kernel()), Vec::new());
+        for (index, prefix) in [(0, "current"), (round % 2, "old"), (0, "new")] {
+            let name = format!("{prefix}-{round}");
+            let inode = mover.make_directory(parents[index], &name).await.unwrap();
+            let parent = thread.resolve_directory(&index.to_string()).await.unwrap();
+            names.push((inode, create_location(parents[index], &name), Path::new(&parent, &name)));
+        }
+        let [(moved, current, current_path), (_, old, old_path), (_, _, new_path)] = &names[..]
+        else {
+            unreachable!()
+        };
+        mover.make_directory(*moved, "entry").await.unwrap();
+        for _ in 0..world.generate_in_range(0..3) {
+            world.sleep(Duration::from_millis(500)).await;
+            thread.stat_path(current_path).await.unwrap();
+        }
+        let (dentry, _) = thread.stat_path(current_path).await.unwrap();
+        let exchange = async {
+            sleep().await;
+            mover.rename(current, old, RenameMode::Exchange).await.unwrap();
+        };
+        let remove = async {
+            sleep().await;
+            loop {
+                let result = match round / 2 % 2 {
+                    0 => thread.remove_name(current_path, FileKind::Directory).await,
+                    _ => thread.rename_path(new_path, current_path, RenameMode::Replace).await,
+                };
+                match result.map_err(|error| error.to_errno()) {
+                    Err(Errno::NotEmpty) => {}
+                    Err(Errno::Stale) => stale_count += 1,
+                    result => break result.unwrap(),
+                }
+            }
+        };
+        let lookups = [current_path, old_path, current_path].map(async |path| {
+            let thread = Thread::new(mount.get_kernel());
+            for _ in 0..4 {
+                sleep().await;
+                drop(thread.stat_path(path).await);
+            }
+        });
+        futures::join!(exchange, remove, join_all(lookups));
+        let is_dead = dentry.get_inode().unwrap().is_dead();
+        assert!(
+            !is_dead,
+            "[stale answer] {visibility:?}, round {round}: the moved directory is dead"
+        );
+    }
+    stale_count
+}
+
+#[test]
+fn removal_of_a_name_leaves_its_moved_directory_alive() {
+    use Visibility::*;
+    for visibility in [Full, UnknownSystemCalls, Hidden, OtherNamespace, Mixed] {
+        for seed in 0..crate::get_seed_count(2) {
+            let stale_count =
+                Simulation::new(seed).run(|world| race_removals_with_exchanges(world, visibility));
+            eprintln!("{visibility:?}, seed {seed}: {stale_count} calls got ESTALE");
+        }
+    }
+}

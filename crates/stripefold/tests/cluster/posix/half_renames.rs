@@ -18,14 +18,16 @@ fn reading_mount_finds_the_target_once_it_misses_the_source() {
     );
     let [source, target] = ["source", "target"].map(|name| format!("tree/{name}/file"));
     let directory = reader.join("tree/target");
+    // No lease is granted right after a change.
+    thread::sleep(Duration::from_millis(500));
     warm_caches(|| assert!(!paused.join("tree/target/inner/new").exists()));
     warm_caches(|| assert!(!reader.join(&target).exists() && directory.join("inner").exists()));
     let (is_finished, delay) = (AtomicBool::new(false), Duration::from_millis(30));
     // The reader delays a revocation of `directory` while a reply there is unconfirmed and its lock is held.
-    // The lookup's thread never sleeps, and the rename holds that lock while it waits for the `mkdir`.
+    // The lookup's thread never sleeps, and the rename holds that lock while it waits for the create.
     cluster.pause_process("mount-2");
     let (has_source, has_target) = thread::scope(|scope| {
-        scope.spawn(|| fs::create_dir(directory.join("inner/new")));
+        scope.spawn(|| fs::File::create(directory.join("inner/new")));
         scope.spawn(|| {
             _ = directory.join("absent").exists();
             while !is_finished.load(Relaxed) {

@@ -38,8 +38,7 @@ fn build_isolated_command(isolation: &str, setup: &str, tests: &[&str]) -> Comma
 fn run_isolated_tests(isolation: &str, setup: &str) {
     let mut command = build_isolated_command(isolation, setup, &TESTS);
     if std::env::var_os("STRIPEFOLD_FULL_SIZE").is_some() {
-        // That test has its own expected failure below.
-        command.args(MODULES).args(["--skip", "entries_beside_lookups"]);
+        command.args(MODULES);
     }
     let output = run_command(&mut command);
     eprintln!("{output}");
@@ -165,13 +164,12 @@ fn known_issue_sometimes_syncfs_saves_without_a_loop_device_needs_root_needs_hos
 }
 
 #[test]
-#[should_panic(expected = "the former owner was permitted")]
-fn known_issue_former_owner_in_another_pid_namespace_loses_its_rights_needs_root() {
-    run_command(&mut build_isolated_command(
-        "pid-namespace",
-        ":",
-        &["former_owner_loses_its_rights_after"],
-    ));
+fn former_owner_loses_its_rights_as_a_hidden_caller_needs_root() {
+    let tests =
+        ["permissions::former_owner_loses", "permissions::calls_by_path_follow", "remote_chgrp"];
+    for isolation in ["pid-namespace", "no-ptrace"] {
+        run_command(&mut build_isolated_command(isolation, ":", &tests));
+    }
 }
 
 #[test]
@@ -182,9 +180,8 @@ fn known_issue_sometimes_hidden_root_removes_a_changing_sticky_entry_needs_root(
 }
 
 #[test]
-fn known_issue_sometimes_moved_directory_outlasts_a_removal_by_a_hidden_caller_needs_root() {
+fn moved_directory_outlasts_a_removal_by_a_hidden_caller_needs_root() {
     for isolation in ["pid-namespace", "no-ptrace"] {
-        let mut command = build_isolated_command(isolation, ":", &["entries_beside_lookups"]);
-        run_known_issue("wrong listing", || drop(run_command(&mut command)));
+        run_command(&mut build_isolated_command(isolation, ":", &["entries_beside_lookups"]));
     }
 }

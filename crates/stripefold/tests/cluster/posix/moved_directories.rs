@@ -10,7 +10,7 @@ use rustix::fs::{AtFlags, CWD, RenameFlags};
 use rustix::mount::{MountFlags, UnmountFlags};
 
 use super::support::*;
-use crate::harness::{TestCluster, run_known_issue};
+use crate::harness::TestCluster;
 
 const MOVE_COUNT: usize = 20;
 
@@ -214,11 +214,12 @@ fn rename_succeeds_after_the_kernel_has_forgotten_the_alias_of_a_former_parent()
 
 const RACE_COUNT: usize = 60;
 
-/// Races `remove` of the directory `current` on `a` with its rename to `old` on `b`. Returns the number of
-/// rounds after which a descriptor of that directory on `a` finds no entries.
-fn race_removal_with_move(flags: RenameFlags, remove: fn(&Path) -> std::io::Result<()>) -> usize {
+/// Races `remove` of the directory `current` on `a` with its rename to `old` on `b`. A descriptor of that
+/// directory on `a` has to keep its entries.
+fn race_removal_with_move(flags: RenameFlags, remove: fn(&Path) -> std::io::Result<()>) {
     let cluster = TestCluster::start();
-    let is_descriptor_dead = |index: &usize| {
+    let mut stale_count = 0;
+    for index in 0..RACE_COUNT {
         let [a, b] = cluster.get_mounts().map(|mount| mount.join(index.to_string()));
         for name in ["current", "new", "old"] {
             fs::create_dir_all(a.join(name)).unwrap();
@@ -230,14 +231,20 @@ fn race_removal_with_move(flags: RenameFlags, remove: fn(&Path) -> std::io::Resu
         };
         run_concurrently(rename, || {
             while let Err(error) = remove(&a) {
-                assert_eq!(error.raw_os_error(), Some(libc::ENOTEMPTY), "round {index}");
+                match error.raw_os_error() {
+                    Some(libc::ESTALE) => stale_count += 1,
+                    errno => assert_eq!(errno, Some(libc::ENOTEMPTY), "round {index}"),
+                }
             }
         });
         assert_eq!(list_names(a.join("old")), ["file"], "round {index}");
         save_file(a.join("old/second"), "").unwrap();
-        rustix::fs::statat(&directory, "second", AtFlags::empty()).is_err()
-    };
-    (0..RACE_COUNT).filter(is_descriptor_dead).count()
+        rustix::fs::statat(&directory, "second", AtFlags::empty()).unwrap_or_else(|error| {
+            panic!("the descriptor finds no entry in round {index}: {error}")
+        });
+    }
+    eprintln!("{stale_count} calls got ESTALE in {RACE_COUNT} rounds");
+    assert!(stale_count < RACE_COUNT / 3, "{stale_count} calls got ESTALE");
 }
 
 fn remove_current(parent: &Path) -> std::io::Result<()> {
@@ -250,26 +257,9 @@ fn replace_current(parent: &Path) -> std::io::Result<()> {
 
 #[test]
 fn directory_that_is_moved_during_the_removal_of_its_name_keeps_its_entries() {
-    let dead_counts = [
-        race_removal_with_move(RenameFlags::EXCHANGE, remove_current),
-        race_removal_with_move(RenameFlags::EXCHANGE, replace_current),
-        race_removal_with_move(RenameFlags::empty(), replace_current),
-    ];
-    // The known issue below covers the calls that the kernel cannot be made to repeat.
-    let has_thread_ids =
-        std::env::var("STRIPEFOLD_TEST_ISOLATION").as_deref() != Ok("pid-namespace");
-    assert!(
-        !has_thread_ids || dead_counts.iter().all(|count| *count < RACE_COUNT / 3),
-        "{dead_counts:?}"
-    );
-}
-
-#[test]
-fn known_issue_sometimes_open_directory_outlasts_the_removal_of_its_former_name() {
-    run_known_issue("descriptors find no entries", || {
-        let dead_count = race_removal_with_move(RenameFlags::EXCHANGE, replace_current);
-        assert_eq!(dead_count, 0, "descriptors find no entries");
-    });
+    race_removal_with_move(RenameFlags::EXCHANGE, remove_current);
+    race_removal_with_move(RenameFlags::EXCHANGE, replace_current);
+    race_removal_with_move(RenameFlags::empty(), replace_current);
 }
 
 #[test]
@@ -284,6 +274,21 @@ fn known_issue_directory_moves_into_its_former_child() {
 }
 
 #[test]
+fn refused_move_into_a_former_child_changes_nothing_and_succeeds_after_a_path_walk() {
+    let cluster = TestCluster::start();
+    let [a, b] = cluster.get_mounts();
+    run_script(&a, "mkdir -p parent/child; echo data > parent/file");
+    let child = File::open(a.join("parent/child")).unwrap();
+    fs::rename(b.join("parent/child"), b.join("child")).unwrap();
+    let rename = || rustix::fs::renameat(CWD, a.join("parent"), &child, "parent");
+    assert_eq!(rename(), Err(rustix::io::Errno::INVAL));
+    assert_eq!(run_script(&b, "cat parent/file; ls child"), "data");
+    fs::metadata(a.join("child")).unwrap();
+    rename().unwrap();
+    assert_eq!(run_script(&b, "cat child/parent/file"), "data");
+}
+
+#[test]
 fn moved_directory_keeps_its_entries_beside_lookups() {
     let cluster = TestCluster::start();
     let deadline = std::time::Instant::now() + Duration::from_secs(20);
@@ -291,18 +296,21 @@ fn moved_directory_keeps_its_entries_beside_lookups() {
         let [a, b] = cluster.get_mounts().map(|mount| mount.join(u64::to_string(&index)));
         fs::create_dir_all(a.join("current")).unwrap();
         save_file(a.join("current/file"), "data").unwrap();
-        fs::create_dir(b.join("old")).unwrap();
-        let _file = File::open(a.join("current/file")).unwrap();
+        let old_path = if index % 2 == 0 { "old" } else { "other/old" };
+        fs::create_dir_all(b.join(old_path)).unwrap();
+        let directory = File::open(a.join("current")).unwrap();
         let exchange = || {
             thread::sleep(Duration::from_micros(index * 700 % 10_000));
-            let [current, old] = ["current", "old"].map(|name| b.join(name));
+            let [current, old] = ["current", old_path].map(|name| b.join(name));
             rustix::fs::renameat_with(CWD, current, CWD, old, RenameFlags::EXCHANGE).unwrap()
         };
         let lookup_name =
-            |thread_index: usize, _| _ = a.join(["current", "old"][thread_index % 2]).exists();
+            |thread_index: usize, _| _ = a.join(["current", old_path][thread_index % 2]).exists();
         repeat_during(4, lookup_name, || {
             run_concurrently(exchange, || while remove_current(&a).is_err() {});
         });
-        assert_eq!(list_names(a.join("old")), ["file"], "wrong listing in round {index}");
+        assert_eq!(list_names(a.join(old_path)), ["file"], "wrong listing in round {index}");
+        let listing = rustix::fs::Dir::read_from(&directory).unwrap();
+        assert_eq!(listing.count(), 3, "wrong listing of the descriptor in round {index}");
     }
 }

@@ -1,13 +1,14 @@
 //! Changes of the mode of a file that is in use on another mount.
 
 use std::fs::{self, File, Permissions};
+use std::os::fd::AsRawFd;
 use std::os::unix::fs::{FileExt, MetadataExt, PermissionsExt, fchown};
 use std::path::Path;
 
 use rustix::fs::{FallocateFlags, Timespec, Timestamps, copy_file_range, fallocate};
 
 use super::support::*;
-use crate::harness::{TestCluster, create_directory};
+use crate::harness::{TestCluster, create_directory, get_mount_isolation};
 
 /// Changes the second file, and can read the first.
 type FileChange = fn(&File, &File);
@@ -191,6 +192,42 @@ fn open_before_remote_chown(
     file
 }
 
+/// A hidden caller's first call on a descriptor gets `ESTALE` if the kernel has checked the former owner.
+fn repeat_if_hidden<T>(call: impl Fn() -> T, is_stale: impl Fn(&T) -> bool) -> T {
+    let result = call();
+    if get_mount_isolation().is_some() && is_stale(&result) { call() } else { result }
+}
+
+fn is_stale(result: &std::io::Result<()>) -> bool {
+    result.as_ref().is_err_and(|error| error.raw_os_error() == Some(libc::ESTALE))
+}
+
+#[test]
+fn calls_by_path_follow_a_remote_chown_needs_root() {
+    require_root();
+    let cluster = TestCluster::start();
+    let [a, b] = cluster.get_mounts();
+    // This path walk reaches the inode without a request, as that of a cached directory does.
+    let chmod = |file: &File| {
+        let path = format!("/proc/self/fd/{}", file.as_raw_fd());
+        fs::set_permissions(path, Permissions::from_mode(0o777))
+            .map_err(|error| error.raw_os_error())
+    };
+    let [first, second] =
+        ["first", "second"].map(|name| open_before_remote_chown(&cluster, "touch", name, "1002"));
+    run_as_user(1001, || assert_eq!(chmod(&first), Err(Some(libc::EPERM))));
+    assert_eq!(chmod(&second), Ok(()));
+    // These commands open the file, and then change it through the descriptor.
+    for (name, command) in [("third", "touch -d @0"), ("fourth", "cp -p second")] {
+        let _file = open_before_remote_chown(&cluster, "touch", name, "1002");
+        run_script(&a, &format!("{command} {name}"));
+    }
+    assert_eq!(
+        run_script(&b, "stat -c %a first second fourth; stat -c %Y third"),
+        "644\n777\n777\n0"
+    );
+}
+
 #[test]
 fn former_owner_loses_its_rights_after_a_remote_chown_needs_root() {
     require_root();
@@ -201,7 +238,8 @@ fn former_owner_loses_its_rights_after_a_remote_chown_needs_root() {
             let name = format!("{command}-{name}");
             let file = open_before_remote_chown(&cluster, command, &name, "1002");
             run_as_user(1001, || {
-                let error = call(&file).expect_err("the former owner was permitted");
+                let error = repeat_if_hidden(|| call(&file), is_stale)
+                    .expect_err("the former owner was permitted");
                 assert_eq!(error.raw_os_error(), Some(expected), "{name}");
             });
             assert_eq!(file.metadata().unwrap().uid(), 1002, "{name}");
@@ -221,7 +259,8 @@ fn chmod_after_a_remote_chgrp_sets_no_setgid_bit_of_another_group_needs_root() {
     run_script(&b, "chgrp 1002 file; chmod 2755 file");
     run_as_user(1001, || rustix::fs::fremovexattr(&file, "system.posix_acl_access").unwrap());
     assert_eq!(run_script(&b, "stat -c %a file"), "2755");
-    run_as_user(1001, || file.set_permissions(Permissions::from_mode(0o2755)).unwrap());
+    let chmod = || file.set_permissions(Permissions::from_mode(0o2755));
+    run_as_user(1001, || repeat_if_hidden(chmod, is_stale).unwrap());
     assert_eq!(run_script(&b, "stat -c %a:%g file"), "755:1002");
 }
 
@@ -239,11 +278,33 @@ fn known_issue_new_owner_has_its_rights_after_a_remote_chown_needs_root() {
 }
 
 #[test]
+#[should_panic(expected = "the file is setuid for its new owner")]
+fn known_issue_uncommitted_chmod_does_not_outlast_a_remote_chown_needs_root() {
+    require_root();
+    let cluster = TestCluster::start();
+    let [a, b] = cluster.get_mounts();
+    run_script(&a, "install -o 1001 -g 1001 /dev/null file");
+    let file = open_read_write(a.join("file"));
+    run_as_user(1001, || {
+        std::io::Write::write_all(&mut &file, b"data").unwrap();
+        file.set_permissions(Permissions::from_mode(0o4755)).unwrap();
+    });
+    // A child process would commit the change when it closes its copy of the descriptor.
+    std::os::unix::fs::chown(b.join("file"), Some(1002), None).unwrap();
+    drop(file);
+    assert_eq!(
+        run_script(&b, "stat -c %a:%u file"),
+        "755:1002",
+        "the file is setuid for its new owner"
+    );
+}
+
+#[test]
 fn root_of_a_user_namespace_can_change_a_file_of_a_mapped_new_owner_needs_root() {
     require_root();
     let cluster = TestCluster::start();
     let file = open_before_remote_chown(&cluster, "touch", "file", "1002:1002");
-    assert_eq!(run_in_user_namespace(file, "os.fchmod(3, 0o600)"), "permitted");
+    assert_eq!(chmod_in_user_namespace(&file), "permitted");
 }
 
 #[test]
@@ -251,7 +312,12 @@ fn former_owner_loses_its_rights_in_a_user_namespace_needs_root() {
     require_root();
     let cluster = TestCluster::start();
     let file = open_before_remote_chown(&cluster, "touch", "file", "1003:1003");
-    assert_eq!(run_in_user_namespace(file, "os.fchmod(3, 0o600)"), "EPERM");
+    assert_eq!(chmod_in_user_namespace(&file), "EPERM");
+}
+
+fn chmod_in_user_namespace(file: &File) -> String {
+    let chmod = || run_in_user_namespace(file.try_clone().unwrap(), "os.fchmod(3, 0o600)");
+    repeat_if_hidden(chmod, |result| result == "ESTALE")
 }
 
 #[test]
@@ -259,10 +325,13 @@ fn former_owner_loses_its_rights_as_user_0_without_capabilities_needs_root() {
     require_root();
     let cluster = TestCluster::start();
     let [a, b] = cluster.get_mounts();
+    // A hidden caller's first call gets `ESTALE`.
+    let call_count = if get_mount_isolation().is_some() { 2 } else { 1 };
     for prefix in ["setpriv --bounding-set -all --inh-caps -all", "unshare --map-root-user"] {
         let script = format!(
             "rm -f file; touch file; exec 3< file; chown 1002:1002 {b:?}/file
-            {prefix} python3 -c 'import os; os.fchmod(3, 0o4777)' 2>&1 || :"
+            for _ in $(seq {call_count}); do {prefix} python3 -c 'import os; os.fchmod(3, 0o4777)' 2>&1 || :; done
+            test $(stat -c %a file) != 4777"
         );
         let output = run_script(&a, &script);
         assert!(output.contains("[Errno 1]"), "the former owner was permitted: {prefix}: {output}");
@@ -296,7 +365,8 @@ fn dac_override_in_a_user_namespace_permits_touch_after_a_remote_chown_needs_roo
 masks = struct.pack('6I', DAC_OVERRIDE_MASK, DAC_OVERRIDE_MASK, 0, 0, 0, 0)
 assert ctypes.CDLL(None).capset(struct.pack('Ii', VERSION_3, 0), masks) == 0
 os.utime(3)";
-    assert_eq!(run_in_user_namespace(file, statement), "permitted");
+    let touch = || run_in_user_namespace(file.try_clone().unwrap(), statement);
+    assert_eq!(repeat_if_hidden(touch, |result| result == "ESTALE"), "permitted");
 }
 
 #[test]

@@ -1,4 +1,4 @@
-//! The GETATTR of a path walk through a closed directory, and the purge that it waits for.
+//! The GETATTR of a path walk through a directory with hazards, and the purge that it waits for.
 //!
 //! A change checks the directory's mode again once it has the lock. If that GETATTR waits, it blocks
 //! the purge, and nothing in the request tells it from that of a path walk. Two answers are right for
@@ -33,7 +33,7 @@ const REVALIDATION_BATCH_LENGTH: usize = 16;
 
 impl Coherence {
     /// Call it before answering a GETATTR. Returns when a path walk may use the names in `id`.
-    pub async fn pass_gate(&self, request: &Request, id: KernelId) -> Result<()> {
+    pub async fn verify_cached_names(&self, request: &Request, id: KernelId) -> Result<()> {
         if let Some(helper) = &request.helper {
             return helper.check_getattr(id);
         }
@@ -44,12 +44,13 @@ impl Coherence {
         self.wait_for_stalled_shard(id).await;
         // The mount can have been stopped, and this thread be the first to run again.
         self.0.client.revoke_lapsed_leases();
-        let is_open = self.update_state(|state| {
+        let has_hazards = self.update_state(|state| {
             state.record_directory_use(request, id);
+            state.count_getattr(request.thread);
             state.record_getattr_time(request.thread, self.0.kernel.read_clock());
-            state.is_open(id)
+            state.has_hazards(id)
         });
-        if is_open { Ok(()) } else { Box::pin(self.wait_for_hazards(request, id)).await }
+        if has_hazards { Box::pin(self.wait_for_hazards(request, id)).await } else { Ok(()) }
     }
 
     async fn wait_for_hazards(&self, request: &Request, id: KernelId) -> Result<()> {
@@ -77,7 +78,7 @@ impl Coherence {
             });
             let is_behind_change = matches!(action, GetattrAction::WaitForChange);
             match action {
-                GetattrAction::Pass => return Ok(()),
+                GetattrAction::Reply => return Ok(()),
                 GetattrAction::Verify(hazards) => {
                     self.start_purge(id);
                     let checks = hazards.into_iter().map(|hazard| self.verify_name(id, hazard));
@@ -189,8 +190,13 @@ impl Coherence {
         if call == Some(SystemCall::Other) {
             return Ok(is_overdue);
         }
-        let is_repeatable = call.is_some_and(|call| call != SystemCall::Bind)
-            && self.is_first_attempt(request.thread, call);
+        let is_first_attempt = self.is_first_attempt(request.thread, call);
+        let is_repeatable = is_first_attempt && call.is_some_and(|call| call != SystemCall::Bind);
+        // A wrong guess fails an `fstat`, which a real deadlock fails after two lease terms.
+        let is_likely_holder = call.is_none()
+            && is_first_attempt
+            && !is_overdue
+            && self.is_likely_lock_holder(request.thread, id);
         let lease_term = self.0.client.get_cluster().get_settings().get_effective_lease_term();
         let mut state = self.0.state.lock();
         let directory = state.ensure_directory(id);
@@ -200,7 +206,10 @@ impl Coherence {
         };
         let should_release = match is_repeatable {
             true => is_overdue || directory.hazards.len() > MAX_CHEAP_VERIFICATION_COUNT,
-            false => age >= 2 * lease_term && directory.hazards.values().any(is_unbounded),
+            false => {
+                (is_likely_holder || age >= 2 * lease_term)
+                    && directory.hazards.values().any(is_unbounded)
+            }
         };
         directory.has_deadlocked |= should_release;
         if should_release {

@@ -2,9 +2,10 @@
 
 use std::sync::OnceLock;
 
+use parking_lot::Mutex;
 use quick_cache::UnitWeighter;
 use quick_cache::unsync::{Cache, DefaultLifecycle};
-use rustc_hash::FxBuildHasher;
+use rustc_hash::{FxBuildHasher, FxHashSet};
 use serde::{Deserialize, Serialize};
 use stripefold_platform::BoxFuture;
 use stripefold_protocol::{Inode, InodeId};
@@ -18,9 +19,6 @@ const MAX_FILE_COUNT: usize = 1 << 18;
 pub(crate) struct KernelFile {
     /// The size in the last reply.
     size: Option<u64>,
-    /// The kernel's size is at least this. A reply can only lower it, because the kernel ignores
-    /// one that an invalidation has overtaken.
-    min_size: Option<u64>,
     /// The `data_version` at the last open.
     data_version: Option<u64>,
     /// Only own commits lead from this version to `data_version`.
@@ -38,7 +36,6 @@ pub(crate) struct KernelState {
     pub is_page_cache_current: bool,
     /// The last reply had the file's size.
     pub is_size_current: bool,
-    pub min_size: u64,
 }
 
 type Table = Cache<InodeId, KernelFile, UnitWeighter, FxBuildHasher>;
@@ -50,6 +47,8 @@ pub(crate) struct PageCacheVersions {
     tables: Striped<Table>,
     /// Gets the id in each revoked `Contents` lease. The acknowledgement waits for the result.
     pub invalidation: OnceLock<PageInvalidation>,
+    /// The files whose write-backs are being merged. The acknowledgement waits for that too.
+    pub merging_files: Mutex<FxHashSet<InodeId>>,
 }
 
 impl Default for PageCacheVersions {
@@ -59,7 +58,7 @@ impl Default for PageCacheVersions {
             let lifecycle = DefaultLifecycle::default();
             Cache::with(capacity as u64, UnitWeighter, FxBuildHasher, lifecycle)
         });
-        Self { tables, invalidation: OnceLock::new() }
+        Self { tables, invalidation: OnceLock::new(), merging_files: Mutex::default() }
     }
 }
 
@@ -88,14 +87,7 @@ impl PageCacheVersions {
     }
 
     pub fn record_size(&self, inode: &Inode) {
-        self.update_file(inode.id, |file| {
-            file.size = Some(inode.size);
-            file.min_size = Some(inode.size.min(file.min_size.unwrap_or(u64::MAX)));
-        });
-    }
-
-    pub fn record_min_size(&self, id: InodeId, min_size: u64) {
-        self.update_file(id, |file| file.min_size = Some(min_size));
+        self.update_file(inode.id, |file| file.size = Some(inode.size));
     }
 
     pub fn record_open(&self, inode: &Inode) -> KernelState {
@@ -106,7 +98,6 @@ impl PageCacheVersions {
             KernelState {
                 is_page_cache_current: file.is_confirmed,
                 is_size_current: file.size == Some(inode.size),
-                min_size: file.min_size.unwrap_or(0).min(inode.size),
             }
         })
     }
@@ -147,7 +138,7 @@ impl PageCacheVersions {
     pub fn discard_version(&self, id: InodeId) {
         self.update_file(id, |file| {
             let has_unreported_loss = file.has_unreported_loss;
-            *file = KernelFile { min_size: Some(0), has_unreported_loss, ..Default::default() };
+            *file = KernelFile { has_unreported_loss, ..Default::default() };
         });
     }
 }

@@ -147,16 +147,14 @@ impl Coherence {
         Box::pin(async { receiver.await.map_err(io::Error::other)? })
     }
 
-    /// Takes and releases the lock of the regular file `id`. Returns the rest of that call if it is blocked.
-    pub async fn try_lock_inode(&self, id: KernelId) -> Option<BoxFuture<'static, ()>> {
+    /// Takes and releases the lock of the regular file `id`. Calls `report_blocking` if that has to wait.
+    pub async fn lock_inode(&self, id: KernelId, report_blocking: impl FnOnce()) -> bool {
         let mut call = self.start_helper((id, FileKind::Regular), HelperAction::LockInode, None);
         match call.wait_for_outcome().await {
-            Outcome::Succeeded | Outcome::Failed => None,
-            Outcome::Blocked | Outcome::TimedOut => Some(Box::pin(async move {
-                drop(call.result.as_mut().await);
-                drop(call);
-            })),
+            Outcome::Blocked | Outcome::TimedOut => report_blocking(),
+            outcome => return outcome == Outcome::Succeeded,
         }
+        call.result.as_mut().await.is_ok()
     }
 
     /// Returns true if a helper has taken and released the lock of `id`.

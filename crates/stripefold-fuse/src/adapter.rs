@@ -134,16 +134,15 @@ impl Adapter {
     pub fn export_attributes(&self, id: KernelId, inode: &Inode, lookup_count: u64) -> FileAttr {
         self.acls.record_inode(inode, false);
         self.kernel_permissions.record_reply(id, inode, lookup_count);
-        if inode.kind == FileKind::Regular {
-            self.record_size(inode.id, inode.size);
-        }
         to_attributes(inode)
     }
 
     pub async fn get_attributes(&self, caller: Caller, inode: InodeId) -> Result<AttributeReply> {
         self.acls.record_getattr(inode);
         let is_within_open = self.opening_files.lock().remove(&inode) == Some(caller.thread_id);
-        let can_skip_fetch = is_within_open || self.is_refreshing_link_count(caller, inode);
+        let can_skip_fetch = is_within_open
+            || self.is_refreshing_link_count(caller, inode)
+            || self.is_lowering_helper(caller, inode);
         match can_skip_fetch.then(|| self.client.get_open_attributes(inode)).flatten() {
             Some(attributes) => Ok(attributes),
             None => {
@@ -220,7 +219,7 @@ impl Adapter {
 
     /// The kernel has found `name` absent, but another mount can create it first.
     pub async fn create(
-        &self,
+        self: &Arc<Self>,
         caller: Caller,
         directory: InodeId,
         name: &Name,
@@ -253,6 +252,8 @@ impl Adapter {
             let permission =
                 user.check_access(&existing.get_access_rules(), get_required_access(flags));
             match existing.kind {
+                // The kernel would apply the size in the reply without the inode lock.
+                FileKind::Regular if self.client.has_page_readers(existing.id) => break,
                 FileKind::Regular if !has_setid_bits && permission.is_ok() => {}
                 FileKind::Directory => return Err(Errno::IsDirectory.into()),
                 _ => break,
@@ -296,9 +297,8 @@ impl Adapter {
             self.list_entries(directory, handle, cookie, max_count).await?;
         let add_attributes = |entry: DirectoryEntry| {
             let reply = self.client.lookup_cached(directory, &entry.name);
-            let needs_preparation = |id| {
-                self.client.has_grown(id) || self.client.has_mapped_pages(id) || self.has_shrunk(id)
-            };
+            let needs_preparation =
+                |id| self.client.has_mapped_pages(id) || self.is_size_outdated(id);
             (entry, reply.filter(|reply| !needs_preparation(reply.attributes.inode.id)))
         };
         Ok(Listing { dot_entries, entries: entries.into_iter().map(add_attributes).collect() })

@@ -14,6 +14,7 @@ use tokio::sync::watch;
 
 use crate::adapter::Adapter;
 use crate::admission::{Gate, Permit};
+use crate::inode_lock::{InodeLock, LockHolder, LockSharing};
 use crate::response::{ErrorReply, Response};
 use crate::slow_operations::Opcode;
 
@@ -129,6 +130,9 @@ pub struct Call {
     pub gate: Option<Gate>,
     /// Set by a handler that has passed `gate` itself.
     pub permit: Option<Permit>,
+    /// Set if the caller holds the lock of a regular file.
+    pub inode_lock: Option<InodeLock>,
+    pub is_truncation: bool,
 }
 
 impl Call {
@@ -157,11 +161,21 @@ impl Call {
             change,
             gate,
             permit,
+            inode_lock: None,
+            is_truncation: false,
         }
     }
 
     pub fn with_gate(self, gate: Option<Gate>) -> Self {
         Self { gate, ..self }
+    }
+
+    /// For a request whose caller holds the lock of `inode`.
+    pub fn with_inode_lock(mut self, inode: InodeId, sharing: LockSharing) -> Self {
+        let holder = LockHolder { request_id: self.caller.request_id, sharing };
+        let is_write = matches!(self.opcode, Opcode::Write);
+        self.inode_lock = Some(self.adapter.record_lock_holder(inode, holder, is_write));
+        self
     }
 
     /// `list_accesses` gets the inode of the call, and is called only for a squashed root.
@@ -229,8 +243,11 @@ impl Call {
     /// Answers with the result of `operation`. A signal ends the wait only if it ends the process,
     /// so that no program sees `EINTR` for an operation that takes effect. The thread can be parked
     /// before this returns, so it is a handler's last step.
-    pub fn run<R, T>(self, reply: R, operation: impl Future<Output = Result<T>> + Send + 'static)
-    where
+    pub fn run<R, T>(
+        mut self,
+        reply: R,
+        operation: impl Future<Output = Result<T>> + Send + 'static,
+    ) where
         R: ErrorReply,
         T: Response<R>,
     {
@@ -242,7 +259,7 @@ impl Call {
             adapter.coherence.begin_change(request, change);
         }
         let task = async move {
-            let mut is_registered = false;
+            let (mut is_registered, inode_lock) = (false, self.inode_lock.take());
             let operation = pin!(operation);
             let mut operation = pin!(self.run_admitted(operation));
             let (result, _permit) = {
@@ -267,6 +284,17 @@ impl Call {
                 Some(result) => result.as_ref().err().map(Error::to_errno),
                 None => Some(Errno::Interrupted),
             });
+            if let Some(lock) = &inode_lock {
+                // A change that outlasts the lock notices that.
+                if result.is_some() {
+                    drop(lock.end_sharing().await);
+                }
+                if !matches!(result, Some(Ok(_))) {
+                    lock.record_failure();
+                }
+            }
+            // The reply to a change of attributes records its size first.
+            let inode_lock = inode_lock.filter(|_| matches!(result, Some(Ok(_))));
             match result {
                 Some(Ok(response)) => response.send(reply, &self),
                 Some(Err(error)) => self.send_error(reply, &error),
@@ -287,6 +315,7 @@ impl Call {
                     }
                 }
             }
+            drop(inode_lock);
             let duration = self.adapter.client.get_runtime().now() - start;
             self.adapter.operations.record_duration(self.opcode, duration);
             if is_registered {

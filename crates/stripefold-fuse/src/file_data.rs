@@ -1,23 +1,28 @@
 //! Requests for the data of regular files.
 
+use std::future::ready;
 use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 
 use bytes::Bytes;
 use fuser::{FopenFlags, OpenAccMode, OpenFlags, WriteFlags};
-use futures::{FutureExt, TryFutureExt};
+use futures::FutureExt;
 use stripefold_client::{
     AllocateMode, AttributeReply, DirectChange, FileHandle, OpenOptions, OpenReply, SeekTarget,
 };
 use stripefold_coherence::{HelperAction, WriteBack};
-use stripefold_protocol::timing::{MAX_NOTIFICATION_DELAY, Tunable};
+use stripefold_protocol::timing::Tunable;
 use stripefold_protocol::{Errno, Error, InodeId, Result};
 
 use crate::adapter::{Adapter, CallerIds};
 use crate::dispatch::Caller;
+use crate::inode_lock::LockSharing;
+use crate::kernel_size::KernelSize;
 use crate::procfs::Registers;
+use crate::resizing::{Resize, SizeGoal};
 use crate::response::OpenedFile;
+use crate::size_changes::Exposure;
 
 /// A helper that cannot open handles needs the lock of the root directory, which its caller can hold.
 const HELPER_OPEN_TIMEOUT: Tunable = Tunable::from_secs(1);
@@ -28,6 +33,7 @@ const MAX_DUPLICATE_COUNT: usize = 16;
 /// A WRITE request without its bytes.
 #[derive(Clone, Copy)]
 pub struct WriteRequest {
+    pub request_id: u64,
     pub caller: CallerIds,
     pub inode: InodeId,
     pub handle: FileHandle,
@@ -39,7 +45,7 @@ pub struct WriteRequest {
 }
 
 impl WriteRequest {
-    fn get_range(&self, length: usize) -> Range<u64> {
+    pub fn get_range(&self, length: usize) -> Range<u64> {
         self.offset..self.offset.saturating_add(length as u64)
     }
 
@@ -61,7 +67,7 @@ impl WriteRequest {
     }
 
     /// O_SYNC includes this bit.
-    fn is_synchronous(&self) -> bool {
+    pub fn is_synchronous(&self) -> bool {
         self.open_flags.0 & libc::O_DSYNC != 0
     }
 }
@@ -69,14 +75,13 @@ impl WriteRequest {
 impl Adapter {
     /// Only CREATE carries `O_TRUNC`. After OPEN the kernel truncates with SETATTR.
     pub async fn open(
-        &self,
+        self: &Arc<Self>,
         caller: Caller,
         inode: InodeId,
         flags: OpenFlags,
     ) -> Result<OpenedFile> {
         let should_truncate = flags.0 & libc::O_TRUNC != 0;
         let is_writable = flags.acc_mode() != OpenAccMode::O_RDONLY || should_truncate;
-        let is_first_writer = is_writable && !self.client.is_open_for_writing(inode);
         let reply = self.client.open(inode, OpenOptions { is_writable, should_truncate }).await?;
         let mut file = self.describe_open_file(caller, reply, flags)?;
         if flags.acc_mode() != OpenAccMode::O_WRONLY {
@@ -89,15 +94,13 @@ impl Adapter {
             if flags.0 & (libc::O_ACCMODE | libc::O_APPEND) == libc::O_RDWR {
                 Box::pin(self.client.keep_current_version(inode)).await;
             }
-            drop(self.raise_size(inode).await);
-            if is_first_writer {
-                self.client.record_gap_end(inode, 0..0);
-            }
         }
         // The reply to a CREATE sets the size itself.
-        if flags.0 & libc::O_CREAT == 0 {
-            // After a failure, the requests that depend on the size repeat it.
-            drop(self.lower_size(inode).await);
+        if flags.0 & libc::O_CREAT == 0
+            && let Err(error) = self.refresh_opened_size(caller, inode, is_writable).await
+        {
+            drop(self.client.release(reply.handle).await);
+            return Err(error);
         }
         // OPEN carries no attributes. This makes the kernel fetch them before their next use.
         if !reply.is_size_current || is_writable && self.client.find_mapped_size(inode).is_some() {
@@ -105,6 +108,29 @@ impl Adapter {
         }
         file.flags.set(FopenFlags::FOPEN_NOFLUSH, self.skip_read_only_flush && !is_writable);
         Ok(file)
+    }
+
+    async fn refresh_opened_size(
+        self: &Arc<Self>,
+        caller: Caller,
+        inode: InodeId,
+        is_writable: bool,
+    ) -> Result<()> {
+        self.confirm_own_reply(inode, caller.thread_id);
+        let is_resizing = |kernel: &mut KernelSize| kernel.changes.is_resize_exclusive.is_some();
+        if !self.is_size_outdated(inode) && !self.access_size(inode, is_resizing) {
+            return Ok(());
+        }
+        // No call can use the new handle yet, so it is no reason to take the inode lock.
+        let count = usize::from(is_writable);
+        self.access_size(inode, |kernel| kernel.changes.opening_writer_count += count);
+        let result = self.refresh_size(inode, SizeGoal::Read, ready(false)).await;
+        self.access_size(inode, |kernel| kernel.changes.opening_writer_count -= count);
+        result?;
+        self.wait_until_size(inode, |kernel| {
+            !is_writable || kernel.changes.holder.is_some() || !is_resizing(kernel)
+        })
+        .await
     }
 
     pub fn describe_open_file(
@@ -151,7 +177,7 @@ impl Adapter {
 
     /// A READ that bypasses the page cache.
     pub async fn read_directly(
-        &self,
+        self: &Arc<Self>,
         (inode, handle): (InodeId, FileHandle),
         offset: u64,
         length: usize,
@@ -194,164 +220,22 @@ impl Adapter {
             return self.client.write_back_pages(handle, offset, data).await.map(|()| None);
         }
         let range = request.get_range(data.len());
-        if request.is_direct() || request.is_append() {
-            self.client.record_gap_end(inode, 0..range.end);
-        } else {
-            self.client.record_gap_end(inode, range.clone());
-            self.access_size(inode, |kernel| kernel.cached_write = Some(range.clone()));
-        }
         if !request.is_direct() {
             self.check_cached_write(inode, offset, data).await?;
         }
         let write = async {
             match request.is_append() {
-                true if request.is_direct() => self.client.append(handle, data).await,
-                true => self.client.append_through_pages(handle, offset, data).await,
+                true => self.client.append_at(handle, offset, data).await,
                 false if request.is_direct() => self.client.write(handle, offset, data).await,
                 false => self.client.write_through_pages(handle, offset, data).await,
             }
         };
         let write =
             self.change_data_as(request.caller, request.is_privileged(), (inode, handle), write);
-        // An append can be at the wrong offset even in a page that its own thread has loaded.
-        let thread_id = if request.is_append() { 0 } else { request.caller.0 };
-        match request.is_direct() {
+        match request.is_direct() || request.is_append() {
             true => self.client.change_directly(handle, range, write).await.map(Some),
-            false => self.client.change_cached_pages(thread_id, handle, range, write).await,
+            false => self.client.change_cached_pages(request.caller.0, handle, range, write).await,
         }
-    }
-
-    /// Call after a write of `length` bytes, before its reply.
-    pub async fn finish_write(
-        self: &Arc<Self>,
-        request: WriteRequest,
-        length: usize,
-        direct_change: Option<DirectChange>,
-    ) -> Result<()> {
-        let (inode, range) = (request.inode, request.get_range(length));
-        self.record_size(inode, range.end);
-        // Until the kernel has the new size, the write-back of a reloaded page zeroes the new bytes.
-        let is_bypass = request.is_direct() && self.client.is_mappable(inode);
-        let _lock_holder = is_bypass.then(|| self.record_lock_holder(inode));
-        if is_bypass {
-            self.end_pending_reply(inode);
-            self.announce_growth(inode).await;
-        } else if !request.is_direct()
-            && !request.is_write_back()
-            && (direct_change.is_some() || self.client.has_excess_bytes(inode, range.end))
-        {
-            self.announce_cached_growth(inode).await;
-        }
-        if request.is_append() && !request.is_write_back() {
-            // A page that was loaded again lacks the bytes that its copy has.
-            if !request.is_direct() && direct_change.is_some() {
-                let invalidation = self.invalidator.drop_page_range(inode, range.clone());
-                let runtime = self.client.get_runtime();
-                drop(runtime.run_with_timeout(MAX_NOTIFICATION_DELAY, invalidation).await);
-            }
-            let drop_pages = async || match request.is_direct() {
-                true => self.drop_bypassed_pages(inode, range.clone()).await,
-                false => self.drop_appended_pages(inode, range.clone()).await,
-            };
-            self.prepare_append_reply(request, range.end, drop_pages).await?;
-        } else if request.is_direct() {
-            self.drop_bypassed_pages(inode, range.clone()).await?;
-        } else if direct_change.is_some() {
-            self.drop_written_pages(inode, range.clone()).await?;
-        } else if !request.is_write_back() {
-            self.drop_unleased_pages(inode, range.clone()).await?;
-        }
-        drop(direct_change);
-        // Not earlier: a concurrent GETATTR would raise the size over the padding.
-        self.client.confirm_growth(inode, range.end);
-        if !request.is_write_back() {
-            self.client.record_gap_end(inode, 0..0);
-        }
-        if !request.is_direct() && !request.is_write_back() {
-            self.client.confirm_cached_write(inode, &range);
-            self.access_size(inode, |kernel| kernel.cached_write = None);
-        }
-        // The kernel sends no FSYNC after a direct write.
-        if request.is_synchronous() {
-            self.client.fsync(request.handle).await?;
-        }
-        Ok(())
-    }
-
-    /// The writer can keep its last page locked until the reply. That page is not loaded.
-    async fn announce_cached_growth(self: &Arc<Self>, inode: InodeId) {
-        if self.client.has_grown(inode) {
-            let (adapter, runtime) = (self.clone(), self.client.get_runtime());
-            let (sender, receiver) = futures::channel::oneshot::channel();
-            runtime.spawn(async move {
-                // A zeroed gap precedes the page for which the notification of the size can wait.
-                let invalidate = |range| adapter.invalidator.drop_page_range(inode, range);
-                drop(adapter.client.drop_exposed_ranges(inode, invalidate).await);
-                drop(sender.send(adapter.raise_size(inode).await))
-            });
-            drop(runtime.run_with_timeout(MAX_NOTIFICATION_DELAY, receiver).await);
-        }
-    }
-
-    /// A reader can have loaded the pages of a direct write of `range`, or the padded last one, since the
-    /// kernel dropped them. The kernel would expose the padding before it drops them again.
-    async fn drop_bypassed_pages(&self, inode: InodeId, range: Range<u64>) -> Result<()> {
-        match self.client.find_padding(inode) {
-            Some(start) if range.end > start => {
-                self.drop_padding(inode, range.start.min(start)..u64::MAX).await.map(drop)
-            }
-            Some(_) => Ok(self.invalidator.drop_page_range(inode, range).await?),
-            None => Ok(()),
-        }
-    }
-
-    /// After an append by `fcntl` or `RWF_APPEND`, whose bytes the kernel has cached at `range`. The
-    /// writer can lock the last page, and it keeps a READ from lowering the size.
-    async fn drop_appended_pages(&self, inode: InodeId, range: Range<u64>) -> Result<()> {
-        let (runtime, page_size) = (self.client.get_runtime(), rustix::param::page_size() as u64);
-        let start =
-            self.client.find_padding(inode).map_or(range.start, |start| start.min(range.start));
-        let last_page_start = range.end / page_size * page_size;
-        if start < last_page_start {
-            let invalidation = self.drop_padding(inode, start..last_page_start);
-            drop(runtime.run_with_timeout(MAX_NOTIFICATION_DELAY, invalidation).await);
-        }
-        let invalidator = self.invalidator.clone();
-        runtime.spawn(async move { drop(invalidator.drop_pages(inode).await) });
-        Ok(())
-    }
-
-    /// The writer of `range` keeps a partial last page locked until the reply if that page is not loaded,
-    /// and therefore not stale. Only a blocked invalidation shows that.
-    async fn drop_written_pages(&self, inode: InodeId, range: Range<u64>) -> Result<()> {
-        let page_size = rustix::param::page_size() as u64;
-        let partial_start = match range.start.max((range.end - 1) / page_size * page_size) {
-            start if range.end - start < page_size => start,
-            _ => range.end,
-        };
-        if range.start < partial_start {
-            self.invalidator.drop_page_range(inode, range.start..partial_start).await?;
-        }
-        if partial_start < range.end {
-            let invalidation = self.invalidator.drop_page_range(inode, partial_start..range.end);
-            drop(
-                self.client
-                    .get_runtime()
-                    .run_with_timeout(MAX_NOTIFICATION_DELAY, invalidation)
-                    .await,
-            );
-        }
-        Ok(())
-    }
-
-    /// The pages that a cached write of `range` fills need no READ, which would have taken their lease.
-    async fn drop_unleased_pages(&self, inode: InodeId, range: Range<u64>) -> Result<()> {
-        let page_size = rustix::param::page_size() as u64;
-        let pages = range.start.next_multiple_of(page_size)..range.end / page_size * page_size;
-        if !pages.is_empty() && self.client.lacks_page_lease(inode) {
-            self.invalidator.drop_page_range(inode, pages).await?;
-        }
-        Ok(())
     }
 
     /// Copies up to `length` bytes to the position of `target`.
@@ -377,16 +261,21 @@ impl Adapter {
     }
 
     pub async fn allocate(
-        &self,
-        caller: CallerIds,
+        self: &Arc<Self>,
+        (request_id, caller): (u64, CallerIds),
         inode: InodeId,
         handle: FileHandle,
         range: Range<u64>,
         mode: AllocateMode,
     ) -> Result<()> {
-        self.confirm_size_reply(inode);
-        // The kernel zeroes its cached bytes between its old size and the new one.
-        self.announce_growth(inode).await;
+        let is_hole = matches!(mode, AllocateMode::PunchHole | AllocateMode::ZeroRange);
+        let is_extension = matches!(mode, AllocateMode::Extend | AllocateMode::ZeroRange);
+        if is_hole {
+            self.update_size(inode, |kernel| {
+                let size = if is_extension { kernel.min_size } else { u64::MAX };
+                kernel.changes.hole = Some((range.clone(), size));
+            });
+        }
         let allocation = self.client.allocate(handle, range.start, range.end - range.start, mode);
         let allocation = self.change_data_as(
             caller,
@@ -394,25 +283,21 @@ impl Adapter {
             (inode, handle),
             allocation,
         );
-        let allocation = allocation.inspect_ok(|()| {
-            if matches!(mode, AllocateMode::Extend | AllocateMode::ZeroRange) {
-                self.record_size(inode, range.end);
-            }
-        });
-        if matches!(mode, AllocateMode::Extend | AllocateMode::KeepSize) {
-            allocation.await?;
-        } else {
+        if is_hole {
             let _change = self.client.change_directly(handle, range.clone(), allocation).await?;
+            self.update_size(inode, |kernel| {
+                kernel.set_sharing(request_id, LockSharing::AnyResize)
+            });
             self.invalidator.drop_page_range(inode, range.clone()).await?;
+        } else {
+            allocation.await?;
         }
-        // The kernel clears a zeroed range after the reply, so that range must not accept stores yet.
-        if matches!(mode, AllocateMode::Extend) {
-            // The range can include an append that the client did not know of.
-            self.announce_growth(inode).await;
-            self.client.confirm_growth(inode, range.end);
-            self.client.record_gap_end(inode, 0..0);
+        if !is_extension {
+            return Ok(());
         }
-        Ok(())
+        // The kernel zeroes the pages from its own size on, which can include another mount's append.
+        let resize = Resize { inode, request_id: Some(request_id), locked_page: None };
+        self.prepare_raising_reply(resize, caller.0, range.end, Exposure::Notification).await
     }
 
     /// Writes the pages back if the result depends on a hole, since a store can have filled it.

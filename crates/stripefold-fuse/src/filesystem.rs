@@ -25,10 +25,11 @@ use crate::adapter::{Adapter, CallerIds};
 use crate::admission::Gate;
 use crate::commands::CommandServer;
 use crate::convert::*;
-use crate::dispatch::Call;
+use crate::dispatch::{Call, Caller};
 use crate::file_data::WriteRequest;
 use crate::handover::KernelProtocol;
 use crate::helper_directory;
+use crate::inode_lock::LockSharing;
 use crate::kernel::{Device, Host, TaskSpawner};
 use crate::mount::MountOptions;
 use crate::owner_checks::OwnerChange;
@@ -149,12 +150,6 @@ impl RequestHandler {
     fn begin_copy(&self, opcode: Opcode, request: &Request, inode: INodeNo, length: usize) -> Call {
         let writer = Some(request.pid()).filter(|id| *id != 0 && matches!(opcode, Opcode::Write));
         self.0.readers.enter_handler(length, writer);
-        if matches!(
-            opcode,
-            Opcode::Setattr | Opcode::Fsync | Opcode::Fallocate | Opcode::CopyFileRange
-        ) {
-            self.0.confirm_size_reply(to_id(inode));
-        }
         Call::new(&self.0, opcode, request, self.0.invalidator.to_kernel_id(inode))
     }
 
@@ -328,14 +323,16 @@ impl Filesystem for RequestHandler {
         respond!(call, reply, |adapter| {
             adapter.coherence.verify_cached_names(&tracking, kernel_id).await?;
             adapter.wait_for_link_count(caller, inode).await;
-            if adapter.coherence.is_refreshing_helper(caller.thread_id) && adapter.is_lowering_size(inode) {
-                adapter.lease_reply_size(caller.thread_id, inode).await;
-            }
+            adapter.confirm_own_reply(inode, caller.thread_id);
             let attributes = match handle {
                 Some(handle) => adapter.prepare_read(caller, inode, to_handle(handle)).await?,
-                None => adapter.get_checked_attributes(caller, kernel_id).await?,
+                None => {
+                    let attributes = adapter.get_checked_attributes(caller, kernel_id).await?;
+                    adapter.prepare_status_reply(caller, inode).await?;
+                    attributes
+                }
             };
-            adapter.prepare_attribute_reply(caller, &attributes.inode).await;
+            adapter.prepare_attribute_reply(caller, &attributes.inode);
             Ok(attributes)
         });
     }
@@ -345,12 +342,13 @@ impl Filesystem for RequestHandler {
         should_clear_setid: bool, reply: ReplyAttr,
     ) {
         let (changes, caller) = (to_attribute_changes(&fields), get_caller_ids(request));
-        let call = self.begin(Opcode::Setattr, request, inode);
-        let Call { inode: id, kernel_id, .. } = call;
+        let call = Call { is_truncation: fields.size.is_some(), ..self.begin(Opcode::Setattr, request, inode) };
+        let Call { inode: id, kernel_id, is_truncation, caller: Caller { request_id, .. }, .. } = call;
+        let call = call.with_inode_lock(to_id(inode), if is_truncation { LockSharing::None } else { LockSharing::AnyResize });
         if self.0.coherence.is_helper(request.pid()) {
-            let caller = call.caller;
             return respond!(call, reply, |adapter| {
-                adapter.answer_helper_setattr(caller, id).await.map(ChangedAttributes)
+                let attributes = adapter.client.get_attributes(id).await?;
+                adapter.prepare_exact_reply(request_id, attributes, false).await.map(ChangedAttributes)
             });
         }
         let size_access = fields.size.filter(|_| handle.is_none()).map(|_| (id, RootAccess::Mode(WRITE_ACCESS)));
@@ -366,7 +364,7 @@ impl Filesystem for RequestHandler {
             if changes.mode.is_some() || changes.uid.or(changes.gid).is_some() {
                 adapter.kernel_permissions.record_own_change(kernel_id, &attributes.inode);
             }
-            Ok(ChangedAttributes(attributes))
+            adapter.prepare_exact_reply(request_id, attributes, is_truncation).await.map(ChangedAttributes)
         });
     }
 
@@ -410,10 +408,10 @@ impl Filesystem for RequestHandler {
         let (call, parent) = self.begin_change(Opcode::Link, request, parent, &name);
         let id = self.get_inode_id(inode);
         let call = call.with_accesses(|_| [(id, RootAccess::Mode(READ_ACCESS))]);
-        self.0.confirm_size_reply(to_id(inode));
-        respond!(call, reply, |adapter| {
-            let entry = adapter.client.link(id, parent, &name).await?;
-            adapter.announce_growth(id).await;
+        let request_id = call.caller.request_id;
+        respond!(call.with_inode_lock(to_id(inode), LockSharing::AnyResize), reply, |adapter| {
+            let mut entry = adapter.client.link(id, parent, &name).await?;
+            entry.attributes = adapter.prepare_exact_reply(request_id, entry.attributes, false).await?;
             Ok(entry)
         });
     }
@@ -501,11 +499,7 @@ impl Filesystem for RequestHandler {
             // Only a direct read has an owner.
             match owner {
                 Some(_) => adapter.read_directly(file, offset, length).await,
-                None => {
-                    let data = adapter.load_pages(thread_id, file, offset, length).await?;
-                    adapter.confirm_loaded_pages(file.0, offset + length as u64).await;
-                    Ok(data)
-                }
+                None => adapter.load_pages(thread_id, file, offset..offset.saturating_add(length as u64)).await,
             }
         });
     }
@@ -516,9 +510,9 @@ impl Filesystem for RequestHandler {
     ) {
         let (mut call, length) = (self.begin_copy(Opcode::Write, request, inode, data.len()), data.len());
         let (inode, handle) = (to_id(inode), to_handle(handle));
-        let request = WriteRequest { caller: get_caller_ids(request), inode, handle, offset, write_flags, open_flags, call: None };
+        let request = WriteRequest { request_id: call.caller.request_id, caller: get_caller_ids(request), inode, handle, offset, write_flags, open_flags, call: None };
         if !request.is_write_back() {
-            self.0.confirm_size_reply(inode);
+            call = call.with_inode_lock(inode, LockSharing::None);
         }
         // Any but a direct write locks its pages.
         let gate = if request.is_direct() { Gate::Calls } else { Gate::Transfers };
@@ -546,6 +540,7 @@ impl Filesystem for RequestHandler {
         if self.0.coherence.is_helper(request.pid()) {
             return self.0.readers.run_handler(|| reply.ok());
         }
+        self.0.confirm_own_reply(to_id(inode), request.pid());
         respond!(self.begin(Opcode::Flush, request, inode), reply, |adapter| {
             let result = adapter.client.flush(to_handle(handle), owner.0).await;
             adapter.wait_for_duplicates(to_id(inode)).await;
@@ -556,8 +551,13 @@ impl Filesystem for RequestHandler {
     fn fsync(
         &self, request: &Request, inode: INodeNo, handle: FileHandle, _: bool, reply: ReplyEmpty,
     ) {
-        respond!(self.begin(Opcode::Fsync, request, inode), reply, |adapter| {
-            adapter.client.fsync(to_handle(handle)).await
+        respond!(self.begin(Opcode::Fsync, request, inode).with_inode_lock(to_id(inode), LockSharing::AnyResize), reply, |adapter| {
+            let result = adapter.client.fsync(to_handle(handle)).await;
+            // A READ can have given up waiting for this lock.
+            if adapter.client.has_mapped_pages(to_id(inode)) {
+                adapter.start_resize(to_id(inode), false);
+            }
+            result
         });
     }
 
@@ -579,7 +579,8 @@ impl Filesystem for RequestHandler {
         flags: FallocateFlags, reply: ReplyEmpty,
     ) {
         let (mode, caller) = (validate!(reply, to_allocate_mode(flags)), get_caller_ids(request));
-        respond!(self.begin(Opcode::Fallocate, request, inode), reply, |adapter| {
+        let caller = (request.request_id().0, caller);
+        respond!(self.begin(Opcode::Fallocate, request, inode).with_inode_lock(to_id(inode), LockSharing::None), reply, |adapter| {
             let range = offset..offset.saturating_add(length);
             adapter.allocate(caller, to_id(inode), to_handle(handle), range, mode).await
         });
@@ -671,6 +672,11 @@ impl Filesystem for RequestHandler {
 
     fn removexattr(&self, request: &Request, inode: INodeNo, name: &OsStr, reply: ReplyEmpty) {
         let call = self.begin(Opcode::Removexattr, request, inode);
+        if self.0.coherence.is_helper(request.pid()) {
+            // The reply waits for the resize.
+            let call = Call { is_refused: false, ..call.with_gate(None).with_inode_lock(to_id(inode), LockSharing::AnyResize) };
+            return respond!(call, reply, |adapter| Ok(_ = adapter.start_resize(to_id(inode), false)));
+        }
         Self::change_xattr(call, get_caller_ids(request), name, None, XattrCondition::MustExist, false, reply);
     }
 
@@ -754,8 +760,8 @@ impl Filesystem for RequestHandler {
         }
         let (call, source) = (self.begin(Opcode::CopyFileRange, request, inode), (to_handle(source), source_offset));
         let (inode, handle, write_flags) = (to_id(inode), to_handle(handle), WriteFlags::FUSE_WRITE_LOCKOWNER);
-        let target = WriteRequest { caller: get_caller_ids(request), inode, handle, offset, write_flags, open_flags: OpenFlags(0), call: None };
-        respond!(call, reply, |adapter| adapter.copy_range(source, target, length).await);
+        let target = WriteRequest { request_id: call.caller.request_id, caller: get_caller_ids(request), inode, handle, offset, write_flags, open_flags: OpenFlags(0), call: None };
+        respond!(call.with_inode_lock(inode, LockSharing::None), reply, |adapter| adapter.copy_range(source, target, length).await);
     }
 
     fn ioctl(

@@ -1,5 +1,6 @@
 //! File locks.
 
+use std::future::ready;
 use std::sync::{Arc, Weak};
 
 use stripefold_client::{FileHandle, KernelFiles};
@@ -20,7 +21,7 @@ const RELEASE_CHECK_INTERVAL: Tunable = Tunable::from_millis(1);
 
 impl Adapter {
     pub async fn set_lock(
-        &self,
+        self: &Arc<Self>,
         caller: Caller,
         inode: InodeId,
         handle: FileHandle,
@@ -35,12 +36,12 @@ impl Adapter {
             return Ok(());
         }
         self.client.confirm_open(handle)?;
-        self.refresh_file(inode).await?;
+        self.refresh_file(inode, ready(false)).await?;
         self.refresh_other_files().await
     }
 
     /// The earlier holders of a lock can have changed any file, and a mapping reads without a request.
-    async fn refresh_other_files(&self) -> Result<()> {
+    async fn refresh_other_files(self: &Arc<Self>) -> Result<()> {
         let required_count = self.client.get_lock_grant_count();
         let mut refreshed_count = self.refreshed_grant_count.lock().await;
         if *refreshed_count < required_count {

@@ -232,7 +232,7 @@ pub(crate) fn serve_session(
     let (readers, device) = (adapter.readers.clone(), session.as_fd().try_clone_to_owned()?);
     readers.start(device.try_clone()?)?;
     adapter.connect_notifier(&session)?;
-    adapter.lease_adopted_pages();
+    adapter.adopt_open_files();
     let (sender, receiver) = oneshot::channel();
     std::thread::Builder::new().name("fuse-session".to_owned()).spawn(move || {
         let result = session.run();

@@ -50,7 +50,8 @@ impl KernelPermissions {
         let (mut records, sent) = (self.0.lock(), get_permissions(inode));
         let record = records.entry(id).or_insert_with(|| {
             // Only a lookup creates an inode. Any other reply is for one from before a restart.
-            let size = if lookup_count > 0 { KernelSize::new(0) } else { KernelSize::default() };
+            let size =
+                if lookup_count > 0 { KernelSize::new(inode.size) } else { KernelSize::default() };
             let link_count =
                 KernelLinkCount::new(if lookup_count > 0 { inode.link_count } else { 0 });
             PermissionRecord {

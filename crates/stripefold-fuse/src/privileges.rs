@@ -80,14 +80,15 @@ impl Adapter {
         mut changes: AttributeChanges,
         has_handle: bool,
     ) -> Result<AttributeReply> {
-        self.end_pending_reply(inode);
         if size.is_none() && changes == AttributeChanges::default() {
             changes.should_clear_setid = self.check_empty_change(caller, inode).await?;
         }
         if changes.should_clear_setid {
             self.clear_inactive_setgid_bit(caller, inode).await?;
         }
-        let _truncation = size.map(|_| self.record_truncation(inode));
+        if size.is_some() {
+            self.wait_for_unlocked_resize(inode).await?;
+        }
         if size.is_some() && has_handle {
             self.remove_known_capability(inode).await?;
         }
@@ -95,7 +96,6 @@ impl Adapter {
             // A later write-back would replace the mtime.
             self.write_back_mappings(inode).await?;
         }
-        let can_keep_pages = size.is_some_and(|size| self.can_grow_in_place(inode, size));
         let mut reply = self.client.set_attributes(inode, size, changes).await?;
         // After a truncation the kernel waits for READs, and takes no smaller size until they end.
         if size.is_some() && Box::pin(self.client.keep_current_version(inode)).await {
@@ -104,11 +104,6 @@ impl Adapter {
         // Later appends would expose the bytes from before the truncation in the kernel's pages.
         if let Some(size) = size.filter(|size| *size < reply.inode.size) {
             Arc::make_mut(&mut reply.inode).size = size;
-        }
-        if size.is_none() {
-            self.announce_growth(inode).await;
-        } else if can_keep_pages {
-            self.grow_in_place(inode, reply.inode.size).await;
         }
         Ok(reply)
     }

@@ -1,7 +1,6 @@
 //! The state of a thread that made a request, which the FUSE protocol does not report.
 
 use std::sync::Arc;
-use std::time::Duration;
 
 use libc::c_long;
 use stripefold_coherence::{HelperThread, SystemCall, ThreadId, Threads};
@@ -16,8 +15,6 @@ use crate::kernel::Host;
 const SYSTEM_CALL_POLL_INTERVAL: Tunable = Tunable::from_millis(1);
 /// The kernel sends one INTERRUPT per request, so a later fatal signal is found by polling.
 const SIGNAL_POLL_INTERVAL: Tunable = Tunable::from_millis(100);
-/// A thread can be starved for good, and the memory of its process can be locked.
-const THREAD_TIMEOUT: Duration = Duration::from_secs(1);
 const MAX_YIELD_COUNT: usize = 2;
 const MAX_PROCESS_DEPTH: usize = 1024;
 
@@ -239,8 +236,7 @@ impl ProcessTable {
         };
         let mut threads: Vec<_> =
             thread_ids.into_iter().filter_map(|id| Some((id, find_run_time(id)?))).collect();
-        let deadline = runtime.now() + THREAD_TIMEOUT;
-        while !threads.is_empty() && runtime.now() < deadline {
+        while !threads.is_empty() {
             runtime.sleep(SYSTEM_CALL_POLL_INTERVAL.get_value()).await;
             threads.retain(|(id, run_time)| find_run_time(*id) == Some(*run_time));
         }
@@ -263,7 +259,7 @@ impl ProcessTable {
         // Notifications that wait for the writer's page can fill the pool.
         let read = async move { Ok(host.read_memory(thread_id, address, length)) };
         let read = runtime.run_on_thread("fuse-memory", read);
-        let bytes = runtime.run_with_timeout(THREAD_TIMEOUT, read).await.ok()?.ok()??;
+        let bytes = read.await.ok()??;
         let mut lengths = bytes.as_chunks().0.iter().skip(1).step_by(2);
         lengths.try_fold(0_u64, |sum, length| sum.checked_add(u64::from_ne_bytes(*length)))
     }
@@ -414,13 +410,19 @@ impl Registers {
         }
     }
 
-    /// Such a call checks its permission under the inode lock.
-    pub fn is_xattr_change(&self) -> bool {
-        matches!(self.number, libc::SYS_setxattr | libc::SYS_lsetxattr | libc::SYS_fsetxattr)
-            || matches!(
-                self.number,
-                libc::SYS_removexattr | libc::SYS_lremovexattr | libc::SYS_fremovexattr
-            )
+    /// True for the reads and the kinds of `stat` that send a GETATTR without the inode lock.
+    pub fn is_plain_read(&self) -> bool {
+        match self.number {
+            libc::SYS_read
+            | libc::SYS_pread64
+            | libc::SYS_readv
+            | libc::SYS_preadv
+            | libc::SYS_preadv2 => true,
+            libc::SYS_fstat | libc::SYS_newfstatat | libc::SYS_statx => true,
+            #[cfg(target_arch = "x86_64")]
+            libc::SYS_stat | libc::SYS_lstat => true,
+            _ => false,
+        }
     }
 
     /// The `RWF_*` flags of a write.

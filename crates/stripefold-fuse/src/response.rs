@@ -23,7 +23,6 @@ use crate::adapter::Adapter;
 use crate::convert::{build_empty_attributes, to_file_type};
 use crate::dispatch::Call;
 use crate::file_handles::UnnamedEntry;
-use crate::slow_operations::Opcode;
 
 /// Inode ids are never reused.
 const GENERATION: Generation = Generation(0);
@@ -72,6 +71,7 @@ impl Call {
         self.adapter.invalidator.get_job_guards().observe_name(self.inode, name, Some(inode));
         if self.adapter.acls.is_kernel_outdated(inode)
             || self.adapter.kernel_permissions.has_unapplied_owners(timeouts.id)
+            || attributes.size != entry.attributes.inode.size
         {
             timeouts.attribute_timeout = Duration::ZERO;
         }
@@ -88,18 +88,6 @@ impl Call {
         if self.caller.is_visible() {
             self.adapter.opening_files.lock().insert(inode, self.caller.thread_id);
         }
-    }
-
-    /// Passes the result of [`Self::grant_own_entry`] to `send`.
-    fn send_own_entry(&self, entry: &EntryReply, send: impl FnOnce((FileAttr, EntryTimeouts))) {
-        if !matches!(self.opcode, Opcode::Link | Opcode::Create) {
-            return send(self.grant_own_entry(entry));
-        }
-        self.send_size_reply(&entry.attributes.inode, |inode| {
-            let mut entry = entry.clone();
-            entry.attributes.inode = inode;
-            send(self.grant_own_entry(&entry))
-        });
     }
 
     /// For the name in the request.
@@ -153,7 +141,7 @@ impl Response<ReplyAttr> for AttributeReply {
         let timeout = call.adapter.coherence.grant_attributes(request, call.kernel_id, self);
         let attributes = call.export_attributes(call.kernel_id, &self.inode, 0);
         let is_outdated = call.adapter.acls.is_kernel_outdated(self.inode.id)
-            || attributes.nlink != self.inode.link_count;
+            || (attributes.nlink, attributes.size) != (self.inode.link_count, self.inode.size);
         reply.attr(&if is_outdated { Duration::ZERO } else { timeout }, &attributes);
     }
 }
@@ -163,18 +151,15 @@ pub struct ChangedAttributes(pub AttributeReply);
 
 impl Response<ReplyAttr> for ChangedAttributes {
     fn send(&self, reply: ReplyAttr, call: &Call) {
-        call.send_size_reply(&self.0.inode, |inode| {
-            reply.attr(&Duration::ZERO, &call.export_attributes(call.kernel_id, &inode, 0))
-        });
+        reply.attr(&Duration::ZERO, &call.export_attributes(call.kernel_id, &self.0.inode, 0));
     }
 }
 
 impl Response<ReplyEntry> for EntryReply {
     fn send(&self, reply: ReplyEntry, call: &Call) {
-        call.send_own_entry(self, |(attributes, timeouts)| {
-            let EntryTimeouts { attribute_timeout, name_timeout, .. } = timeouts;
-            reply.entry_with_ttls(&attribute_timeout, &name_timeout, &attributes, GENERATION);
-        });
+        let (attributes, timeouts) = call.grant_own_entry(self);
+        let EntryTimeouts { attribute_timeout, name_timeout, .. } = timeouts;
+        reply.entry_with_ttls(&attribute_timeout, &name_timeout, &attributes, GENERATION);
     }
 }
 
@@ -253,21 +238,20 @@ impl Response<ReplyOpen> for OpenedFile {
 impl Response<ReplyCreate> for (EntryReply, OpenedFile) {
     fn send(&self, reply: ReplyCreate, call: &Call) {
         let (entry, file) = self;
-        call.send_own_entry(entry, |(attributes, timeouts)| {
-            let EntryTimeouts { attribute_timeout, name_timeout, .. } = timeouts;
-            if attribute_timeout.is_zero() {
-                call.record_opening_file(entry.attributes.inode.id);
-            }
-            let handle = fuser::FileHandle(file.handle.0);
-            reply.created_with_ttls(
-                &attribute_timeout,
-                &name_timeout,
-                &attributes,
-                GENERATION,
-                handle,
-                file.flags,
-            );
-        });
+        let (attributes, timeouts) = call.grant_own_entry(entry);
+        let EntryTimeouts { attribute_timeout, name_timeout, .. } = timeouts;
+        if attribute_timeout.is_zero() {
+            call.record_opening_file(entry.attributes.inode.id);
+        }
+        let handle = fuser::FileHandle(file.handle.0);
+        reply.created_with_ttls(
+            &attribute_timeout,
+            &name_timeout,
+            &attributes,
+            GENERATION,
+            handle,
+            file.flags,
+        );
     }
 
     fn discard(self, adapter: &Arc<Adapter>) {

@@ -84,7 +84,7 @@ impl Adapter {
             });
             match length {
                 Some(length) if length < append.total_length => return Ok(()),
-                Some(_) => return self.end_append(&append, data.len()).await,
+                Some(_) => return self.end_append(&append, request.request_id, data.len()).await,
                 None => _ = append.end.wait().await,
             }
         }
@@ -108,7 +108,7 @@ impl Adapter {
                     return;
                 }
             }
-            drop(adapter.end_append(&append, 0).await);
+            drop(adapter.end_append(&append, request.request_id, 0).await);
         });
         Ok(())
     }
@@ -134,17 +134,22 @@ impl Adapter {
     async fn end_append(
         self: &Arc<Self>,
         append: &SplitAppend,
+        request_id: u64,
         unacknowledged_length: usize,
     ) -> Result<()> {
-        let (request, data) = (append.first_request, append.data.lock().take());
+        let (request, data) =
+            (WriteRequest { request_id, ..append.first_request }, append.data.lock().take());
         let Some(data) = data else { return Ok(()) };
-        self.record_size(request.inode, request.offset + data.len() as u64);
         let result = self.write(request, &data).await;
         if result.is_err()
             && let Err(error) =
                 self.write(request, &data[..data.len() - unacknowledged_length]).await
         {
             drop(self.client.record_lost_write(request.handle, &error));
+        }
+        if result.is_err() {
+            // The kernel adds the acknowledged parts to its size.
+            self.record_possible_size(request.inode, request.offset + data.len() as u64);
         }
         self.split_appends.0.write().remove(&request.inode);
         let _ = append.end.set(());

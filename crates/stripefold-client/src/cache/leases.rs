@@ -177,7 +177,8 @@ impl ShardCache {
             self.end_implication(key, index);
             if let Some(scope) = self.scopes.get_mut(&key) {
                 scope.revoked_index = scope.revoked_index.max(index);
-                if scope.grant.is_some_and(|grant| grant.index < index) {
+                if let Some(grant) = scope.grant.filter(|grant| grant.index < index) {
+                    self.revoked_grants.push((revocation, grant.index, self.term_end));
                     self.abandon_lease(key);
                     self.drop_items(key);
                 }
@@ -187,6 +188,20 @@ impl ShardCache {
             acknowledgements.push(revocation);
         }
         acknowledgements
+    }
+
+    /// The indexes of the grants of `key` after which no change of another client has returned: the valid
+    /// one, and those whose revocation is not acknowledged.
+    pub fn list_blocking_grants(&mut self, key: LeaseKey) -> Vec<u64> {
+        let mut indexes = Vec::from_iter(self.find_grant_index(key));
+        indexes.extend(self.revoked_grants.iter().filter_map(|(revocation, index, term_end)| {
+            (revocation.key == key && self.now < *term_end).then_some(*index)
+        }));
+        indexes
+    }
+
+    pub fn begin_acknowledgement(&mut self, revocations: &[Revocation]) {
+        self.revoked_grants.retain(|(revocation, ..)| !revocations.contains(revocation));
     }
 
     /// Lets a later report of these revocations be acknowledged again.

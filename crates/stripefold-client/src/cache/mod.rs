@@ -139,6 +139,8 @@ pub(crate) struct ShardCache {
     is_sending_leases: bool,
     has_kernel_leases: bool,
     unacknowledged: BTreeSet<Revocation>,
+    /// For each revocation whose acknowledgement has not been sent, its grant's index and end of term.
+    revoked_grants: Vec<(Revocation, u64, Instant)>,
     requests: Vec<CacheRequest>,
     next_sweep: Instant,
 }
@@ -215,6 +217,7 @@ impl ShardCache {
             is_sending_leases: false,
             has_kernel_leases: false,
             unacknowledged: BTreeSet::new(),
+            revoked_grants: Vec::new(),
             requests: Vec::new(),
             next_sweep: Instant::default(),
         }

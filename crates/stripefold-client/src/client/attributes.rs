@@ -116,9 +116,7 @@ impl Client {
                 file.set_attributes(size, changes).await
             };
             match size.zip(self.0.open_inodes.find(inode)) {
-                Some((size, open)) => {
-                    open.padding.run_truncation(self.get_runtime(), size, change).await?
-                }
+                Some((_, open)) => open.mappings.run_truncation(self.get_runtime(), change).await?,
                 None => change.await?,
             }
             let (inode, is_dirty) = file.get_overlaid_inode();
@@ -129,7 +127,6 @@ impl Client {
         let attributes = self.0.metadata.context.clock.date_changes(changes, size.is_some());
         let operation = Operation::Commit { inode, changes: size_changes, attributes };
         let effects = self.0.metadata.mutations.mutate(inode.get_shard(), operation).await?;
-        size.inspect(|size| self.0.metadata.page_cache.record_min_size(inode, *size));
         Ok(self.create_attribute_reply(take_changed_inode(effects, inode)?))
     }
 
@@ -178,10 +175,9 @@ impl Client {
             if inode.kind == FileKind::Regular {
                 metadata.page_cache.record_size(&inode);
                 if let Some(open) = self.0.open_inodes.find(inode.id) {
-                    open.padding.record_max_size(inode.size);
                     is_dirty |= open.mappings.can_have_dirty_pages(inode.size);
                     *open.revalidation.kernel_mtime.lock() = inode.mtime;
-                    has_outdated_pages = open.padding.has_readers()
+                    has_outdated_pages = open.readers.has_readers()
                         && !metadata.page_cache.has_current_pages(inode.id, inode.data_version);
                 }
             }

@@ -13,8 +13,8 @@ use stripefold_protocol::metadata::AttributeChanges;
 use stripefold_protocol::{Errno, Error, FileKind, Inode, InodeId, Permission, Result};
 
 use super::Client;
-use super::growth::Padding;
 use super::mappings::Mappings;
+use super::page_readers::PageReaders;
 use super::pins::Pin;
 use super::revalidation::Revalidation;
 use crate::continuation::Continuation;
@@ -37,7 +37,7 @@ pub(super) struct OpenHandle {
 pub(super) struct OpenInode {
     pub id: InodeId,
     pub pin: Pin,
-    pub padding: Padding,
+    pub readers: PageReaders,
     pub mappings: Mappings,
     pub revalidation: Revalidation,
     pub writable_handle_count: AtomicUsize,
@@ -63,22 +63,17 @@ impl OpenInodes {
         all
     }
 
-    pub fn add_handle(
-        &self,
-        inode: &Inode,
-        min_kernel_size: u64,
-        metadata: &Arc<Metadata>,
-    ) -> Arc<OpenInode> {
+    pub fn add_handle(&self, inode: &Inode, metadata: &Arc<Metadata>) -> Arc<OpenInode> {
         let mut inodes = self.0.lock(inode.id.0);
         let (handle_count, open) = inodes.entry(inode.id).or_insert_with(|| {
-            let (padding, mappings) = (Padding::new(min_kernel_size), Mappings::new(inode));
+            let (readers, mappings) = (PageReaders::new(), Mappings::new(inode));
             let pin = Pin::new(metadata, inode.id);
             (
                 0,
                 Arc::new(OpenInode {
                     id: inode.id,
                     pin,
-                    padding,
+                    readers,
                     mappings,
                     revalidation: Revalidation::new(inode),
                     writable_handle_count: 0.into(),
@@ -160,20 +155,15 @@ impl Client {
         if file.has_lost_writes() {
             page_cache.discard_version(inode.id);
         }
-        let KernelState { is_page_cache_current, is_size_current, min_size } = match has_kernel {
+        let KernelState { is_page_cache_current, is_size_current } = match has_kernel {
             true => page_cache.record_open(&inode),
-            false => {
-                KernelState { is_page_cache_current: false, is_size_current: true, min_size: 0 }
-            }
+            false => KernelState { is_page_cache_current: false, is_size_current: true },
         };
         let needs_confirmation = has_kernel && !is_page_cache_current;
-        let open_inode = self.0.open_inodes.add_handle(&inode, min_size, &self.0.metadata);
-        if options.should_truncate {
-            open_inode.padding.record_truncation(0);
-        }
+        let open_inode = self.0.open_inodes.add_handle(&inode, &self.0.metadata);
         open_inode.writable_handle_count.fetch_add(options.is_writable.into(), Ordering::SeqCst);
         if !options.is_writable {
-            open_inode.padding.record_reader();
+            open_inode.readers.record_reader();
         }
         let id = self.0.file_handles.insert(OpenHandle {
             file,
@@ -202,8 +192,17 @@ impl Client {
     }
 
     pub fn is_open_for_writing(&self, inode: InodeId) -> bool {
+        self.count_writable_handles(inode) > 0
+    }
+
+    pub fn count_writable_handles(&self, inode: InodeId) -> usize {
         let open = self.0.open_inodes.find(inode);
-        open.is_some_and(|open| open.writable_handle_count.load(Ordering::SeqCst) > 0)
+        open.map_or(0, |open| open.writable_handle_count.load(Ordering::SeqCst))
+    }
+
+    /// The size of the open file `inode`, with the uncommitted changes.
+    pub fn find_open_size(&self, inode: InodeId) -> Option<u64> {
+        Some(self.0.files.reopen(inode)?.get_overlaid_inode().0.size)
     }
 
     /// Call before the last write-back of the mappings. An outage then fails it instead of blocking it.
@@ -298,11 +297,7 @@ impl Client {
             }
             handle.file.allocate(offset, length, mode).await
         };
-        self.0.metadata.context.wait_for_silent_owner(allocate).await?;
-        if matches!(mode, AllocateMode::ZeroRange) {
-            handle.inode.padding.record_min_size(offset + length);
-        }
-        Ok(())
+        self.0.metadata.context.wait_for_silent_owner(allocate).await
     }
 
     pub async fn seek(&self, handle: FileHandle, offset: u64, target: SeekTarget) -> Result<u64> {
@@ -388,8 +383,6 @@ impl Client {
         let (inode, page_cache) = (&handle.inode, &self.0.metadata.page_cache);
         if handle.file.has_lost_writes() {
             page_cache.discard_version(inode.id);
-        } else if self.0.metadata.cache.get_kernel_cache().is_some() {
-            page_cache.record_min_size(inode.id, inode.padding.get_start());
         }
         inode.writable_handle_count.fetch_sub(handle.is_writable.into(), Ordering::SeqCst);
         if handle.is_mappable.load(Ordering::SeqCst) {

@@ -1,5 +1,6 @@
 //! Passes a client to the next process of its mount. See docs/design/mount-restart.md.
 
+use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::SeqCst;
 
@@ -43,8 +44,11 @@ struct SavedHandle {
     /// See [`Client::record_direct_handle`].
     is_direct: bool,
     unconfirmed_version: Option<u64>,
+    /// Only release 0.4.0 sets it.
     padding_start: u64,
     has_readers: bool,
+    #[serde(default)]
+    doubtful_ranges: Vec<Range<u64>>,
     /// Unused. Release 0.4.0 refuses a state without it.
     permissions: Permissions,
 }
@@ -89,8 +93,9 @@ impl Client {
             is_writable: handle.is_writable,
             is_mappable: handle.is_mappable.load(SeqCst),
             is_direct: handle.inode.mappings.direct_handles.lock().contains(&FileHandle(id)),
-            padding_start: handle.inode.padding.get_start(),
-            has_readers: self.find_padding(handle.inode.id).is_some(),
+            padding_start: 0,
+            doubtful_ranges: handle.inode.mappings.doubtful_ranges.lock().clone(),
+            has_readers: handle.inode.readers.has_readers(),
             unconfirmed_version: *handle.unconfirmed_version.lock(),
             permissions: Permissions::default(),
         };
@@ -161,11 +166,11 @@ impl Client {
     fn restore_handle(&self, saved: SavedHandle) {
         let file = self.0.files.restore_file(saved.file);
         if saved.is_mappable {
-            file.keep_outdated_versions();
+            file.allow_mapping();
         }
         let attributes = file.get_overlaid_inode().0;
-        let inode =
-            self.0.open_inodes.add_handle(&attributes, saved.padding_start, &self.0.metadata);
+        let inode = self.0.open_inodes.add_handle(&attributes, &self.0.metadata);
+        inode.readers.restored_size.store(saved.padding_start, SeqCst);
         inode.pin.is_required.store(true, SeqCst);
         inode.writable_handle_count.fetch_add(saved.is_writable.into(), SeqCst);
         inode.mappings.handle_count.fetch_add(saved.is_mappable.into(), SeqCst);
@@ -177,8 +182,9 @@ impl Client {
         // The saved inode can include commits of other clients that the kernel's pages lack.
         let page_version = self.0.metadata.page_cache.find_confirmed_version(inode.id);
         inode.mappings.min_page_version.fetch_min(page_version.unwrap_or(0), SeqCst);
+        *inode.mappings.doubtful_ranges.lock() = saved.doubtful_ranges;
         if saved.has_readers {
-            inode.padding.record_reader();
+            inode.readers.record_reader();
         }
         let handle = OpenHandle {
             file,

@@ -5,20 +5,19 @@
 
 use std::ops::Range;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering::SeqCst};
+use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize, Ordering::SeqCst};
 
 use bytes::Bytes;
 use futures::FutureExt;
 use parking_lot::Mutex;
-use stripefold_platform::Instant;
+use stripefold_platform::{Instant, Runtime};
 use stripefold_protocol::{Error, Inode, InodeId, Result};
 use tokio::sync::RwLock;
 
 use super::Client;
 use super::files::{OpenHandle, OpenInode};
-use super::growth::Padding;
 use crate::FileHandle;
-use crate::data::{BaseContent, WriteBase};
+use crate::data::{PAGE_LENGTH, WriteBase};
 
 /// The mode, owner and group of an inode.
 pub type Permissions = (u16, u32, u32);
@@ -39,19 +38,18 @@ struct PageLoad {
 pub(super) struct Mappings {
     /// The handles that allow a writable mapping. A mapping keeps its handle open.
     pub handle_count: AtomicUsize,
-    /// The kernel has filled no page from here on since the first such open, which drops all pages.
-    pages_end: AtomicU64,
+    /// The kernel has filled a page since the first such open, which drops all pages.
+    has_pages: AtomicBool,
     /// Each page of the kernel includes the commits up to this data version.
     pub min_page_version: AtomicU64,
-    /// From this offset on, a page can have an append where the file has other bytes.
-    min_append_offset: AtomicU64,
     /// Held for writing while a direct change is applied and recorded.
     ordering: RwLock<()>,
     /// The bytes of each unfinished direct change whose pages the kernel has not loaded again.
     stale_ranges: Mutex<Vec<(u64, Range<u64>)>>,
-    /// The bytes that each load has put beyond the kernel's size, until their pages are dropped. A
-    /// write-back zeroes them in the page, and a cached append overwrites them.
-    excess_ranges: Mutex<Vec<(u64, Range<u64>)>>,
+    /// Bytes that the kernel's page can lack, or can zero, until that page is loaded again. Its
+    /// write-back omits them and fails.
+    pub doubtful_ranges: Mutex<Vec<Range<u64>>>,
+    truncation_start: Mutex<Option<Instant>>,
     /// Those since the last cached write whose pages the kernel can still have.
     recent_loads: Mutex<Vec<PageLoad>>,
     /// Each handle that allows a writable mapping, with the thread that has opened it.
@@ -98,26 +96,22 @@ fn remove_range(ranges: &mut Vec<(u64, Range<u64>)>, removed: &Range<u64>) -> bo
     !overlapping.is_empty()
 }
 
-/// Joins the ascending `indexes` into ranges, after those in `runs`.
-fn extend_runs(runs: &mut Vec<Range<usize>>, indexes: impl Iterator<Item = usize>) {
-    for index in indexes {
-        match runs.last_mut().filter(|run| run.end == index) {
-            Some(run) => run.end += 1,
-            None => runs.push(index..index + 1),
-        }
-    }
+/// The pages that `range` touches.
+fn align_to_pages(range: &Range<u64>) -> Range<u64> {
+    let page_length = PAGE_LENGTH as u64;
+    range.start - range.start % page_length..range.end.next_multiple_of(page_length)
 }
 
 impl Mappings {
     pub fn new(inode: &Inode) -> Self {
         Self {
             handle_count: AtomicUsize::new(0),
-            pages_end: u64::MAX.into(),
+            has_pages: true.into(),
             min_page_version: inode.data_version.into(),
-            min_append_offset: u64::MAX.into(),
             ordering: RwLock::default(),
             stale_ranges: Mutex::default(),
-            excess_ranges: Mutex::default(),
+            doubtful_ranges: Mutex::default(),
+            truncation_start: Mutex::default(),
             recent_loads: Mutex::default(),
             threads: Mutex::default(),
             direct_handles: Mutex::default(),
@@ -134,12 +128,8 @@ impl Mappings {
         size > 0 && self.is_mappable()
     }
 
-    fn record_pages(&self, end: u64) {
-        self.pages_end.fetch_max(end, SeqCst);
-    }
-
     fn begin_load(&self, thread_id: u32, range: Range<u64>) {
-        self.record_pages(range.end);
+        self.has_pages.store(true, SeqCst);
         let mut loads = self.recent_loads.lock();
         let id = self.next_id.fetch_add(1, SeqCst);
         loads.push(PageLoad { id, thread_id, range });
@@ -156,71 +146,33 @@ impl Mappings {
         remove_range(&mut self.stale_ranges.lock(), loaded)
     }
 
-    /// The kernel fills its pages in `pages` with the file's bytes up to `end`.
-    fn record_excess(&self, padding: &Padding, pages: &Range<u64>, end: u64) {
-        let mut ranges = self.excess_ranges.lock();
-        remove_range(&mut ranges, pages);
-        // Read under the lock, so that whoever raises it afterwards finds this range.
-        let start = padding.get_start().max(pages.start);
-        if start < end {
-            ranges.push((self.next_id.fetch_add(1, SeqCst), start..end));
-        }
+    /// The kernel replaces all bytes of `pages`.
+    fn clear_doubtful_ranges(&self, pages: &Range<u64>) {
+        let mut ranges = self.doubtful_ranges.lock();
+        *ranges = ranges.drain(..).flat_map(|range| subtract_range(range, pages)).collect();
     }
 
-    /// The kernel can have zeroed `ranges`, because they were beyond an earlier size.
-    pub fn add_excess_ranges(&self, ranges: Vec<Range<u64>>) {
-        for range in ranges {
-            self.excess_ranges.lock().push((self.next_id.fetch_add(1, SeqCst), range));
-        }
-    }
-
-    /// The excess ranges that the kernel's size has reached since their load.
-    pub fn list_exposed_ranges(&self, padding: &Padding) -> Vec<(u64, Range<u64>)> {
-        let (ranges, size) = (self.excess_ranges.lock(), padding.get_start());
-        ranges.iter().filter(|(_, range)| range.start < size).cloned().collect()
-    }
-
-    /// The ranges of `data`, a write-back at `offset`, without the bytes that can be from an append.
-    fn select_written_bytes(
-        &self,
-        offset: u64,
-        data: &[u8],
-        base: &WriteBase,
-    ) -> Vec<Range<usize>> {
-        let BaseContent::Bytes(base) = &base.content else {
-            return std::iter::once(0..data.len()).collect();
-        };
-        let prefix_length = self.min_append_offset.load(SeqCst).saturating_sub(offset);
-        let prefix_length = prefix_length.min(data.len() as u64) as usize;
-        let mut runs = Vec::from_iter((prefix_length > 0).then_some(0..prefix_length));
-        let indexes = (prefix_length..data.len()).filter(|&index| data[index] != base[index]);
-        extend_runs(&mut runs, indexes);
-        runs
-    }
-
-    /// The file ranges in which `data`, a write-back at `offset`, can have stores.
-    fn list_current_parts(&self, offset: u64, data: &[u8]) -> Vec<Range<u64>> {
-        let range = offset..offset.saturating_add(data.len() as u64);
-        let mut excess_ranges = self.excess_ranges.lock().clone();
-        excess_ranges.retain(|(_, excess)| are_overlapping(excess, &range));
-        let parts = self.stale_ranges.lock().iter().fold(vec![range], |parts, (_, stale)| {
-            parts.into_iter().flat_map(|part| subtract_range(part, stale)).collect()
+    /// The parts of `range`, a write-back, that are neither stale nor doubtful. Also returns whether one
+    /// of its pages has doubtful bytes.
+    fn list_current_parts(&self, range: Range<u64>) -> (Vec<Range<u64>>, bool) {
+        let (mut omitted, pages) = (self.doubtful_ranges.lock().clone(), align_to_pages(&range));
+        let is_doubtful = omitted.iter().any(|doubtful| are_overlapping(doubtful, &pages));
+        omitted.extend(self.stale_ranges.lock().iter().map(|(_, stale)| stale.clone()));
+        let parts = omitted.iter().fold(vec![range], |parts, omitted| {
+            parts.into_iter().flat_map(|part| subtract_range(part, omitted)).collect()
         });
-        if excess_ranges.is_empty() {
-            return parts;
-        }
-        // The kernel's size is known only as a lower bound, so other values can be stores. But the
-        // write-back of a cached append can overtake its WRITE.
-        let has_appends = self.min_append_offset.load(SeqCst) < u64::MAX;
-        let can_be_store = |index: &usize| {
-            let position = offset + *index as u64;
-            data[*index] != 0 && !has_appends
-                || !excess_ranges.iter().any(|(_, excess)| excess.contains(&position))
-        };
-        let (indexes, mut runs) = (parts.into_iter().flatten(), Vec::new());
-        let indexes = indexes.map(|position| (position - offset) as usize);
-        extend_runs(&mut runs, indexes.filter(can_be_store));
-        runs.into_iter().map(|run| offset + run.start as u64..offset + run.end as u64).collect()
+        (parts, is_doubtful)
+    }
+
+    /// Runs `truncation`, during which the kernel writes no page back.
+    pub async fn run_truncation<T>(
+        &self,
+        runtime: &Runtime,
+        truncation: impl Future<Output = T>,
+    ) -> T {
+        *self.truncation_start.lock() = Some(runtime.now());
+        scopeguard::defer!(*self.truncation_start.lock() = None);
+        truncation.await
     }
 }
 
@@ -232,13 +184,14 @@ impl Client {
     pub fn allow_mapping(&self, handle: FileHandle) -> Result<bool> {
         let handle = self.0.file_handles.get(handle.0)?;
         // A write through it can fill a page without a READ.
-        handle.inode.padding.record_reader();
-        handle.file.keep_outdated_versions();
+        handle.inode.readers.record_reader();
+        handle.file.allow_mapping();
         let mappings = &handle.inode.mappings;
         let is_first = !handle.is_mappable.swap(true, SeqCst)
             && mappings.handle_count.fetch_add(1, SeqCst) == 0;
         if is_first {
-            mappings.pages_end.store(0, SeqCst);
+            mappings.has_pages.store(false, SeqCst);
+            handle.inode.readers.record_dropped_pages(handle.inode.readers.get_padded_count());
             mappings.min_page_version.fetch_max(handle.file.get_data_version(), SeqCst);
         }
         Ok(!is_first)
@@ -265,14 +218,10 @@ impl Client {
 
     /// True if `inode` can be mapped writably, and the kernel has filled a page of it since then.
     pub fn has_mapped_pages(&self, inode: InodeId) -> bool {
-        self.has_mapped_pages_from(inode, 0)
-    }
-
-    /// Like [`Self::has_mapped_pages`], for the pages from the aligned `offset` on.
-    pub fn has_mapped_pages_from(&self, inode: InodeId, offset: u64) -> bool {
-        self.0.open_inodes.find(inode).is_some_and(|open| {
-            open.mappings.is_mappable() && open.mappings.pages_end.load(SeqCst) > offset
-        })
+        self.0
+            .open_inodes
+            .find(inode)
+            .is_some_and(|open| open.mappings.is_mappable() && open.mappings.has_pages.load(SeqCst))
     }
 
     /// True if a handle of `inode` allows a writable mapping. No other writes through the kernel's pages.
@@ -300,15 +249,6 @@ impl Client {
         })
     }
 
-    /// True if `inode` has a handle whose writes bypass the kernel's pages.
-    pub fn can_have_direct_writes(&self, inode: InodeId) -> bool {
-        self.0.open_inodes.find(inode).is_some_and(|open| {
-            let is_open = |handle: &FileHandle| self.0.file_handles.get(handle.0).is_ok();
-            open.writable_handle_count.load(SeqCst) > open.mappings.handle_count.load(SeqCst)
-                || open.mappings.direct_handles.lock().iter().any(is_open)
-        })
-    }
-
     /// The open files that a handle allows to be mapped writably.
     pub fn list_mappable_files(&self) -> Vec<InodeId> {
         let inodes = self.0.open_inodes.list_all();
@@ -324,14 +264,14 @@ impl Client {
         length: usize,
     ) -> Result<Bytes> {
         let handle = self.get_handle(handle)?;
-        handle.inode.padding.record_reader();
+        handle.inode.readers.record_reader();
         self.record_reader_thread(handle.inode.id, thread_id);
         let range = offset..offset.saturating_add(length as u64);
         handle.file.check_quota_before_stores(range.clone()).await?;
         handle.inode.mappings.begin_load(thread_id, range.clone());
         if handle.inode.mappings.is_mappable() {
             handle.file.record_page_load();
-            // Without the lease, the write-back is still merged with the commits of other clients.
+            // Without the lease, a write-back fails if another client has changed its page.
             drop(Box::pin(self.lease_mapped_pages(handle.inode.id)).await);
         }
         let data_version = handle.file.get_data_version();
@@ -346,29 +286,31 @@ impl Client {
     }
 
     /// Like [`Self::load_pages`], but continues up to `kernel_size` with the bytes from before the file
-    /// shrank. An earlier load and the own writes since would have given the kernel the same pages.
-    /// Without `can_mix_versions`, the present bytes must be a prefix of the earlier ones.
+    /// shrank. `None` unless the result is one version, with each own change since.
     pub async fn load_outdated_pages(
         &self,
         handle: FileHandle,
         range: Range<u64>,
         kernel_size: u64,
-        can_mix_versions: bool,
     ) -> Option<Bytes> {
         let handle = self.get_handle(handle).ok()?;
+        if let Some((data_version, data)) = handle.file.read_with_appends(&range, kernel_size).await
+        {
+            self.record_loaded_pages(&handle.inode, data_version, &range, &data);
+            self.0.metadata.page_cache.discard_version(handle.inode.id);
+            return Some(data);
+        }
         let (data_version, outdated) =
             handle.file.read_before_shrink(&range, kernel_size.min(range.end)).await?;
         loop {
             let read = handle.file.read(range.start, (range.end - range.start) as usize);
-            let current = read.await.ok()?;
-            if !can_mix_versions && !outdated.starts_with(&current) {
+            if !outdated.starts_with(&read.await.ok()?) {
                 return None;
             }
             if !handle.inode.mappings.record_load(&range).await {
-                let data = [&current, outdated.get(current.len()..).unwrap_or_default()].concat();
-                self.record_loaded_pages(&handle.inode, data_version, &range, &data);
+                self.record_loaded_pages(&handle.inode, data_version, &range, &outdated);
                 self.0.metadata.page_cache.discard_version(handle.inode.id);
-                return Some(data.into());
+                return Some(outdated);
             }
         }
     }
@@ -376,7 +318,7 @@ impl Client {
     /// Prepares [`Self::load_outdated_pages`] for the present size of `inode`. Returns false if no handle
     /// can load pages.
     pub async fn keep_current_version(&self, inode: InodeId) -> bool {
-        let file = self.find_padding(inode).and_then(|_| self.0.files.reopen(inode));
+        let file = self.0.files.reopen(inode).filter(|_| self.has_page_readers(inode));
         let Some(file) = file else { return false };
         file.keep_last_extents().await;
         true
@@ -390,18 +332,30 @@ impl Client {
         range: &Range<u64>,
         data: &[u8],
     ) {
-        let end = range.start + data.len() as u64;
-        if end < range.end {
-            inode.padding.record_short_load(end);
+        if range.start + (data.len() as u64) < range.end {
+            inode.readers.record_padded_page();
         }
+        inode.mappings.clear_doubtful_ranges(range);
         if inode.mappings.is_mappable() {
             self.0.page_bases.record_load(inode.id, data_version, range.start, data);
-            // Without a kernel, nothing confirms a size.
-            if self.0.metadata.page_cache.invalidation.get().is_some() {
-                inode.mappings.record_excess(&inode.padding, range, end);
-                inode.padding.gaps.lock().record_load(range, data, inode.padding.get_start());
-            }
         }
+    }
+
+    /// The kernel's pages of `id` can differ from the file in `range`. The next read drops them, and a
+    /// store to them fails until they are loaded again.
+    pub fn record_doubtful_range(&self, id: InodeId, range: Range<u64>) {
+        let Some(inode) = self.0.open_inodes.find(id) else { return };
+        let mut ranges = inode.mappings.doubtful_ranges.lock();
+        if !ranges.contains(&range) {
+            ranges.push(range);
+        }
+        self.0.metadata.page_cache.discard_version(id);
+    }
+
+    pub fn has_doubtful_byte(&self, id: InodeId, offset: u64) -> bool {
+        self.0.open_inodes.find(id).is_some_and(|inode| {
+            inode.mappings.doubtful_ranges.lock().iter().any(|range| range.contains(&offset))
+        })
     }
 
     /// Like [`Self::write`], for bytes that the kernel has also put into its pages.
@@ -413,43 +367,40 @@ impl Client {
     ) -> Result<()> {
         let open = self.get_handle(handle)?;
         let data_version = open.file.get_data_version();
-        open.inode.mappings.record_pages(offset.saturating_add(data.len() as u64));
-        open.inode.padding.record_written_page();
+        open.inode.mappings.has_pages.store(true, SeqCst);
         self.write(handle, offset, data).await?;
+        let (page_length, end) = (PAGE_LENGTH as u64, offset + data.len() as u64);
+        let pages = offset.next_multiple_of(page_length)..end - end % page_length;
+        if !pages.is_empty() {
+            open.inode.mappings.clear_doubtful_ranges(&pages);
+        }
         self.0.page_bases.record_write(open.inode.id, Some(data_version), offset, data);
         Ok(())
     }
 
-    /// Like [`Self::append`], for bytes that the kernel has also put into its pages at `offset`, which
-    /// can be outdated. The write-back of such a page must not take them for stores.
-    pub async fn append_through_pages(
-        &self,
-        handle: FileHandle,
-        offset: u64,
-        data: &[u8],
-    ) -> Result<()> {
-        let open = self.get_handle(handle)?;
-        let data_version = open.file.get_data_version();
-        self.0.page_bases.record_write(open.inode.id, Some(data_version), offset, data);
-        open.inode.mappings.min_append_offset.fetch_min(offset, SeqCst);
-        if self.has_mapped_pages(open.inode.id) {
-            open.inode.mappings.record_pages(offset.saturating_add(data.len() as u64));
+    /// Like [`Self::append`], for bytes that the kernel takes to be at `offset`.
+    pub async fn append_at(&self, handle: FileHandle, offset: u64, data: &[u8]) -> Result<()> {
+        let open = self.get_writable_handle(handle)?;
+        open.file.append(data).await?;
+        if open.inode.readers.has_readers() {
+            open.file.log_append(offset, data);
         }
-        let runs = open.inode.padding.recent_write_backs.lock().list_replaced_runs(offset, data);
-        for (offset, bytes) in runs {
-            // A truncation has removed the others.
-            if Some(offset + bytes.len() as u64) <= self.find_open_size(open.inode.id) {
-                self.write(handle, offset, &bytes).await?;
-            }
+        Ok(())
+    }
+
+    /// The kernel is about to read the open file `id`, and its size is `kernel_size`.
+    pub fn record_read_size(&self, id: InodeId, kernel_size: u64) {
+        if self.is_open_for_writing(id) {
+            self.0.files.reopen(id).inspect(|file| file.confirm_append_log(kernel_size));
         }
-        self.append(handle, data).await
     }
 
     /// The start of the oldest wait for a commit of `inode` during which the kernel can be unable to drop
     /// its pages. A truncation suspends write-back, and a READ behind appends locks its pages.
     pub fn find_blocking_commit_start(&self, inode: InodeId) -> Option<Instant> {
         let read_start = self.0.files.reopen(inode).and_then(|file| file.find_blocked_read_start());
-        read_start.into_iter().chain(self.find_truncation_start(inode)).min()
+        let truncation_start = *self.0.open_inodes.find(inode)?.mappings.truncation_start.lock();
+        read_start.into_iter().chain(truncation_start).min()
     }
 
     /// Like [`Self::write`], for the dirty pages of a mapping. Each open descriptor reports a failure
@@ -482,26 +433,18 @@ impl Client {
             claim.clone().await?;
         }
         let min_version = inode.mappings.min_page_version.load(SeqCst);
+        let leased_version = self.get_leased_version(inode);
         let _ordering = inode.mappings.ordering.read().await;
-        for Range { start, end } in inode.mappings.list_current_parts(offset, data) {
+        let (parts, is_doubtful) = inode.mappings.list_current_parts(offset..offset + length);
+        if is_doubtful {
+            handle.file.record_doubtful_store("the kernel can have zeroed a part of its page");
+        }
+        for Range { start, end } in parts {
             let bytes = &data[(start - offset) as usize..(end - offset) as usize];
             for (part, base) in bases.list_bases(inode.id, min_version, start, bytes.len()) {
-                let (part_start, bytes) = (start + part.start as u64, &bytes[part]);
-                if let BaseContent::Bytes(base) = &base.content {
-                    let recent = &inode.padding.recent_write_backs;
-                    recent.lock().record_write_back(part_start, base, bytes);
-                }
-                let mut base = WriteBase { claim: Some(claim.clone()), ..base };
-                let mut index = 0;
-                for run in inode.mappings.select_written_bytes(part_start, bytes, &base) {
-                    base.split_to(run.start - index);
-                    index = run.end;
-                    let base = Some(base.split_to(run.len()));
-                    handle
-                        .file
-                        .write_with_base(part_start + run.start as u64, &bytes[run], base)
-                        .await?;
-                }
+                let is_leased = handle.file.includes_version(&base, leased_version);
+                let base = Some(WriteBase { is_leased, claim: Some(claim.clone()), ..base });
+                handle.file.write_with_base(start + part.start as u64, &bytes[part], base).await?;
             }
             bases.record_write(inode.id, None, start, bytes);
         }
@@ -515,46 +458,15 @@ impl Client {
         invalidation: impl Future<Output = std::io::Result<()>>,
     ) -> Result<()> {
         let inode = self.0.open_inodes.find(id);
-        let start = inode.map(|inode| (inode.mappings.next_id.load(SeqCst), inode));
+        let start = inode.map(|inode| {
+            (inode.mappings.next_id.load(SeqCst), inode.readers.get_padded_count(), inode)
+        });
         invalidation.await?;
-        if let Some((first_id, inode)) = start {
+        if let Some((first_id, padded_count, inode)) = start {
             inode.mappings.recent_loads.lock().retain(|load| load.id >= first_id);
+            inode.readers.record_dropped_pages(padded_count);
         }
         Ok(())
-    }
-
-    /// Passes each range of `id` to `invalidate` that was loaded beyond the kernel's size, and is now
-    /// within it. The kernel can have zeroed those bytes.
-    pub async fn drop_exposed_ranges<F: Future<Output = std::io::Result<()>>>(
-        &self,
-        id: InodeId,
-        invalidate: impl Fn(Range<u64>) -> F,
-    ) -> Result<()> {
-        let Some(inode) = self.0.open_inodes.find(id) else { return Ok(()) };
-        for exposed in inode.mappings.list_exposed_ranges(&inode.padding) {
-            invalidate(exposed.1.clone()).await?;
-            inode.mappings.excess_ranges.lock().retain(|(load_id, range)| {
-                *load_id != exposed.0 || !are_overlapping(range, &exposed.1)
-            });
-        }
-        Ok(())
-    }
-
-    /// True if bytes of `id` below `end` were loaded beyond the kernel's size. A write up to `end` exposes
-    /// all of them.
-    pub fn has_excess_bytes(&self, id: InodeId, end: u64) -> bool {
-        self.0.open_inodes.find(id).is_some_and(|inode| {
-            let ranges = inode.mappings.excess_ranges.lock();
-            ranges.iter().any(|(_, excess)| excess.start < end)
-        })
-    }
-
-    /// A write through the pages of `id` is complete, so stores to its `range` can follow at once.
-    pub fn confirm_cached_write(&self, id: InodeId, range: &Range<u64>) {
-        if let Some(inode) = self.0.open_inodes.find(id) {
-            remove_range(&mut inode.mappings.excess_ranges.lock(), range);
-            inode.padding.recent_write_backs.lock().record_cached_write(range);
-        }
     }
 
     /// Runs `write`, whose bytes the kernel has copied to its pages in `range`. It unlocks those before

@@ -178,7 +178,7 @@ impl PageBases {
             };
             (
                 run[0].2.start..run[run.len() - 1].2.end,
-                WriteBase { data_version, content, claim: None },
+                WriteBase { data_version, is_leased: false, content, claim: None },
             )
         })
         .collect()

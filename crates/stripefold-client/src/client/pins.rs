@@ -119,7 +119,7 @@ impl Client {
     pub(super) fn create_directory_pin(&self, id: InodeId) -> DirectoryPin {
         let inode = NewInode::new(FileKind::Directory, 0, 0, 0).into_inode(id, id, 0, Timestamp(0));
         let inodes = &self.0.open_inodes;
-        DirectoryPin(inodes.clone(), inodes.add_handle(&inode, 0, &self.0.metadata))
+        DirectoryPin(inodes.clone(), inodes.add_handle(&inode, &self.0.metadata))
     }
 }
 

@@ -3,6 +3,7 @@
 //! The lease of a file's directory proves that there is no such commit. A busy directory has no lease, so
 //! a file that keeps being found unchanged gets one of its own data. So does a file with mapped pages.
 
+use std::collections::VecDeque;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::SeqCst;
 use std::time::Duration;
@@ -21,8 +22,7 @@ use crate::{AttributeReply, FileHandle};
 const MIN_UNCHANGED_QUERY_COUNT: u32 = 8;
 /// A query also requests the lease of the directory, under which the kernel reads without a request.
 const DIRECTORY_LEASE_INTERVAL: Tunable = Tunable::from_secs(1);
-/// A revocation can overtake a grant.
-const MAX_GRANT_ATTEMPTS: usize = 3;
+const MAX_GRANT_VERSION_COUNT: usize = 16;
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum RevalidationCause {
@@ -35,9 +35,23 @@ pub enum RevalidationCause {
 struct DataLease {
     /// The index of the grant that was valid before the last query.
     confirmed_grant: Option<u64>,
+    /// The last confirmed grants, each with a data version that includes the commits before it.
+    grant_versions: VecDeque<(u64, u64)>,
     query_time: Instant,
     unchanged_query_count: u32,
     is_requested: bool,
+}
+
+impl DataLease {
+    /// `data_version` is from a query that began after `grant`.
+    fn confirm_grant(&mut self, grant: Option<u64>, data_version: u64) {
+        self.confirmed_grant = grant;
+        let is_new = |index: &u64| self.grant_versions.iter().all(|(other, _)| other != index);
+        if let Some(index) = grant.filter(is_new) {
+            self.grant_versions.push_front((index, data_version));
+            self.grant_versions.truncate(MAX_GRANT_VERSION_COUNT);
+        }
+    }
 }
 
 pub(super) struct Revalidation {
@@ -97,7 +111,8 @@ impl Client {
         });
         let is_unchanged = file.get_data_version() == previous_version;
         let mut lease = open.revalidation.lease.lock();
-        (lease.confirmed_grant, lease.query_time) = (grant, now);
+        lease.confirm_grant(grant, file.get_data_version());
+        lease.query_time = now;
         lease.unchanged_query_count = match cause {
             _ if !is_unchanged => 0,
             RevalidationCause::Read => lease.unchanged_query_count.saturating_add(1),
@@ -126,39 +141,44 @@ impl Client {
 
     /// Like [`Self::lease_mapped_pages`], even if the kernel has no page of `id` yet.
     pub async fn lease_file_data(&self, id: InodeId) -> Result<()> {
-        let (metadata, shard, key) = (&self.0.metadata, id.get_shard(), LeaseKey::Contents(id));
         let Some((open, file)) = self.0.open_inodes.find(id).zip(self.0.files.reopen(id)) else {
             return Ok(());
         };
         if !self.can_lease_pages() {
             return Ok(());
         }
-        let find_grant = || metadata.cache.access_shard(shard, |cache| cache.find_grant_index(key));
-        for attempt in 0..MAX_GRANT_ATTEMPTS {
-            if find_grant().is_some() {
-                break;
+        open.revalidation.lease.lock().is_requested = true;
+        // Only a pin shows the shard that a file without a name was in the scope. Its check also waits for
+        // a new name in the scope to reach that shard.
+        let pin_file = || async {
+            if !self.get_scope().needs_capabilities() {
+                return Ok(());
             }
-            // Only a pin shows the shard that a file without a name was in the scope. Its check also
-            // waits for a new name in the scope to reach that shard.
-            if attempt > 0 && self.get_scope().needs_capabilities() {
-                Box::pin(metadata.context.run_with_deadline(|_| open.pin.pin_immediately(id)))
-                    .await?;
-            }
-            let session = metadata.sessions.get_session(shard).await?;
-            metadata
-                .context
-                .run_with_deadline(|deadline| metadata.sessions.verify_session(&session, deadline))
-                .await?;
-            open.revalidation.lease.lock().is_requested = true;
-            metadata.cache.access_shard(shard, |cache| cache.request_urgent_grant(key));
-            metadata.cache.wait_for_lease_answers(shard, &[key]).await;
-        }
-        let grant = find_grant();
+            Box::pin(self.0.metadata.context.run_with_deadline(|_| open.pin.pin_immediately(id)))
+                .await
+        };
+        let grant = self.0.metadata.acquire_data_lease(id, pin_file).await?;
         if grant.is_none() || grant != open.revalidation.lease.lock().confirmed_grant {
-            file.revalidate(metadata.fetch_inode(id).await?);
-            open.revalidation.lease.lock().confirmed_grant = grant;
+            file.revalidate(self.0.metadata.fetch_inode(id).await?);
+            open.revalidation.lease.lock().confirm_grant(grant, file.get_data_version());
         }
         Ok(())
+    }
+
+    /// A data version of `inode` that includes each commit of another client that has returned. It is
+    /// `u64::MAX` without a lease that proves this.
+    pub(super) fn get_leased_version(&self, inode: &OpenInode) -> u64 {
+        // Without a kernel, the caller orders its stores itself.
+        if !self.can_lease_pages() {
+            return 0;
+        }
+        let (metadata, key) = (&self.0.metadata, LeaseKey::Contents(inode.id));
+        let grants = metadata
+            .cache
+            .access_shard(inode.id.get_shard(), |cache| cache.list_blocking_grants(key));
+        let lease = inode.revalidation.lease.lock();
+        let versions = lease.grant_versions.iter().filter(|(index, _)| grants.contains(index));
+        versions.map(|(_, version)| *version).min().unwrap_or(u64::MAX)
     }
 
     fn can_lease_pages(&self) -> bool {
@@ -191,7 +211,7 @@ impl Client {
     pub fn list_files_with_readers(&self, min_duration: Duration) -> Vec<InodeId> {
         let (inodes, now) = (self.0.open_inodes.list_all(), self.get_runtime().now());
         let is_selected = |open: &&Arc<OpenInode>| {
-            open.padding.has_readers() && now - open.pin.open_time >= min_duration
+            open.readers.has_readers() && now - open.pin.open_time >= min_duration
         };
         inodes.iter().filter(is_selected).map(|open| open.id).collect()
     }

@@ -15,11 +15,12 @@ use stripefold_stripes::RewriteDeadline;
 
 use super::batch::{Change, convert_changes};
 use super::file::{File, FileState};
+use super::page_merge::MergeLease;
 use super::stored_data::{StoredData, is_committable};
 use crate::sessions::Session;
 
 const RETRY_DELAY: Tunable = Tunable::from_secs(1);
-pub(super) const MAX_COMMIT_CHANGE_COUNT: usize = 1024;
+const MAX_COMMIT_CHANGE_COUNT: usize = 1024;
 
 /// The part of a commit that comes from one batch.
 pub(super) struct Part {
@@ -77,6 +78,7 @@ impl File {
                     }
                     let previous_size = state.inode.size;
                     self.apply_effects(&mut state, &commit, effects);
+                    self.check_last_pages(&mut state, commit.parts.len());
                     if state.inode.size > previous_size {
                         self.prefetch_last_extents(&state);
                     }
@@ -166,66 +168,35 @@ impl File {
     }
 
     /// Merges the write-backs that the shard refuses. A busy neighbor can outdate each merge, so from the
-    /// second refusal on, a doubling number of unconditional commits shortens them.
+    /// second refusal on, a lease delays its commits.
     async fn send_commit(&self, commit: &mut Commit) -> Result<Effects> {
         if let Some(max_ctime) = commit.max_ctime {
             Box::pin(self.check_no_later_change(commit.attributes, max_ctime)).await?;
         }
         let changes = commit.parts.iter().flat_map(|part| &part.changes);
         try_join_all(Vec::from_iter(changes.filter_map(Change::find_claim))).await?;
-        let (mut deadline, mut prefix_count) = (self.context.compute_deadline(), 0_usize);
+        let (deadline, mut refusal_count, mut lease) = (self.context.compute_deadline(), 0, None);
         loop {
-            match self.send_parts(commit).await {
-                Err(Error::Posix(Errno::WouldBlock)) => {}
+            match self.send_parts(commit, lease.take()).await {
+                Err(Error::Posix(Errno::WouldBlock)) => refusal_count += 1,
                 result => return result,
             }
-            for _ in 0..prefix_count {
-                if !Box::pin(self.commit_prefix(commit)).await? {
-                    break;
+            if refusal_count > 1 {
+                if self.context.runtime.now() >= deadline {
+                    return Err(Errno::Io.into());
                 }
-                deadline = self.context.compute_deadline();
+                lease = Some(Box::pin(self.acquire_merge_lease(refusal_count)).await?);
             }
-            if self.context.runtime.now() >= deadline {
-                return Err(Errno::Io.into());
-            }
-            prefix_count = prefix_count.saturating_mul(2).max(1);
             // The refused stripes cannot be committed, so the next round stores the data again.
             Box::pin(self.merge_write_backs(&mut commit.parts)).await?;
         }
     }
 
-    /// Commits the first changes in the batches of `commit`, and removes them from there. Returns false
-    /// if there are none that need no condition.
-    async fn commit_prefix(&self, commit: &Commit) -> Result<bool> {
-        let (batch_index, (mut part, remainder)) = {
-            let state = self.state.lock();
-            let mut batches = state.batches.iter().take(commit.parts.len()).enumerate();
-            let Some((index, batch)) = batches.find(|(_, batch)| !batch.changes.is_empty()) else {
-                return Ok(false);
-            };
-            let (part, remainder) = batch.split_unconditional_prefix();
-            if part.changes.is_empty() && remainder.len() == batch.changes.len() {
-                return Ok(false);
-            }
-            (index, (part, remainder))
-        };
-        if !part.data.is_empty() {
-            part.stored = Some(self.upload(part.data.clone()).await?);
-        }
-        // A new mode or owner is for the complete contents.
-        let AttributeChanges { write_time, change_time, should_clear_setid, .. } =
-            commit.attributes;
-        let attributes =
-            AttributeChanges { write_time, change_time, should_clear_setid, ..Default::default() };
-        let mut prefix = Commit { parts: vec![part], attributes, max_ctime: None };
-        let effects = self.send_parts(&mut prefix).await?;
-        let mut state = self.state.lock();
-        self.apply_effects(&mut state, &prefix, effects);
-        state.batches[batch_index].changes = remainder;
-        Ok(true)
-    }
-
-    async fn send_parts(&self, commit: &mut Commit) -> Result<Effects> {
+    async fn send_parts(
+        &self,
+        commit: &mut Commit,
+        mut lease: Option<MergeLease<'_>>,
+    ) -> Result<Effects> {
         let context = &self.context;
         let mut rewrite_deadline = RewriteDeadline::new(&context.nodes);
         loop {
@@ -261,6 +232,8 @@ impl File {
             }
             let operation =
                 Operation::Commit { inode: self.id, changes, attributes: commit.attributes };
+            // The reply waits until this client has acknowledged its revocations.
+            drop(lease.take());
             match context
                 .metadata
                 .mutations
@@ -305,8 +278,12 @@ impl File {
     pub(super) fn record_failure(&self, state: &mut FileState, error: &Error) {
         tracing::error!(inode = %self.id, %error, "buffered writes could not be committed");
         metrics::counter!("stripefold_client_write_failures_total").increment(1);
+        self.count_failure(state, error);
+        (state.last_loss_number, state.last_failure) = (state.failure_count, Some(error.clone()));
+    }
+
+    pub(super) fn count_failure(&self, state: &mut FileState, error: &Error) {
         state.failure_count += 1;
-        state.last_failure = Some(error.clone());
         *self.context.last_failure.lock() = Some(error.clone());
         self.context.record_lost_write(self.id, error);
     }

@@ -64,6 +64,7 @@ impl OpenFile {
         if extents.is_empty() {
             file.open_batch(&mut file.state.lock()).add_change(Change::RemoveCapability);
         }
+        file.state.lock().change_count += 1;
         file.commit().await?;
         self.check_failure(&file.state.lock())?;
         let length = extents.iter().map(|extent| extent.data.get_length()).sum();

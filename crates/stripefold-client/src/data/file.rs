@@ -12,6 +12,7 @@ use stripefold_protocol::{Error, Inode, InodeId, Result};
 use tokio::sync::{Notify, Semaphore};
 
 use super::Context;
+use super::append_log::AppendLog;
 use super::batch::Batch;
 use super::extents::{ExtentCache, OutdatedVersions};
 use super::readahead::StreamDetector;
@@ -46,10 +47,15 @@ pub(super) struct FileState {
     pub batches: VecDeque<Batch>,
     /// How often acknowledged changes were lost, and the latest cause.
     pub failure_count: u64,
+    /// The `failure_count` after the last failure that was not merely a doubtful store.
+    pub last_loss_number: u64,
     pub last_failure: Option<Error>,
     pub pages: ExtentCache,
     /// Kept if the file can be mapped writably, or has been truncated beside a reader.
     pub outdated_versions: Option<OutdatedVersions>,
+    /// Counts the changes of data that this client has accepted.
+    pub change_count: u64,
+    pub append_log: Option<AppendLog>,
     pub streams: StreamDetector,
     pub should_cache_short_reads: bool,
     pub quotas: Option<super::quota::FileQuotas>,
@@ -94,9 +100,12 @@ impl File {
                 own_versions: 0..0,
                 batches: VecDeque::new(),
                 failure_count: 0,
+                last_loss_number: 0,
                 last_failure: None,
                 pages: ExtentCache::default(),
                 outdated_versions: None,
+                change_count: 0,
+                append_log: None,
                 streams: StreamDetector::default(),
                 should_cache_short_reads: false,
                 quotas: None,
@@ -152,6 +161,7 @@ impl File {
         attributes: AttributeChanges,
         has_data_changes: bool,
     ) -> &'a mut Batch {
+        state.change_count += u64::from(has_data_changes);
         let batch = self.open_batch_of_kind(state, false);
         let attributes =
             self.context.metadata.context.clock.date_changes(attributes, has_data_changes);

@@ -1,6 +1,6 @@
 //! The operations on an open file.
 
-use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::sync::{Arc, OnceLock};
 
 use bytes::Bytes;
@@ -24,12 +24,24 @@ pub(crate) struct OpenFile {
     pub(super) seen_failure_count: AtomicU64,
     /// See [`File::closed_mappings`].
     pub(super) closed_mapping: OnceLock<Arc<()>>,
+    /// Its `close` and `fsync` also report doubtful stores, which leave no gap and fail no write.
+    is_mappable: AtomicBool,
 }
 
 impl OpenFile {
     pub(super) fn new(file: Arc<File>) -> Self {
         let seen_failure_count = AtomicU64::new(file.state.lock().failure_count);
-        Self { file, seen_failure_count, closed_mapping: OnceLock::new() }
+        Self {
+            file,
+            seen_failure_count,
+            closed_mapping: OnceLock::new(),
+            is_mappable: false.into(),
+        }
+    }
+
+    pub fn allow_mapping(&self) {
+        self.is_mappable.store(true, Ordering::Relaxed);
+        self.keep_outdated_versions();
     }
 
     pub fn begin_unprivileged_write(&self) -> Arc<()> {
@@ -178,20 +190,30 @@ impl OpenFile {
     /// The `close` of one descriptor. An error stays, because a duplicate can be closed first.
     pub async fn flush(&self) -> Result<()> {
         self.file.save_changes().await?;
-        self.check_failure(&self.file.state.lock())
+        self.check_stores(&self.file.state.lock())
     }
 
     /// `fsync`.
     pub async fn sync(&self) -> Result<()> {
         let result = self.file.save_changes().await;
         let state = self.file.state.lock();
-        let result = result.and(self.check_failure(&state));
+        let result = result.and(self.check_stores(&state));
         self.seen_failure_count.store(state.failure_count, Ordering::Relaxed);
         result
     }
 
-    pub(super) fn check_failure(&self, state: &FileState) -> Result<()> {
+    fn check_stores(&self, state: &FileState) -> Result<()> {
+        self.check_failure(state)?;
         let is_unseen = state.failure_count != self.seen_failure_count.load(Ordering::Relaxed);
+        if is_unseen && self.is_mappable.load(Ordering::Relaxed) {
+            Err(Errno::Io.into())
+        } else {
+            Ok(())
+        }
+    }
+
+    pub(super) fn check_failure(&self, state: &FileState) -> Result<()> {
+        let is_unseen = state.last_loss_number > self.seen_failure_count.load(Ordering::Relaxed);
         let failure = state.last_failure.as_ref().filter(|_| is_unseen).cloned();
         failure.map_or_else(|| self.file.context.metadata.sessions.check_not_fenced(), Err)
     }
@@ -244,6 +266,7 @@ impl OpenFile {
         }) {
             file.seal_batch(&mut state);
         }
+        state.change_count += u64::from(outlasts_outage);
         let batch = match outlasts_outage {
             true => file.open_store_batch(&mut state),
             false => file.open_batch(&mut state),

@@ -49,7 +49,7 @@ impl Files {
         let mut state = handle.file.state.lock();
         state.validation_time = saved.validation_time;
         state.verified_version = saved.verified_version;
-        state.failure_count = saved.failure_count;
+        (state.failure_count, state.last_loss_number) = (saved.failure_count, saved.failure_count);
         state.last_failure = saved.last_failure;
         drop(state);
         handle

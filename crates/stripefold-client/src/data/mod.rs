@@ -1,5 +1,6 @@
 //! File data: buffered writes, ordered commits, verified reads. See docs/design/data-path.md.
 
+mod append_log;
 mod batch;
 mod budget;
 mod commit;

@@ -8,6 +8,7 @@ use stripefold_protocol::{Inode, SecurityXattr};
 use super::BaseContent;
 use super::batch::{Batch, Change};
 use super::file::FileState;
+use super::page_merge::apply_stores;
 
 /// The index of a batch in the queue, and that of a change in the batch.
 pub(super) type ChangePosition = (usize, usize);
@@ -15,7 +16,7 @@ pub(super) type ChangePosition = (usize, usize);
 enum Patch {
     Zeros,
     Data(Bytes),
-    /// Only the bytes of `data` that differ from `base`.
+    /// See [`apply_stores`].
     Stores {
         data: Bytes,
         base: Bytes,
@@ -171,11 +172,7 @@ impl ReadOverlay {
             match patch {
                 Patch::Zeros => target.fill(0),
                 Patch::Data(data) => target.copy_from_slice(&data[..target.len()]),
-                Patch::Stores { data, base } => {
-                    for ((target, byte), base_byte) in target.iter_mut().zip(data).zip(base) {
-                        *target = if byte == base_byte { *target } else { byte };
-                    }
-                }
+                Patch::Stores { data, base } => _ = apply_stores(target, &data, &base),
             }
         }
         output.into()

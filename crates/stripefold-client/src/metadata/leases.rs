@@ -29,6 +29,10 @@ impl RevocationHandler for Metadata {
     }
 }
 
+/// A revocation can overtake a grant.
+const MAX_GRANT_ATTEMPTS: usize = 8;
+const MERGE_POLL_INTERVAL: Tunable = Tunable::from_millis(1);
+
 impl Metadata {
     /// One batch is in flight per shard, so batches grow with the load.
     pub(super) async fn send_lease_batches(&self, shard: ShardId) {
@@ -114,6 +118,40 @@ impl Metadata {
         self.get_inode(directory).await
     }
 
+    /// Returns the index of a valid grant of the data of the file `id`, unless the shard gives none.
+    pub async fn acquire_data_lease<F: Future<Output = Result<()>>>(
+        self: &Arc<Self>,
+        id: InodeId,
+        prepare_retry: impl Fn() -> F,
+    ) -> Result<Option<u64>> {
+        let (shard, key) = (id.get_shard(), LeaseKey::Contents(id));
+        let find_grant = || self.cache.access_shard(shard, |cache| cache.find_grant_index(key));
+        for attempt in 0..MAX_GRANT_ATTEMPTS {
+            if let Some(index) = find_grant() {
+                return Ok(Some(index));
+            }
+            if attempt > 0 {
+                prepare_retry().await?;
+            }
+            let session = self.sessions.get_session(shard).await?;
+            self.context
+                .run_with_deadline(|deadline| self.sessions.verify_session(&session, deadline))
+                .await?;
+            self.cache.access_shard(shard, |cache| cache.request_urgent_grant(key));
+            self.cache.wait_for_lease_answers(shard, &[key]).await;
+        }
+        Ok(find_grant())
+    }
+
+    async fn release_file_data(&self, id: InodeId) {
+        if let Some(invalidate_pages) = self.page_cache.invalidation.get() {
+            invalidate_pages(id).await;
+        }
+        while self.page_cache.merging_files.lock().contains(&id) {
+            self.get_runtime().sleep(MERGE_POLL_INTERVAL.get_value()).await;
+        }
+    }
+
     /// Drops the revoked leases, in the kernel too, and acknowledges them.
     async fn apply_revocations(
         self: &Arc<Self>,
@@ -138,17 +176,12 @@ impl Metadata {
                         == Err(Error::Timeout)
                     {}
                 }
-                if let LeaseKey::Contents(id) = revocation.key
-                    && let Some(invalidate_pages) = metadata.page_cache.invalidation.get()
-                {
-                    // The kernel can be waiting for a READ or WRITE that the storage nodes delay.
+                if let LeaseKey::Contents(id) = revocation.key {
+                    // The kernel can be waiting for a READ or WRITE that the storage nodes delay. After the
+                    // timeout, the write-back of a page that the change has outdated fails.
                     let timeout = metadata.context.cluster.get_settings().lease_term / 2;
-                    drop(
-                        metadata
-                            .get_runtime()
-                            .run_with_timeout(timeout, invalidate_pages(id))
-                            .await,
-                    );
+                    let release = metadata.release_file_data(id);
+                    drop(metadata.get_runtime().run_with_timeout(timeout, release).await);
                 }
                 revocation
             }
@@ -157,6 +190,9 @@ impl Metadata {
         let metadata = self.clone();
         self.context.spawn_background(async move {
             while let Some(revocations) = batches.next().await {
+                metadata
+                    .cache
+                    .access_shard(session.shard, |cache| cache.begin_acknowledgement(&revocations));
                 let request = AcknowledgeRevocations { session, revocations };
                 let deadline = metadata.context.create_deadline();
                 // The next renewal reports an unacknowledged revocation again.

@@ -7,6 +7,7 @@ use fuser::INodeNo;
 use stripefold_coherence::{HelperAction, HelperCall, HelperThread};
 use stripefold_protocol::{Errno, Name, Result};
 
+use super::messages::{Message, Opcode};
 use super::pages::ALL_BYTES;
 use super::{Kernel, KernelInode, Path, Thread, Visibility};
 
@@ -68,7 +69,9 @@ impl Thread {
                 self.kernel.write_back_pages(&inode, ALL_BYTES).await?;
             }
             HelperAction::LockInode => {
-                drop(self.wait_in_function("vfs_removexattr", inode.lock.write()).await)
+                let _lock = self.wait_in_function("vfs_removexattr", inode.lock.write()).await;
+                let message = Message::new(Opcode::Removexattr, inode.id, &[]);
+                self.send_request(message.add_bytes(b"system.stripefold.unsupported\0")).await?;
             }
             HelperAction::SetTimes => {
                 let setattr = self.set_attributes(&inode, None, None);

@@ -23,6 +23,7 @@ pub enum Opcode {
     Write = 16,
     Release = 18,
     Fsync = 20,
+    Removexattr = 24,
     Flush = 25,
     Init = 26,
     Opendir = 27,

@@ -3,7 +3,7 @@
 use std::cell::Cell;
 use std::time::Duration;
 
-use stripefold_protocol::InodeId;
+use stripefold_protocol::{Errno, InodeId};
 use stripefold_sim::kernel::{KernelOptions, PAGE_SIZE, Path, Thread, Visibility};
 use stripefold_sim::{ClusterOptions, SimulatedCluster, SimulatedMount, create_location};
 use stripefold_sim_platform::Simulation;
@@ -214,7 +214,9 @@ fn check_write_beside_a_short_read(offset: usize, has_earlier_read: bool) {
         };
         let (data, duration) = futures::join!(reader.splice_range(&file, ALL_BYTES), write_byte);
         assert!(duration < Duration::from_secs(2), "the write has waited for a timeout");
-        data.unwrap();
+        // Without an earlier read, the mount does not have the version from before the truncation.
+        let can_fail = offset == 1901 && !has_earlier_read;
+        assert!(data.is_ok() || can_fail && data == Err(Errno::Io.into()), "{data:?}");
         let expected = [vec![1], vec![0; offset - 1], vec![1]].concat();
         assert_eq!(reader.read_range(&file, ALL_BYTES).await.unwrap(), expected);
     });
@@ -232,8 +234,7 @@ fn write_at_the_end_does_not_wait_for_a_second_read_that_another_mount_has_made_
 }
 
 #[test]
-#[should_panic(expected = "the write has waited for a timeout")]
-fn known_issue_write_at_the_end_does_not_wait_for_a_first_read_that_another_mount_has_made_short() {
+fn write_at_the_end_does_not_wait_for_a_first_read_that_another_mount_has_made_short() {
     check_write_beside_a_short_read(1901, false);
 }
 
@@ -327,8 +328,14 @@ fn check_read_of_a_rewritten_file(write_flags: i32) {
             world.sleep(Duration::from_micros(1)).await;
             writer.write_range(&written_file, 1000, &[3]).await.unwrap();
         };
-        let data = futures::join!(reader.splice_range(&file, ALL_BYTES), write_byte).0.unwrap();
-        assert!(!data.contains(&1) || !data.contains(&2), "the read has mixed two versions");
+        let data = futures::join!(reader.splice_range(&file, ALL_BYTES), write_byte).0;
+        match data {
+            Ok(data) => {
+                assert!(!data.contains(&1) || !data.contains(&2), "the read has mixed two versions")
+            }
+            // Nothing lowers the size during an extending cached write.
+            Err(error) => assert_eq!((error, write_flags), (Errno::Io.into(), libc::O_RDWR)),
+        }
     });
 }
 
@@ -338,8 +345,7 @@ fn read_that_blocks_a_direct_append_returns_one_version_of_a_rewritten_file() {
 }
 
 #[test]
-#[should_panic(expected = "the read has mixed two versions")]
-fn known_issue_read_that_blocks_a_cached_write_returns_one_version_of_a_rewritten_file() {
+fn read_that_blocks_a_cached_write_mixes_no_versions_of_a_rewritten_file() {
     check_read_of_a_rewritten_file(libc::O_RDWR);
 }
 

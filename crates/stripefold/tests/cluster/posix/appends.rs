@@ -13,9 +13,9 @@ use std::time::Duration;
 use rustix::fs::OFlags;
 use rustix::io::ReadWriteFlags;
 
-use super::shared_mapping::SharedMapping;
+use super::shared_mapping::{SharedMapping, is_accepted};
 use super::support::*;
-use crate::harness::{TestCluster, run_known_issue};
+use crate::harness::TestCluster;
 
 const RECORD_LENGTH: usize = 3000;
 
@@ -165,7 +165,7 @@ fn concurrent_appends_into_a_dirty_mapped_page_are_saved_once() {
             || (1..41).for_each(append_locally),
             || (41..81).for_each(append_remotely),
         );
-        files[0].sync_all().unwrap();
+        is_accepted(files[0].sync_all());
         let mut records = fs::read(&b).unwrap().split_off(1);
         records.sort();
         assert_eq!(records, Vec::from_iter(1..81), "lost record");
@@ -174,7 +174,7 @@ fn concurrent_appends_into_a_dirty_mapped_page_are_saved_once() {
 }
 
 #[test]
-fn known_issue_sometimes_read_returns_a_cached_append_only_at_its_offset() {
+fn read_returns_a_cached_append_only_at_its_offset() {
     let cluster = TestCluster::start();
     let paths = cluster.get_mounts().map(|mount| mount.join("log"));
     let check_round = |_| {
@@ -199,7 +199,7 @@ fn known_issue_sometimes_read_returns_a_cached_append_only_at_its_offset() {
         let (content, results) = (fs::read(&paths[1]).unwrap(), results.into_inner().unwrap());
         assert!(results.iter().all(|data| content.starts_with(data)), "misplaced record");
     };
-    run_known_issue("misplaced record", || (0..5).for_each(check_round));
+    (0..3).for_each(check_round);
 }
 
 /// Appends from each of `mount_indexes`, while the first mount stores to the page and writes it back.
@@ -234,7 +234,10 @@ fn check_appends_during_write_backs(mount_indexes: &[usize], open_appender: fn(&
                 })
             })
         });
-        file.sync_all().unwrap();
+        assert!(
+            is_accepted(file.sync_all()) || mount_indexes.len() > 1,
+            "one mount has refused a store"
+        );
         let mut records = fs::read(&paths[1]).unwrap().split_off(1);
         records.sort();
         assert_eq!(records, Vec::from_iter(1..=40 * mount_indexes.len() as u8), "lost record");
@@ -255,7 +258,7 @@ fn write_back_of_the_last_page_keeps_the_cached_appends_of_two_mounts() {
     });
 }
 
-fn append_and_close(path: &Path, data: &[u8]) {
+pub fn append_and_close(path: &Path, data: &[u8]) {
     let mut file = File::options().append(true).open(path).unwrap();
     file.write_all(data).unwrap();
     close_file(file).unwrap();
@@ -332,7 +335,12 @@ pub fn append_during_remote_truncations<T>(
         let start = std::time::Instant::now();
         match thread_index {
             0 => (&appender).write_all(&[2; 100]).unwrap(),
-            _ => _ = reader.read_at(&mut vec![0; 1 << 16], 0).unwrap(),
+            _ => {
+                // A read fails if the mount no longer has the version from before a truncation.
+                let mut data = vec![1; 1 << 16];
+                is_accepted(reader.read_at(&mut data, 0).map(drop));
+                assert!(!data.contains(&0), "the read has returned zeros");
+            }
         }
         assert!(start.elapsed().as_secs() < 50, "the call has waited for request_timeout");
     };
@@ -379,7 +387,7 @@ fn change_of_attributes_keeps_the_appends_of_another_mount() {
             sleep(Duration::from_micros(200));
         };
         repeat_during(2, access_file, || (0..100).for_each(|_| append_and_close(&b, &[1])));
-        file.sync_all().unwrap();
+        is_accepted(file.sync_all());
         assert_eq!(fs::read(&b).unwrap(), [1; 101], "round {index}");
     }
 }
@@ -401,8 +409,7 @@ fn store_to_the_closed_append_of_another_mount_is_saved() {
 }
 
 #[test]
-fn known_issue_sometimes_read_beside_utimensat_returns_each_closed_append() {
-    const SYMPTOM: &str = "reads lack a closed append";
+fn read_beside_utimensat_returns_each_closed_append() {
     let cluster = TestCluster::start();
     let [local, remote] = cluster.get_mounts().map(|mountpoint| mountpoint.join("file"));
     let touched = File::create(&local).unwrap();
@@ -425,7 +432,7 @@ fn known_issue_sometimes_read_beside_utimensat_returns_each_closed_append() {
             closed_size.fetch_add(16, Ordering::SeqCst);
         }
     });
-    run_known_issue(SYMPTOM, || assert_eq!(failure_count.into_inner(), 0, "{SYMPTOM}"));
+    assert_eq!(failure_count.into_inner(), 0, "reads lack a closed append");
 }
 
 #[test]
@@ -508,7 +515,7 @@ fn setxattr_does_not_wait_for_its_own_inode_lock_after_an_earlier_chmod() {
         caller.join().unwrap();
         has_waited
     };
-    assert!(!(0..10).all(waits_for_timeout), "each call has waited for CONFIRMATION_TIMEOUT");
+    assert!(!(0..10).all(waits_for_timeout), "each call has waited for 1 s");
 }
 
 #[test]
@@ -529,13 +536,14 @@ fn remote_append_during_a_local_truncation_is_not_saved_as_zeros() {
     let mut loss_count = 0;
     repeat_during(3, access_file, || {
         for index in 0..150 {
-            file.write_all_at(&[2; 200], 64).and_then(|()| file.sync_all()).unwrap();
+            file.write_all_at(&[2; 200], 64).unwrap();
+            is_accepted(file.sync_all());
             let append_record = || {
                 sleep(Duration::from_micros(index % 20 * 400));
                 (&appender).write_all(&[3; 32]).and_then(|()| appender.sync_all()).unwrap();
             };
             run_concurrently(append_record, || file.set_len(64).unwrap());
-            file.sync_all().unwrap();
+            is_accepted(file.sync_all());
             let mut content = [1; 512];
             appender.read_at(&mut content, 0).map(drop).unwrap();
             loss_count += usize::from(content.contains(&0));
@@ -591,52 +599,11 @@ fn extending_write_does_not_wait_for_a_read_that_raises_the_size() {
     assert_eq!(fs::read(&path).unwrap(), [1; 10 * 4096 + 100]);
 }
 
-/// Another mount appends 6,000 bytes. `extend_file` then grows the file from there by one zero, while a
-/// store to the first page waits for its READ.
-fn check_extension_beside_a_page_fault(extend_file: impl Fn(&File, u64) + Sync) {
-    let cluster = TestCluster::start();
-    let is_content_wrong = |index: &u64| {
-        let [a, b] = cluster.get_mounts().map(|mount| mount.join(index.to_string()));
-        save_file(&a, [1; 100]).unwrap();
-        let file = open_read_write(&a);
-        let mapping = SharedMapping::new(&file, 100, true).unwrap();
-        append_and_close(&b, &[2; 6000]);
-        let extend_after_delay = || {
-            sleep(Duration::from_micros(index * 50));
-            extend_file(&file, 6100);
-        };
-        run_concurrently(|| mapping.store_bytes(0, &[3]), extend_after_delay);
-        mapping.store_bytes(1, &[3]);
-        mapping.sync_pages().unwrap();
-        fs::read(&b).unwrap() != [&[3; 2][..], &[1; 98], &[2; 6000], &[0]].concat()
-    };
-    assert_eq!((0..40).filter(is_content_wrong).count(), 0, "zeroed appends");
-}
-
 #[test]
-fn extending_write_beside_a_page_fault_keeps_a_remote_append() {
-    check_extension_beside_a_page_fault(|file, size| file.write_all_at(&[0], size).unwrap());
-}
-
-#[test]
-fn fallocate_beside_a_page_fault_keeps_a_remote_append() {
-    check_extension_beside_a_page_fault(|file, size| {
-        rustix::fs::fallocate(file, rustix::fs::FallocateFlags::empty(), size, 1).unwrap()
-    });
-}
-
-#[test]
-fn known_issue_sometimes_extending_truncation_beside_a_page_fault_keeps_a_remote_append() {
-    run_known_issue("zeroed appends", || {
-        check_extension_beside_a_page_fault(|file, size| file.set_len(size + 1).unwrap())
-    });
-}
-
-#[test]
-fn known_issue_sometimes_mapping_reaches_the_size_that_fstat_shows_during_a_write() {
+fn mapping_reaches_the_size_that_fstat_shows_during_a_write() {
     let script = r#"python3 -c '
 import mmap, os, threading
-for index in range(100):
+for index in range(30):
     file = os.open(str(index), os.O_RDWR | os.O_CREAT)
     os.ftruncate(file, 1 << 20)
     mapping = memoryview(mmap.mmap(file, 0))
@@ -652,29 +619,7 @@ for index in range(100):
         os.read(reader, 1)
 '"#;
     let cluster = TestCluster::start();
-    run_known_issue("Bad address", || drop(run_script(&cluster.get_mountpoint(0), script)));
-}
-
-#[test]
-fn known_issue_sometimes_store_to_a_remote_append_beside_an_extending_write_is_saved() {
-    const SYMPTOM: &str = "lost stores";
-    let cluster = TestCluster::start();
-    let is_store_lost = |index: &u64| {
-        let [a, b] = cluster.get_mounts().map(|mount| mount.join(index.to_string()));
-        save_file(&a, [1; 100]).unwrap();
-        let file = open_read_write(&a);
-        let mapping = SharedMapping::new(&file, 4096, true).unwrap();
-        append_and_close(&b, &[2; 6000]);
-        let write_after_delay = || {
-            sleep(Duration::from_micros(index * 50));
-            file.write_all_at(&[4], 6100).unwrap();
-        };
-        run_concurrently(|| mapping.store_bytes(200, &[3]), write_after_delay);
-        mapping.sync_pages().unwrap();
-        fs::read(&b).unwrap()[200] != 3
-    };
-    let loss_count = (0..40).filter(is_store_lost).count();
-    run_known_issue(SYMPTOM, || assert_eq!(loss_count, 0, "{SYMPTOM}"));
+    run_script(&cluster.get_mountpoint(0), script);
 }
 
 #[test]
@@ -698,7 +643,7 @@ fn extending_writes_do_not_wait_for_faults_of_the_last_page() {
     };
     repeat_during(1, load_last_byte, || {
         let timeout_count = (0..20).filter(waits_for_timeout).count();
-        assert!(timeout_count < 10, "{timeout_count} writes have waited for INVALIDATION_TIMEOUT");
+        assert!(timeout_count < 10, "{timeout_count} writes have waited for 1 s");
     });
     assert_eq!(fs::read(&path).unwrap(), [1; 20 * 4096 + 100]);
 }

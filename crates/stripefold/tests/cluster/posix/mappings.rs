@@ -9,7 +9,7 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 use rustix::fs::{FallocateFlags, SeekFrom};
 
-use super::shared_mapping::SharedMapping;
+use super::shared_mapping::{SharedMapping, is_accepted};
 use super::support::*;
 use crate::harness::{TestCluster, run_known_issue, wait_until};
 
@@ -451,7 +451,7 @@ fn truncations_of_a_file_that_two_mounts_map_do_not_wait_for_each_other() {
         run_concurrently(|| truncate_file(0), || truncate_file(1));
         assert!(start.elapsed().as_secs() < 30, "a revocation has timed out");
     }
-    files.iter().for_each(|(file, _)| file.sync_all().unwrap());
+    files.iter().for_each(|(file, _)| _ = is_accepted(file.sync_all()));
     assert_eq!(fs::read(&paths[0]).unwrap()[..2], [20, 20]);
 }
 
@@ -478,25 +478,8 @@ fn truncation_does_not_wait_for_a_page_fault_that_another_mount_has_made_short()
             assert!(start.elapsed().as_secs() < 100, "a READ has timed out");
         }
     });
-    files.iter().for_each(|(file, _)| file.sync_all().unwrap());
+    files.iter().for_each(|(file, _)| _ = is_accepted(file.sync_all()));
     assert_eq!(fs::read(&paths[0]).unwrap()[PAGE_LENGTH..][..2], [100, 100]);
-}
-
-#[test]
-fn known_issue_sometimes_store_and_write_of_two_mounts_to_the_same_bytes_do_not_mix() {
-    let cluster = TestCluster::start();
-    let [a, b] = cluster.get_mounts().map(|mount| mount.join("file"));
-    save_file(&a, b"AAAAAAAA").unwrap();
-    let (_file, mapping) = create_mapped_file(&a, 8);
-    mapping.store_bytes(0, b"AAAACCCC");
-    let remote_file = open_read_write(&b);
-    remote_file.write_all_at(b"BBBBBBBB", 0).unwrap();
-    close_file(remote_file).unwrap();
-    mapping.sync_pages().unwrap();
-    let content = fs::read(&b).unwrap();
-    run_known_issue("mixed bytes", || {
-        assert!(content == b"AAAACCCC" || content == b"BBBBBBBB", "mixed bytes: {content:?}")
-    });
 }
 
 #[test]

@@ -18,6 +18,7 @@ mod isolation;
 mod link_counts;
 mod lock_sharing;
 mod locks;
+mod mapped_races;
 mod mappings;
 mod moved_directories;
 mod outages;

@@ -7,6 +7,11 @@ use std::sync::atomic::{AtomicU8, Ordering::Relaxed};
 
 use rustix::mm::{MapFlags, MsyncFlags, ProtFlags};
 
+/// Returns false if `result` is the `EIO` that reports a store which has raced with another mount's change.
+pub fn is_accepted(result: io::Result<()>) -> bool {
+    result.inspect_err(|error| assert_eq!(error.raw_os_error(), Some(libc::EIO))).is_ok()
+}
+
 pub struct SharedMapping(&'static [AtomicU8]);
 
 impl SharedMapping {

@@ -1,0 +1,577 @@
+//! Gives the kernel the size of an open file, while no call can be using the previous one.
+//!
+//! A notification raises the size, after the padded last page has been dropped. Only a reply lowers it, so
+//! a helper asks for one. Both happen under the [inode lock](crate::inode_lock) if the file has a writer.
+
+use std::ops::Range;
+use std::pin::pin;
+use std::sync::{Arc, OnceLock};
+use std::time::Duration;
+
+use futures::FutureExt;
+use futures::future::{Either, select};
+use stripefold_coherence::HelperAction;
+use stripefold_platform::Instant;
+use stripefold_protocol::timing::{MAX_NOTIFICATION_DELAY, Tunable};
+use stripefold_protocol::{Errno, Error, InodeId, Result};
+
+use crate::adapter::Adapter;
+use crate::inode_lock::{LockHelper, LockSharing};
+use crate::kernel_size::KernelSize;
+
+const MIN_POLL_INTERVAL: Tunable = Tunable::from_millis(1);
+/// The client's size changes without a signal.
+const MAX_POLL_INTERVAL: Tunable = Tunable::from_millis(10);
+/// A holder of the inode lock that has sent no request for this long can be waiting for the request that
+/// needs the lock. That request then continues in a way that is right without it.
+const BLOCKED_LOCK_TIMEOUT: Duration = Duration::from_millis(20);
+/// A request fails after it and a task that it waits for have blocked each other for this long.
+pub const STALL_TIMEOUT: Duration = Duration::from_millis(1500);
+const MAX_UNLOCKED_ATTEMPTS: usize = 4;
+
+/// The conditions under which the size is being changed.
+#[derive(Clone, Copy)]
+pub struct Resize {
+    pub inode: InodeId,
+    /// The request whose inode lock it uses.
+    pub request_id: Option<u64>,
+    /// See [`LockSharing::Growth`].
+    pub locked_page: Option<u64>,
+}
+
+/// What a caller needs of the kernel's size.
+#[derive(Clone, Copy, PartialEq)]
+pub enum SizeGoal {
+    /// It is exact once the running write has returned.
+    Read,
+    /// It is not smaller than the file.
+    Growth,
+    /// Like `Growth`, and no running call is about to zero the new bytes or has yet to add them.
+    Mapping,
+}
+
+#[derive(Clone, Copy, PartialEq)]
+pub enum LockState {
+    /// The size is being changed, or can be soon.
+    Progressing,
+    /// The holder of the inode lock can be waiting for the caller.
+    Blocked,
+    /// No helper can obtain the inode lock.
+    Unavailable,
+}
+
+/// The state of a task that waits for the kernel's size.
+pub struct SizeWait<'a> {
+    adapter: &'a Arc<Adapter>,
+    inode: InodeId,
+    start: Instant,
+    blocked_since: Option<Instant>,
+    step_count: usize,
+    has_requested_lock: bool,
+}
+
+impl<'a> SizeWait<'a> {
+    pub fn new(adapter: &'a Arc<Adapter>, inode: InodeId) -> Self {
+        let start = adapter.client.get_runtime().now();
+        Self {
+            adapter,
+            inode,
+            start,
+            blocked_since: None,
+            step_count: 0,
+            has_requested_lock: false,
+        }
+    }
+
+    pub fn get_blocked_duration(&self) -> Duration {
+        self.blocked_since
+            .map_or(Duration::ZERO, |time| self.adapter.client.get_runtime().now() - time)
+    }
+
+    /// Starts what can bring the size up to date, and waits for `change` or a short time. `is_blocked`
+    /// tells whether a task of the mount can be waiting for the caller.
+    pub async fn advance_wait(
+        &mut self,
+        change: impl Future<Output = ()>,
+        is_blocked: impl FnOnce(&KernelSize) -> bool,
+    ) -> Result<LockState> {
+        let (adapter, inode, runtime) =
+            (self.adapter, self.inode, self.adapter.client.get_runtime());
+        if runtime.now() - self.start >= adapter.get_request_timeout() {
+            return Err(adapter.report_stall(inode));
+        }
+        if !adapter.start_resize(inode, false) {
+            let (has_holder, is_resizing, helper) = adapter.access_size(inode, |kernel| {
+                let changes = &kernel.changes;
+                (
+                    changes.holder.is_some(),
+                    changes.is_resize_exclusive.is_some(),
+                    changes.lock_helper,
+                )
+            });
+            if self.has_requested_lock
+                && helper == LockHelper::Failed
+                && !has_holder
+                && !is_resizing
+            {
+                self.has_requested_lock = false;
+                return Ok(LockState::Unavailable);
+            }
+            // A pending request usually brings the size up to date itself.
+            if !is_resizing && (!has_holder || self.step_count > 0) {
+                adapter.request_inode_lock(inode);
+                self.has_requested_lock = true;
+            }
+        }
+        self.step_count += 1;
+        drop(runtime.run_with_timeout(adapter.get_poll_interval(self.start), change).await);
+        let is_blocked = adapter.access_size(inode, |kernel| {
+            let changes = &kernel.changes;
+            changes.lock_helper == LockHelper::Blocked && changes.holder.is_none()
+                || is_blocked(kernel)
+        });
+        self.blocked_since = self.blocked_since.or(Some(runtime.now())).filter(|_| is_blocked);
+        let has_timed_out = self.get_blocked_duration() >= BLOCKED_LOCK_TIMEOUT;
+        Ok(if has_timed_out { LockState::Blocked } else { LockState::Progressing })
+    }
+}
+
+fn remove_size(sizes: &mut Vec<u64>, size: u64) {
+    sizes.extract_if(.., |other| *other == size).next();
+}
+
+impl Adapter {
+    pub fn get_request_timeout(&self) -> Duration {
+        self.client.get_cluster().get_settings().request_timeout
+    }
+
+    /// Returns the error for a call that has waited too long for the kernel's size of `inode`.
+    pub fn report_stall(&self, inode: InodeId) -> Error {
+        let (size, kernel) =
+            (self.client.find_open_size(inode), self.access_size(inode, |kernel| kernel.clone()));
+        tracing::warn!(%inode, size, ?kernel, "a call cannot wait longer for the kernel's size");
+        Errno::Io.into()
+    }
+
+    fn get_poll_interval(&self, start: Instant) -> Duration {
+        let interval = (self.client.get_runtime().now() - start) / 4;
+        interval.max(MIN_POLL_INTERVAL.get_value()).min(MAX_POLL_INTERVAL.get_value())
+    }
+
+    /// Fails after `request_timeout`. Succeeds if the kernel does not hold `inode`.
+    pub async fn wait_until_size(
+        &self,
+        inode: InodeId,
+        mut is_done: impl FnMut(&mut KernelSize) -> bool,
+    ) -> Result<()> {
+        if !self.access_size(inode, |kernel| !is_done(kernel)) {
+            return Ok(());
+        }
+        let signal = self.get_size_signal(inode);
+        let wait = Box::pin(async {
+            loop {
+                let change = signal.notified();
+                if !self.access_size(inode, |kernel| !is_done(kernel)) {
+                    return;
+                }
+                change.await;
+            }
+        });
+        let result =
+            self.client.get_runtime().run_with_timeout(self.get_request_timeout(), wait).await;
+        result.map_err(|_| self.report_stall(inode))
+    }
+
+    /// Returns when the kernel has the present size of the open file `inode`, or a later one. `can_hold_lock`
+    /// yields whether the caller can hold the inode lock unknown to the mount.
+    pub async fn refresh_size(
+        self: &Arc<Self>,
+        inode: InodeId,
+        goal: SizeGoal,
+        can_hold_lock: impl Future<Output = bool>,
+    ) -> Result<()> {
+        let Some(size) = self.client.find_open_size(inode) else { return Ok(()) };
+        let has_readers = self.client.has_page_readers(inode);
+        let is_pending = |present_size: u64, has_skipped_lock: bool| {
+            self.access_size(inode, |kernel| {
+                let min_size = match goal {
+                    _ if has_skipped_lock => {
+                        kernel.padding_start.max(kernel.changes.unlocked_raise)
+                    }
+                    SizeGoal::Mapping => kernel.get_mappable_size().min(kernel.padding_start),
+                    _ => kernel.padding_start,
+                };
+                has_readers && min_size < size.min(present_size)
+                    || goal == SizeGoal::Read
+                        && kernel.max_size.max(kernel.changes.write_end) > present_size
+            })
+        };
+        if !is_pending(size, false) {
+            return Ok(());
+        }
+        Box::pin(async {
+            let (can_hold_lock, signal) = (can_hold_lock.await, self.get_size_signal(inode));
+            let count_failures =
+                || self.access_size(inode, |kernel| kernel.changes.failed_resize_count);
+            let (mut wait, failure_count) = (SizeWait::new(self, inode), count_failures());
+            let mut has_skipped_lock = false;
+            loop {
+                let change = signal.notified();
+                if !self
+                    .client
+                    .find_open_size(inode)
+                    .is_some_and(|size| is_pending(size, has_skipped_lock))
+                {
+                    return Ok(());
+                }
+                if count_failures() != failure_count {
+                    return Err(Errno::Io.into());
+                }
+                let state = wait.advance_wait(change, |_| false).await?;
+                if state == LockState::Unavailable || state == LockState::Blocked && can_hold_lock {
+                    self.start_resize(inode, true);
+                    has_skipped_lock = true;
+                }
+            }
+        })
+        .await
+    }
+
+    /// Starts to change the kernel's size of `inode` to the client's. Returns false if that needs the inode
+    /// lock, if another change is running, or if there is nothing to do.
+    pub fn start_resize(self: &Arc<Self>, inode: InodeId, can_skip_lock: bool) -> bool {
+        let Some(size) = self.client.find_open_size(inode) else { return false };
+        let (writer_count, has_readers) =
+            (self.client.count_writable_handles(inode), self.client.has_page_readers(inode));
+        let start = self.access_size(inode, |kernel| {
+            let changes = &mut kernel.changes;
+            let (is_exclusive, can_lower, locked_page) =
+                match changes.holder.map(|holder| holder.sharing) {
+                    Some(LockSharing::None) => return None,
+                    Some(LockSharing::Growth(locked_page)) => (true, false, locked_page),
+                    Some(LockSharing::AnyResize) => (true, true, None),
+                    None => {
+                        let has_writer = writer_count > changes.opening_writer_count;
+                        (!has_writer && changes.reply.is_none(), true, None)
+                    }
+                };
+            let is_needed =
+                has_readers && kernel.padding_start < size || can_lower && size < kernel.max_size;
+            if changes.is_resize_exclusive.is_some()
+                || !is_needed
+                || !is_exclusive && !can_skip_lock
+            {
+                return None;
+            }
+            (changes.is_resize_exclusive, changes.unlocked_raise) = (Some(is_exclusive), 0);
+            let request_id = changes.holder.map(|holder| holder.request_id);
+            Some((Resize { inode, request_id, locked_page }, can_lower))
+        });
+        let Some((resize, can_lower)) = start else { return false };
+        // An OPEN adds its handle before it looks for a resize, so one of them sees the other.
+        if resize.request_id.is_none() && self.client.count_writable_handles(inode) > writer_count {
+            self.update_size(inode, |kernel| kernel.changes.is_resize_exclusive = None);
+            return false;
+        }
+        let adapter = self.clone();
+        self.client.get_runtime().spawn(async move {
+            let result = async {
+                if can_lower {
+                    adapter.lower_size(inode).await?;
+                }
+                let size = adapter.client.find_open_size(inode).filter(|_| has_readers);
+                adapter.raise_size(resize, size.unwrap_or(0)).await
+            };
+            let result = result.await;
+            if let Err(error) = &result {
+                tracing::warn!(%inode, %error, "cannot give the kernel the size of a file");
+                adapter.client.get_runtime().sleep(MAX_POLL_INTERVAL.get_value()).await;
+            }
+            adapter.update_size(inode, |kernel| {
+                kernel.changes.is_resize_exclusive = None;
+                kernel.changes.failed_resize_count += u64::from(result.is_err());
+            });
+        });
+        true
+    }
+
+    /// Call in a request that holds the inode lock. A helper that lowers the size without it can wait for
+    /// the caller's page, or for a write-back that a truncation suspends.
+    pub async fn wait_for_unlocked_resize(&self, inode: InodeId) -> Result<()> {
+        let has_ended = |kernel: &mut KernelSize| kernel.changes.is_resize_exclusive != Some(false);
+        let wait = self.wait_until_size(inode, has_ended);
+        Box::pin(self.client.get_runtime().run_with_timeout(STALL_TIMEOUT, wait)).await?
+    }
+
+    /// Runs `change` as `resize`, whose request changes the size itself. Does nothing if that has been answered.
+    pub async fn run_own_resize(
+        &self,
+        resize: Resize,
+        change: impl Future<Output = Result<()>>,
+    ) -> Result<()> {
+        let (inode, request_id) = (resize.inode, resize.request_id.unwrap_or_default());
+        let mut has_lock = false;
+        self.wait_until_size(inode, |kernel| {
+            kernel.set_sharing(request_id, LockSharing::None);
+            has_lock = kernel.is_lock_holder(request_id);
+            !has_lock
+                || kernel.changes.is_resize_exclusive.is_none() && {
+                    kernel.changes.is_resize_exclusive = Some(true);
+                    true
+                }
+        })
+        .await?;
+        if !has_lock {
+            return Ok(());
+        }
+        scopeguard::defer!(
+            self.update_size(inode, |kernel| kernel.changes.is_resize_exclusive = None)
+        );
+        change.await
+    }
+
+    /// Raises the kernel's size to `size`, unless it is larger.
+    pub async fn raise_size(self: &Arc<Self>, resize: Resize, size: u64) -> Result<()> {
+        let inode = resize.inode;
+        let Some((padded_range, is_unique)) = self.update_size(inode, |kernel| {
+            (kernel.padding_start < size).then(|| {
+                let previous = (kernel.padding_start..kernel.max_size, kernel.max_size < size);
+                kernel.max_size = kernel.max_size.max(size);
+                kernel.changes.raised_sizes.push(size);
+                kernel.record_change();
+                previous
+            })
+        }) else {
+            return Ok(());
+        };
+        // Without the inode lock, the request of its holder can keep the page from being dropped.
+        let has_holder = |kernel: &mut KernelSize| {
+            kernel.changes.is_resize_exclusive == Some(false) && kernel.changes.holder.is_some()
+        };
+        let holder_request = pin!(self.wait_until_size(inode, has_holder));
+        match select(pin!(self.drop_padding(resize, padded_range)), holder_request).await {
+            Either::Left((Ok(()), _)) => {}
+            Either::Left((result, _)) | Either::Right((result, _)) => {
+                self.update_size(inode, |kernel| {
+                    remove_size(&mut kernel.changes.raised_sizes, size)
+                });
+                return result;
+            }
+        }
+        self.notify_size(inode, size, is_unique).await?;
+        self.update_size(inode, |kernel| {
+            // Otherwise a call that has read the previous size can still zero the new bytes.
+            if kernel.changes.is_resize_exclusive == Some(true)
+                && resize.request_id.is_none_or(|id| kernel.is_lock_holder(id))
+            {
+                kernel.padding_start = size;
+            } else {
+                kernel.changes.unlocked_raise = size;
+            }
+        });
+        Ok(())
+    }
+
+    /// Returns when the kernel has at least `size`, which the caller has added to `raised_sizes`. The
+    /// notification sets it, and then waits for the last page. `is_unique` means that nothing else sets it.
+    pub async fn notify_size(
+        self: &Arc<Self>,
+        inode: InodeId,
+        size: u64,
+        is_unique: bool,
+    ) -> Result<()> {
+        let (adapter, runtime) = (self.clone(), self.client.get_runtime());
+        let record_end = {
+            let (adapter, once) = (self.clone(), Arc::new(OnceLock::new()));
+            move || {
+                if once.set(()).is_ok() {
+                    adapter.update_size(inode, |kernel| {
+                        remove_size(&mut kernel.changes.raised_sizes, size);
+                        kernel.changes.version += 1;
+                        if kernel.changes.reply.is_none_or(|reply| !reply.is_exact) {
+                            kernel.min_size = kernel.min_size.max(size);
+                        }
+                    })
+                }
+            }
+        };
+        let end_notification = record_end.clone();
+        let notification = async move {
+            let result = adapter.invalidator.raise_size(inode, size).await;
+            end_notification();
+            result
+        };
+        let (notification, result) = notification.remote_handle();
+        let mut result = scopeguard::guard(result, futures::future::RemoteHandle::forget);
+        runtime.poll_then_spawn(notification);
+        let start = runtime.now();
+        while runtime.now() - start < self.get_request_timeout() {
+            if let Ok(result) =
+                runtime.run_with_timeout(self.get_poll_interval(start), &mut *result).await
+            {
+                return Ok(result?);
+            }
+            if self.observe_size(inode).await >= Some(size) {
+                if is_unique {
+                    record_end();
+                }
+                return Ok(());
+            }
+        }
+        Err(Error::Timeout)
+    }
+
+    /// Returns when no page is padded from an offset in `range`, which includes its end, and when no
+    /// reader holds such a page any more.
+    pub async fn drop_padding(&self, resize: Resize, range: Range<u64>) -> Result<()> {
+        let (inode, page_size) = (resize.inode, rustix::param::page_size() as u64);
+        let pages = range.start - range.start % page_size
+            ..range.end.min(i64::MAX as u64).next_multiple_of(page_size);
+        let invalidation = async {
+            let offset =
+                resize.locked_page.filter(|offset| pages.contains(offset)).unwrap_or(pages.end);
+            for part in [pages.start..offset, offset.saturating_add(page_size)..pages.end] {
+                self.drop_loaded_pages(inode, part).await?;
+            }
+            if offset < pages.end && (!range.is_empty() || self.client.can_have_padded_page(inode))
+            {
+                self.drop_locked_page(inode, offset.max(range.start)..offset + page_size).await;
+            }
+            Ok(())
+        };
+        let (runtime, timeout) = (self.client.get_runtime(), self.get_request_timeout());
+        let wait_for_threads =
+            |ids| runtime.run_with_timeout(timeout, self.processes.wait_for_progress(runtime, ids));
+        self.client.drop_padded_page(inode, invalidation, wait_for_threads).await
+    }
+
+    /// Drops `pages`, except those of the READs that wait for the size. Such a page has no bytes yet.
+    async fn drop_loaded_pages(&self, inode: InodeId, pages: Range<u64>) -> Result<()> {
+        let mut parts = vec![pages];
+        while let Some(part) = parts.pop() {
+            if part.is_empty() {
+                continue;
+            }
+            let mut load = None;
+            let wait_for_load = self.wait_until_size(inode, |kernel| {
+                let mut loads = kernel.changes.waiting_loads.iter();
+                load = loads.find(|load| load.start < part.end && part.start < load.end).cloned();
+                load.is_some()
+            });
+            let invalidation = self.invalidator.drop_page_range(inode, part.clone());
+            match select(pin!(wait_for_load), pin!(invalidation)).await {
+                Either::Left((result, _)) => result?,
+                Either::Right((result, _)) => result?,
+            }
+            parts.extend(
+                load.into_iter().flat_map(|load| [part.start..load.start, load.end..part.end]),
+            );
+        }
+        Ok(())
+    }
+
+    /// Drops the page of `range`, in which a pending cached write ends. The writer keeps that page locked
+    /// if it is not loaded, and only a blocked invalidation shows that. Its bytes then count as doubtful.
+    pub async fn drop_locked_page(&self, inode: InodeId, range: Range<u64>) {
+        let timeout = async {
+            // A starved mount delays this notification, which meets no page, like the other.
+            drop(self.invalidator.drop_page_range(inode, i64::MAX as u64 - 1..u64::MAX).await);
+            self.client.get_runtime().sleep(MAX_NOTIFICATION_DELAY).await;
+        };
+        let invalidation = self.invalidator.drop_page_range(inode, range.clone());
+        if let Either::Right(_) = select(pin!(invalidation), pin!(timeout)).await {
+            self.client.record_doubtful_range(inode, range);
+        }
+    }
+
+    /// Reads the size in the kernel's inode. `None` if the mount has no helpers.
+    pub async fn observe_size(&self, inode: InodeId) -> Option<u64> {
+        let version = self.access_size(inode, |kernel| kernel.changes.version);
+        let size = Arc::new(OnceLock::new());
+        let action = HelperAction::ReadSize(size.clone());
+        drop(self.coherence.start_file_action(inode.into(), action).await);
+        let size = *size.get()?;
+        self.update_size(inode, |kernel| {
+            if kernel.changes.version == version {
+                kernel.record_observation(size);
+            }
+        });
+        Some(size)
+    }
+
+    /// Returns when the kernel's size does not exceed the client's. It keeps trying only under the inode lock.
+    async fn lower_size(self: &Arc<Self>, inode: InodeId) -> Result<()> {
+        let has_shrunk = || {
+            let size = self.client.find_open_size(inode).unwrap_or(u64::MAX);
+            self.access_size(inode, |kernel| size < kernel.max_size)
+        };
+        let (runtime, is_mappable) = (self.client.get_runtime(), self.client.is_mappable(inode));
+        if !has_shrunk() {
+            return Ok(());
+        }
+        // The kernel now ignores the replies from before the file had readers.
+        self.invalidator.drop_attributes(inode)?;
+        if is_mappable {
+            // A page that is loaded meanwhile cannot take a store to another mount's append. The lease delays that.
+            drop(Box::pin(self.client.lease_file_data(inode)).await);
+        }
+        self.access_size(inode, |kernel| kernel.changes.is_lowering = true);
+        scopeguard::defer!(self.update_size(inode, |kernel| kernel.changes.is_lowering = false));
+        let (start, mut attempt_count) = (runtime.now(), 0);
+        loop {
+            let mut thread_ids =
+                self.access_size(inode, |kernel| kernel.changes.lowering_threads.clone());
+            thread_ids.retain(|id| self.coherence.is_helper(*id));
+            let has_zeroing_helper = !thread_ids.is_empty();
+            self.update_size(inode, |kernel| kernel.changes.lowering_threads = thread_ids);
+            if has_shrunk() && self.observe_size(inode).await.is_none() && !has_zeroing_helper {
+                return self.lower_size_without_helper(inode, is_mappable);
+            }
+            // A holder of the inode lock can raise the size again, or make the kernel ignore the reply.
+            let can_retry = runtime.now() - start < self.get_request_timeout()
+                && self.access_size(inode, |kernel| {
+                    kernel.changes.is_resize_exclusive == Some(true)
+                        || kernel.changes.holder.is_none() && attempt_count < MAX_UNLOCKED_ATTEMPTS
+                });
+            let should_lower = can_retry && has_shrunk();
+            if !should_lower && !has_zeroing_helper {
+                return Ok(());
+            }
+            if attempt_count > 0 || !should_lower {
+                runtime.sleep(self.get_poll_interval(start)).await;
+            }
+            if should_lower {
+                attempt_count += 1;
+                self.send_lowering_helper(inode).await;
+            }
+        }
+    }
+
+    /// Returns when the helper has ended, or has had a short time for that since its reply. It can wait for
+    /// the page of a READ, which needs another helper if the file has shrunk again.
+    async fn send_lowering_helper(&self, inode: InodeId) {
+        let thread_count = self.update_size(inode, |kernel| {
+            kernel.changes.can_lower = true;
+            kernel.changes.lowering_threads.len()
+        });
+        scopeguard::defer!(self.access_size(inode, |kernel| kernel.changes.can_lower = false));
+        let call = self.coherence.start_file_action(inode.into(), HelperAction::RefreshPermissions);
+        let reply = async {
+            let has_reply =
+                |kernel: &mut KernelSize| kernel.changes.lowering_threads.len() > thread_count;
+            drop(self.wait_until_size(inode, has_reply).await);
+            self.client.get_runtime().sleep(MIN_POLL_INTERVAL.get_value()).await;
+        };
+        select(call, pin!(reply)).await;
+    }
+
+    /// A mount that has left its mountpoint relies on its next reply, unless that can zero a write or a store.
+    fn lower_size_without_helper(&self, inode: InodeId, is_mappable: bool) -> Result<()> {
+        let size = self.client.find_open_size(inode).filter(|_| !is_mappable).ok_or(Errno::Io)?;
+        self.update_size(inode, |kernel| {
+            kernel.include_size(size);
+            kernel.max_size = size;
+        });
+        Ok(())
+    }
+}

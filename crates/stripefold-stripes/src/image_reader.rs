@@ -12,8 +12,8 @@ use quick_cache::unsync::{Cache, DefaultLifecycle};
 use rustc_hash::FxBuildHasher;
 use stripefold_platform::Backoff;
 use stripefold_protocol::image::{
-    DirectoryTrailer, GetImageExtents, ImageEntry, ImageId, ImageRecord, ImageTarget,
-    MAX_IMAGE_RECORD_LENGTH, MAX_TRAILER_RECORD_LENGTH, decode_image_entries,
+    DirectoryTrailer, GetImageExtents, ImageDirectory, ImageEntry, ImageId, ImageRecord,
+    ImageTarget, MAX_IMAGE_RECORD_LENGTH, MAX_TRAILER_RECORD_LENGTH, decode_image_entries,
 };
 use stripefold_protocol::timing::Tunable;
 use stripefold_protocol::{Error, Extent, ExtentData, InodeId, Name, Result};
@@ -31,6 +31,8 @@ const CACHE_BYTES: u64 = 64 << 20;
 /// A larger item counts as this much, so that the index of a huge directory stays cached.
 const MAX_ITEM_BYTES: u64 = CACHE_BYTES / 4;
 const MIN_ITEM_BYTES: u64 = 256;
+/// The trailers of sibling trees with fewer inodes are close enough to share chunks.
+const MIN_UNCACHED_INODE_COUNT: u64 = 128;
 /// More entries are sorted outside the async tasks.
 const MAX_INLINE_SORT_LENGTH: usize = 4096;
 
@@ -144,6 +146,28 @@ impl ImageReader {
         };
         let byte_count = (entry_count * size_of::<u64>()) as u64;
         self.trailers.get_or_load((image, index.range.clone()), byte_count, load_trailer).await
+    }
+
+    /// The digest in the trailer, without a read of the directory's entries. `None` for an empty
+    /// directory, and for an image of release 0.2.0.
+    pub async fn read_digest(
+        &self,
+        image: ImageId,
+        directory: &ImageDirectory,
+    ) -> Result<Option<u128>> {
+        if directory.entry_count == 0 {
+            return Ok(None);
+        }
+        let length = self.read_extents(image).await?.last().map_or(0, Extent::get_end);
+        let start = directory.range.end;
+        let range = start..length.min(start.saturating_add(MAX_TRAILER_RECORD_LENGTH));
+        let bytes = match directory.inode_count {
+            ..MIN_UNCACHED_INODE_COUNT => self.read_range(image, range).await?,
+            _ => self.load_range(image, range).boxed().await?,
+        };
+        let mut trailer = DirectoryTrailer::default();
+        let Some(record) = ImageRecord::take_from(&mut &bytes[..])? else { return Ok(None) };
+        Ok(trailer.add_record(&record)?.then_some(trailer.digest))
     }
 
     /// The entries whose records are `range`, each with all its extents.
@@ -307,10 +331,8 @@ impl ImageReader {
         while position < range.end {
             let start = position - position % CHUNK_LENGTH;
             let end = range.end.min(start.saturating_add(CHUNK_LENGTH));
-            let chunk = self
-                .chunks
-                .get_or_load((image, start), CHUNK_LENGTH, || self.load_chunk(image, start))
-                .await?;
+            let load_chunk = || self.load_range(image, start..start.saturating_add(CHUNK_LENGTH));
+            let chunk = self.chunks.get_or_load((image, start), CHUNK_LENGTH, load_chunk).await?;
             if (chunk.len() as u64) < end - start {
                 return Err(Error::Invalid(format!("image {image} ends before offset {end}")));
             }
@@ -329,13 +351,12 @@ impl ImageReader {
         self.extents.get_or_load(image, CHUNK_LENGTH, load_extents).await
     }
 
-    async fn load_chunk(&self, image: ImageId, start: u64) -> Result<Bytes> {
+    async fn load_range(&self, image: ImageId, range: Range<u64>) -> Result<Bytes> {
         let (cluster, mut backoff) = (&self.cluster, Backoff::FOREGROUND);
         let deadline = cluster.get_runtime().now() + cluster.get_settings().request_timeout;
         let extents = self.read_extents(image).await?;
-        let end = start.saturating_add(CHUNK_LENGTH);
         let extents: Vec<_> =
-            extents.iter().filter_map(|item| item.intersect(start, end)).collect();
+            extents.iter().filter_map(|item| item.intersect(range.start, range.end)).collect();
         let mut refusal_deadline = None;
         let mut should_retry = |error: &Error| {
             let now = cluster.get_runtime().now();

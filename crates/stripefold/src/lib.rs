@@ -18,6 +18,7 @@ pub mod tree;
 
 mod admin;
 mod bench;
+mod copy;
 mod credential_reload;
 mod daemon;
 mod data_directory;
@@ -71,7 +72,7 @@ pub enum Command {
     /// Clone, import, remove, own or measure a directory tree on a mount
     #[command(subcommand)]
     Tree(tree::TreeCommand),
-    /// Create, list, delete and schedule read-only snapshots of directories on a mount
+    /// Create, list, compare, export, delete and schedule read-only snapshots of directories on a mount
     #[command(subcommand)]
     Snapshot(snapshot::SnapshotCommand),
     /// List, download or upload files without a mount

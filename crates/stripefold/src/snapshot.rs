@@ -20,6 +20,7 @@ use stripefold_protocol::metadata::{
 use stripefold_protocol::{InodeId, Name};
 use stripefold_rpc::ClusterClient;
 
+use crate::copy::{export_snapshot, print_diff};
 use crate::refusals::add_refused_path;
 use crate::tree::create_progress_reporter;
 
@@ -51,6 +52,25 @@ pub enum SnapshotCommand {
         path: PathBuf,
         #[arg(long)]
         json: bool,
+    },
+    /// List the paths that differ between two snapshots, or between directories in them
+    Diff {
+        old: PathBuf,
+        new: PathBuf,
+        #[arg(long)]
+        json: bool,
+    },
+    /// Copy a snapshot to a directory on any file system. Repeat the command to resume it
+    Export {
+        snapshot: PathBuf,
+        /// Absent or empty, except with --since or --rescan
+        directory: PathBuf,
+        /// Apply only the changes since this snapshot, of which DIRECTORY is an export
+        #[arg(long, value_name = "OLD")]
+        since: Option<PathBuf>,
+        /// Replace an export of any snapshot, by comparing the content of all its files
+        #[arg(long, conflicts_with = "since")]
+        rescan: bool,
     },
     /// Delete a snapshot
     Delete {
@@ -90,6 +110,16 @@ impl SnapshotCommand {
             Self::Resolve { reference } => print_path(&resolve_snapshot_path(&reference)?),
             Self::List { path, json } => list_snapshots(&path, json)
                 .with_context(|| format!("cannot list the snapshots of {path:?}")),
+            Self::Diff { old, new, json } => {
+                print_diff(&resolve_snapshot_path(&old)?, &resolve_snapshot_path(&new)?, json)
+                    .with_context(|| format!("cannot compare {old:?} with {new:?}"))
+            }
+            Self::Export { snapshot, directory, since, rescan } => {
+                let since = since.as_deref().map(resolve_snapshot_path).transpose()?;
+                let source = resolve_snapshot_path(&snapshot)?;
+                export_snapshot(&source, &directory, since.as_deref(), rescan)
+                    .with_context(|| format!("cannot export {snapshot:?} to {directory:?}"))
+            }
             Self::Delete { path, name } => delete_snapshot(&path, name.as_deref())
                 .with_context(|| format!("cannot delete the snapshot at {path:?}")),
             Self::Schedule { path, name, every, keep } => set_schedule(

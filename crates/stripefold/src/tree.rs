@@ -14,8 +14,9 @@ use stripefold_fuse::commands::{
 use stripefold_protocol::Name;
 use stripefold_protocol::metadata::OwnershipChange;
 
+use crate::copy::update_tree;
 use crate::refusals::add_refused_path;
-use crate::snapshot::TreeReference;
+use crate::snapshot::{TreeReference, resolve_snapshot_path};
 use crate::submounts::find_submount;
 
 #[derive(clap::Subcommand)]
@@ -40,8 +41,17 @@ pub enum TreeCommand {
     Import {
         /// A directory, a tar file, or - for a tar stream; gzip, xz and zstd are decompressed
         source: PathBuf,
-        /// A path on a mount that does not exist
+        /// A path on a mount that does not exist, except with --update
         target: PathBuf,
+        /// Copy only what differs from the directory SOURCE, one file at a time
+        #[arg(long)]
+        update: bool,
+        /// Also remove what SOURCE does not have
+        #[arg(long, requires = "update")]
+        delete: bool,
+        /// Compare the content of files, and not their size and mtime
+        #[arg(long, requires = "update")]
+        checksum: bool,
     },
     /// Remove a directory and all below it at once; its space returns in the background
     Remove { path: PathBuf },
@@ -61,7 +71,11 @@ impl TreeCommand {
                 drop(end_silent_ownership(&path));
                 change_ownership(&path, OwnershipChange::TakeOver)
             }
-            Self::Import { source, target } => TreeReference::use_newest(
+            Self::Import { source, target, update: true, delete, checksum } => {
+                update_tree(&resolve_snapshot_path(&source)?, &target, delete, checksum)
+                    .with_context(|| format!("cannot update {target:?} from {source:?}"))
+            }
+            Self::Import { source, target, .. } => TreeReference::use_newest(
                 &source,
                 || true,
                 |source| crate::import::import_tree(source.get_visible_path()?, &target),

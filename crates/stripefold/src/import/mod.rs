@@ -24,10 +24,10 @@ use stripefold_protocol::image::ImageInode;
 use stripefold_protocol::metadata::NewInode;
 use stripefold_protocol::{InodeId, Timestamp};
 
+pub use self::directory::STACK_BYTES;
+use crate::copy::reading::BLOCK_LENGTH;
 use crate::tree::create_transfer_progress;
 
-/// The data in one record and the input in one batch. Small enough to stay in the CPU's cache.
-const BLOCK_LENGTH: usize = 256 << 10;
 const QUEUED_BATCH_COUNT: usize = 16;
 
 struct RecordSink {

@@ -14,6 +14,7 @@ mod directory_lock;
 mod faults;
 mod features;
 mod half_renames;
+mod incremental_copies;
 mod isolation;
 mod link_counts;
 mod lock_sharing;

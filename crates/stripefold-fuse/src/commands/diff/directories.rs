@@ -1,0 +1,214 @@
+//! Compares the entries of one directory in two images.
+
+use std::sync::Arc;
+
+use stripefold_protocol::image::{
+    AttachOptions, ImageDirectory, ImageEntry, ImageId, ImageInode, ImageTarget,
+};
+use stripefold_protocol::{Error, Extent, FileKind, InodeId, Name, Result};
+use stripefold_stripes::DirectoryIndex;
+
+use super::Change;
+use crate::commands::CommandContext;
+
+const READ_LENGTH: u64 = 1 << 20;
+
+/// A directory in the old and in the new image.
+pub struct DirectoryPair {
+    pub directories: [Option<ImageDirectory>; 2],
+    pub is_readable: bool,
+}
+
+/// A name of a file with several names in the new image.
+pub struct HardLink {
+    pub id: u64,
+    pub old_id: Option<u64>,
+    pub link_count: u32,
+}
+
+pub struct ComparedEntry {
+    pub kind: FileKind,
+    pub change: Change,
+    pub subdirectory: Option<DirectoryPair>,
+    pub link: Option<HardLink>,
+}
+
+pub struct DirectoryComparer<'a> {
+    pub context: &'a CommandContext,
+    /// The old and the new image.
+    pub images: [ImageId; 2],
+}
+
+/// An inode with what its entry leads to.
+pub type EntryContent = (ImageInode, ImageTarget);
+
+impl DirectoryComparer<'_> {
+    /// True proves that all descendants are equal, and have the same hard link ids.
+    pub async fn has_equal_digests(&self, pair: &DirectoryPair) -> Result<bool> {
+        let [Some(old), Some(new)] = &pair.directories else { return Ok(false) };
+        if old.inode_count != new.inode_count || old.inode_count == 0 {
+            return Ok(old.inode_count == new.inode_count);
+        }
+        let (reader, [old_image, new_image]) =
+            (self.context.client.get_image_reader(), self.images);
+        let (old_digest, new_digest) = futures::try_join!(
+            reader.read_digest(old_image, old),
+            reader.read_digest(new_image, new)
+        )?;
+        Ok(old_digest.is_some() && old_digest == new_digest)
+    }
+
+    /// Omits the unchanged files that have one name.
+    pub async fn compare_entries(
+        &self,
+        pair: &DirectoryPair,
+    ) -> Result<Vec<(Name, ComparedEntry)>> {
+        let reader = self.context.client.get_image_reader();
+        let read_index = |side: usize| {
+            let range = pair.directories[side].as_ref().map_or(0..0, |side| side.range.clone());
+            reader.read_index(self.images[side], range)
+        };
+        let (old, new) = futures::try_join!(read_index(0), read_index(1))?;
+        let (mut entries, mut is_matched) = (Vec::new(), vec![false; old.count_entries()]);
+        for new_index in 0..new.count_entries() {
+            tokio::task::coop::consume_budget().await;
+            let (name, kind) = (new.get_name(new_index), new.get_kind(new_index));
+            let mut old_entry = None;
+            if let Some(index) = old.find_name(&name).filter(|index| old.get_kind(*index) == kind) {
+                is_matched[index] = true;
+                if kind != FileKind::Directory
+                    && !new.has_hard_links
+                    && reader.read_range(old.image, old.get_record_range(index)).await?
+                        == reader.read_range(new.image, new.get_record_range(new_index)).await?
+                {
+                    continue;
+                }
+                old_entry = Some(self.read_entry(&old, index).await?);
+            }
+            let new_entry = Some(self.read_entry(&new, new_index).await?);
+            let entry = self.compare_entry(kind, [old_entry, new_entry]).await?;
+            if entry.change != Change::Unchanged
+                || entry.subdirectory.is_some()
+                || entry.link.is_some()
+            {
+                entries.push((name, entry));
+            }
+        }
+        for index in (0..old.count_entries()).filter(|index| !is_matched[*index]) {
+            tokio::task::coop::consume_budget().await;
+            let sides = [Some(self.read_entry(&old, index).await?), None];
+            entries
+                .push((old.get_name(index), self.compare_entry(old.get_kind(index), sides).await?));
+        }
+        Ok(entries)
+    }
+
+    async fn read_entry(
+        &self,
+        directory: &Arc<DirectoryIndex>,
+        index: usize,
+    ) -> Result<EntryContent> {
+        let (image, range) = (directory.image, directory.get_record_range(index));
+        match self.context.client.get_image_reader().read_entries(image, range).await?.pop() {
+            // Descendants come first, so a malformed image cannot cause a cycle.
+            Some(ImageEntry { inode, target, .. })
+                if get_directory(&target)
+                    .is_none_or(|child| child.range.end <= directory.range.start) =>
+            {
+                Ok((inode, target))
+            }
+            _ => Err(Error::Invalid(format!("entry {index} in image {image} is not valid"))),
+        }
+    }
+
+    /// `sides` are the old and the new entry, which are both of `kind`.
+    pub async fn compare_entry(
+        &self,
+        kind: FileKind,
+        sides: [Option<EntryContent>; 2],
+    ) -> Result<ComparedEntry> {
+        let can_list = |(inode, _): &EntryContent| {
+            self.context.credentials.can_copy(&inode.get_access_rules())
+        };
+        let subdirectory = (kind == FileKind::Directory).then(|| DirectoryPair {
+            directories: sides.each_ref().map(|side| get_directory(&side.as_ref()?.1).cloned()),
+            is_readable: sides.iter().flatten().all(can_list),
+        });
+        let [old_link, new_link] = sides.each_ref().map(|side| match side {
+            Some((_, ImageTarget::HardLink { id, link_count })) => Some((*id, *link_count)),
+            _ => None,
+        });
+        let change = match sides {
+            [None, _] => Change::Added,
+            [_, None] => Change::Removed,
+            [Some((old, _)), Some((new, _))] => {
+                let is_equal = old_link.map(|link| link.1) == new_link.map(|link| link.1)
+                    && has_equal_attributes(&old, &new)
+                    && (old.extents == new.extents
+                        || Box::pin(self.has_equal_bytes(old, new)).await?);
+                if is_equal { Change::Unchanged } else { Change::Modified }
+            }
+        };
+        let old_id = old_link.map(|link| link.0);
+        let link = new_link.map(|(id, link_count)| HardLink { id, old_id, link_count });
+        Ok(ComparedEntry { kind, change, subdirectory, link })
+    }
+
+    /// Packing moves unchanged bytes to other stripes, and a writer can restore the mtime.
+    async fn has_equal_bytes(&self, old: ImageInode, new: ImageInode) -> Result<bool> {
+        // Extents that both files have need no read.
+        let list_own_ranges = |own: &[Extent], other: &[Extent]| {
+            let is_shared = |extent: &&Extent| {
+                let index = other.binary_search_by_key(&extent.offset, |other| other.offset);
+                index.is_ok_and(|index| other[index] == **extent)
+            };
+            let extents = own.iter().filter(|extent| !is_shared(extent));
+            Vec::from_iter(extents.map(|extent| extent.offset..extent.get_end()))
+        };
+        let mut ranges = list_own_ranges(&old.extents, &new.extents);
+        ranges.extend(list_own_ranges(&new.extents, &old.extents));
+        ranges.sort_unstable_by_key(|range| range.start);
+        let [old, new] = [old, new].map(|mut source| {
+            let mut inode = AttachOptions::SNAPSHOT.build_inode(
+                &mut source,
+                <(InodeId, InodeId)>::default(),
+                1,
+                0,
+            );
+            inode.extents = Some(source.extents);
+            self.context.client.open_image_file(inode)
+        });
+        let mut position = 0;
+        for range in ranges {
+            position = position.max(range.start);
+            while position < range.end {
+                let block = position..range.end.min(position + READ_LENGTH);
+                position = block.end;
+                let (old_bytes, new_bytes) =
+                    futures::try_join!(old.read_range(block.clone()), new.read_range(block))?;
+                if old_bytes != new_bytes {
+                    return Ok(false);
+                }
+            }
+        }
+        Ok(true)
+    }
+}
+
+fn get_directory(target: &ImageTarget) -> Option<&ImageDirectory> {
+    match target {
+        ImageTarget::Directory(directory) => Some(directory),
+        _ => None,
+    }
+}
+
+fn has_equal_attributes(old: &ImageInode, new: &ImageInode) -> bool {
+    let [old, new] = [old, new].map(|inode| {
+        let ImageInode { mode, uid, gid, device, mtime, symlink_target, security, .. } = inode;
+        let mut xattrs = Vec::from_iter(&inode.xattrs);
+        xattrs.sort_unstable();
+        let size = (inode.kind == FileKind::Regular).then_some(inode.size);
+        (mode, uid, gid, device, mtime, symlink_target, security, xattrs, size)
+    });
+    old == new
+}

@@ -1,0 +1,172 @@
+//! `snapshot export`, and the marker that records which snapshot a directory holds.
+
+use std::ffi::CString;
+use std::fs::File;
+use std::io::{Read, Write};
+use std::path::Path;
+
+use anyhow::{Context, Result, bail, ensure};
+use rustix::fs::{Mode, OFlags, XattrFlags};
+use rustix::io::Errno;
+use serde::{Deserialize, Serialize};
+use stripefold_fuse::commands::{CommandChannel, DiffEntry, IdentifySnapshot};
+
+use super::attributes::Caller;
+use super::copier::{Copier, CopyOptions, Selection};
+use super::diff::{check_diff_complete, fetch_diff};
+use super::files::{is_temporary_name, replace_entry};
+use super::reading::{OpenInode, list_entries};
+use super::{MARKER_FILE_NAME, MARKER_XATTR_NAME, open_directory, open_target, resolve_target};
+
+const MAX_MARKER_LENGTH: usize = 1024;
+/// Beyond it, one `syncfs` is cheaper, although it also waits for the writes of other programs.
+const MAX_SYNCED_ENTRY_COUNT: usize = 2000;
+
+/// The snapshots are replies to [`IdentifySnapshot`].
+#[derive(PartialEq, Eq, Serialize, Deserialize)]
+#[serde(tag = "state", rename_all = "snake_case")]
+enum Marker {
+    /// Each entry is that of `snapshot` or, if it differs there, that of `since` or a step between.
+    Partial {
+        snapshot: String,
+        since: Option<String>,
+    },
+    Complete {
+        snapshot: String,
+    },
+}
+
+fn read_marker(root: &File) -> Result<Option<Marker>> {
+    let mut bytes = Vec::new();
+    if let Some(entry) = OpenInode::find_entry(root, MARKER_FILE_NAME)? {
+        ensure!(entry.metadata.is_file(), "{MARKER_FILE_NAME:?} is not a regular file");
+        entry.open_for_reading()?.take(MAX_MARKER_LENGTH as u64).read_to_end(&mut bytes)?;
+    } else {
+        bytes.resize(MAX_MARKER_LENGTH, 0);
+        match rustix::fs::fgetxattr(root, MARKER_XATTR_NAME, &mut bytes[..]) {
+            Err(Errno::NODATA | Errno::NOTSUP) => return Ok(None),
+            length => bytes.truncate(length?),
+        }
+    }
+    serde_json::from_slice(&bytes).context("its marker is not valid")
+}
+
+fn write_marker(root: &File, marker: &Marker) -> Result<()> {
+    let bytes = serde_json::to_vec(marker)?;
+    // An export that was moved here from another file system keeps its file.
+    let result = match OpenInode::find_entry(root, MARKER_FILE_NAME)? {
+        Some(_) => Err(Errno::NOTSUP),
+        None => rustix::fs::fsetxattr(root, MARKER_XATTR_NAME, &bytes, XattrFlags::empty()),
+    };
+    match result {
+        Err(Errno::NOTSUP) => replace_entry(root, MARKER_FILE_NAME, |name| {
+            let flags = OFlags::WRONLY | OFlags::CREATE | OFlags::EXCL | OFlags::CLOEXEC;
+            let mut file = File::from(rustix::fs::openat(root, name, flags, Mode::from(0o644))?);
+            file.write_all(&bytes)?;
+            Ok(file.sync_all()?)
+        })?,
+        result => result.context("cannot write its marker")?,
+    }
+    Ok(root.sync_all()?)
+}
+
+/// The channel keeps the snapshot's data.
+fn identify_snapshot(path: &Path) -> Result<(String, CommandChannel)> {
+    let channel = CommandChannel::open_directory(path)?;
+    let id = channel
+        .run_command(&IdentifySnapshot, drop)
+        .with_context(|| format!("cannot use {path:?}"))?;
+    Ok((id, channel))
+}
+
+fn build_selection(entries: Vec<DiffEntry>) -> Result<Selection> {
+    let mut selections = Vec::from_iter(entries.iter().map(|_| Selection::default()));
+    for entry in entries.into_iter().skip(1).rev() {
+        let (mut selection, (parent_index, name)) =
+            selections.pop().zip(entry.location).context("the diff has two roots")?;
+        // A name that is both removed and added is a directory at most once.
+        let siblings = &mut selections[parent_index].0;
+        siblings.entry(CString::new(name.as_bytes())?).or_default().0.append(&mut selection.0);
+    }
+    selections.pop().context("the diff has no root")
+}
+
+/// Fails unless the run that `partial` describes may change the directory `root` with its `marker`.
+fn check_marker(
+    root: &File,
+    marker: Option<&Marker>,
+    partial: &Marker,
+    is_rescan: bool,
+) -> Result<()> {
+    let since = if let Marker::Partial { since, .. } = partial { since.as_ref() } else { None };
+    match marker {
+        None => {
+            let is_empty = list_entries(root)?.iter().all(|(_, _, name)| is_temporary_name(name));
+            ensure!(is_empty, "the directory is not empty, and is not an export");
+            ensure!(since.is_none(), "the directory is empty; export without --since");
+        }
+        Some(marker) if is_rescan || marker == partial => {}
+        Some(Marker::Partial { .. }) => {
+            bail!(
+                "another export to the directory is incomplete; repeat its command, or use --rescan"
+            )
+        }
+        Some(Marker::Complete { snapshot }) => ensure!(
+            since == Some(snapshot),
+            "the directory is an export of another snapshot; name that one with --since, or use --rescan"
+        ),
+    }
+    Ok(())
+}
+
+pub fn export_snapshot(
+    path: &Path,
+    directory: &Path,
+    old_path: Option<&Path>,
+    is_rescan: bool,
+) -> Result<()> {
+    let (source, (snapshot, _channel)) = (open_directory(path)?, identify_snapshot(path)?);
+    let since = old_path.map(identify_snapshot).transpose()?.map(|(id, _)| id);
+    let directory = resolve_target(directory)?;
+    ensure!(
+        since.is_none() || directory.exists(),
+        "the directory is absent; export without --since"
+    );
+    ensure!(
+        OpenInode::find_entry(&source.file, MARKER_FILE_NAME)?.is_none(),
+        "the snapshot has an entry with the reserved name {MARKER_FILE_NAME:?}"
+    );
+    let target = open_target(path, &directory)?;
+    let marker = read_marker(&target.file)?;
+    let partial = Marker::Partial { snapshot: snapshot.clone(), since };
+    let complete = Marker::Complete { snapshot };
+    let mut options =
+        CopyOptions { should_delete: true, should_compare_bytes: true, should_sync_inodes: false };
+    if marker.as_ref() == Some(&complete) && !is_rescan {
+        // A kill can have come before this last step.
+        return Copier::new((path, &source), &target, options)?.finish_root();
+    }
+    check_marker(&target.file, marker.as_ref(), &partial, is_rescan)?;
+    let mut selection = None;
+    if let Some(old_path) = old_path {
+        let entries = fetch_diff(old_path, path)?;
+        check_diff_complete(&entries)?;
+        // A resumed run finds files that are equal, but not durable.
+        options.should_sync_inodes =
+            entries.len() <= MAX_SYNCED_ENTRY_COUNT && marker.as_ref() != Some(&partial);
+        selection = Some(build_selection(entries)?);
+    }
+    Caller::read_credentials()?.grant_owner_access(&target.file)?;
+    write_marker(&target.file, &partial)?;
+    // The kernel does not forward `syncfs` to most FUSE servers.
+    options.should_sync_inodes |=
+        rustix::fs::fstatfs(&target.file)?.f_type == nix::libc::FUSE_SUPER_MAGIC;
+    let copier = Copier::new((path, &source), &target, options)?;
+    copier.copy_tree(selection.as_ref())?;
+    match options.should_sync_inodes {
+        true => target.file.sync_all()?,
+        false => rustix::fs::syncfs(&target.file)?,
+    }
+    write_marker(&target.file, &complete)?;
+    copier.finish_root()
+}

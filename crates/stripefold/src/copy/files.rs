@@ -1,0 +1,139 @@
+//! Compares, creates and removes single entries of a target, without following symlinks.
+
+use std::ffi::{CStr, CString};
+use std::fs::File;
+use std::os::unix::fs::{FileExt, MetadataExt};
+
+use anyhow::{Context, Result, ensure};
+use indicatif::ProgressBar;
+use itertools::Itertools;
+use rustix::fs::{AtFlags, FileType, Mode, OFlags};
+use rustix::io::Errno;
+use xxhash_rust::xxh3::xxh3_64;
+
+use super::attributes::Caller;
+use super::reading::{
+    OpenInode, list_data_ranges, list_entries, read_block, read_data_blocks, split_into_blocks,
+};
+
+const TEMPORARY_PREFIX: &str = ".stripefold-partial-";
+
+pub fn is_temporary_name(name: &CStr) -> bool {
+    let digits = name.to_bytes().strip_prefix(TEMPORARY_PREFIX.as_bytes());
+    digits.is_some_and(|digits| digits.len() == 16 && digits.iter().all(u8::is_ascii_hexdigit))
+}
+
+/// Replaces the entry `name` at once with what `create` makes under the name that it is given. That name
+/// is the same in each run, so a resumed run removes what a killed one has left.
+pub fn replace_entry(
+    directory: &File,
+    name: &CStr,
+    create: impl FnOnce(&CStr) -> Result<()>,
+) -> Result<()> {
+    let temporary_name =
+        CString::new(format!("{TEMPORARY_PREFIX}{:016x}", xxh3_64(name.to_bytes())))?;
+    let remove_temporary = || rustix::fs::unlinkat(directory, &temporary_name, AtFlags::empty());
+    match remove_temporary() {
+        Err(Errno::NOENT) => {}
+        result => result?,
+    }
+    (create(&temporary_name))
+        .and_then(|()| Ok(rustix::fs::renameat(directory, &temporary_name, directory, name)?))
+        .inspect_err(|_| _ = remove_temporary())
+}
+
+/// Creates `name` with the content of `source`, which is no directory. Only the caller can access it.
+pub fn create_copy(
+    source: &OpenInode,
+    directory: &File,
+    name: &CStr,
+    progress: &ProgressBar,
+) -> Result<File> {
+    let (metadata, mode) = (&source.metadata, Mode::RUSR | Mode::WUSR);
+    match FileType::from_raw_mode(metadata.mode()) {
+        FileType::RegularFile => {
+            let flags = OFlags::WRONLY | OFlags::CREATE | OFlags::EXCL | OFlags::CLOEXEC;
+            let (input, mut end) = (source.open_for_reading()?, 0);
+            let output = File::from(rustix::fs::openat(directory, name, flags, mode)?);
+            read_data_blocks(&input, metadata.len(), |offset, bytes| {
+                progress.inc(bytes.len() as u64);
+                end = offset + bytes.len() as u64;
+                Ok(output.write_all_at(&bytes, offset)?)
+            })?;
+            if end < metadata.len() {
+                output.set_len(metadata.len())?;
+            }
+            return Ok(output);
+        }
+        FileType::Symlink => rustix::fs::symlinkat(read_symlink(source)?, directory, name)?,
+        file_type => rustix::fs::mknodat(directory, name, file_type, mode, metadata.rdev())?,
+    }
+    let copy = OpenInode::open_entry(directory, name)?;
+    let is_own_copy =
+        copy.metadata.file_type() == metadata.file_type() && copy.metadata.nlink() == 1;
+    ensure!(is_own_copy, "another process has replaced its copy");
+    Ok(copy.file)
+}
+
+fn read_symlink(inode: &OpenInode) -> Result<CString> {
+    Ok(rustix::fs::readlinkat(&inode.file, c"", Vec::new())?)
+}
+
+/// Without `should_compare_bytes`, regular files with the same size and mtime count as equal.
+pub fn has_equal_content(
+    source: &OpenInode,
+    target: &OpenInode,
+    should_compare_bytes: bool,
+) -> Result<bool> {
+    let (expected, actual) = (&source.metadata, &target.metadata);
+    if expected.file_type() != actual.file_type() {
+        Ok(false)
+    } else if expected.is_symlink() {
+        Ok(read_symlink(source)? == read_symlink(target)?)
+    } else if !expected.is_file() {
+        Ok(expected.rdev() == actual.rdev())
+    } else if expected.len() != actual.len() {
+        Ok(false)
+    } else if should_compare_bytes {
+        // A target that cannot be read is replaced.
+        let Ok(target) = target.open_for_reading() else { return Ok(false) };
+        has_equal_bytes([source.open_for_reading()?, target], expected.len())
+    } else {
+        Ok(expected.modified()? == actual.modified()?)
+    }
+}
+
+fn has_equal_bytes([source, target]: [File; 2], size: u64) -> Result<bool> {
+    let ranges = list_data_ranges(&source, size)?
+        .into_iter()
+        .merge_by(list_data_ranges(&target, size)?, |left, right| left.start <= right.start)
+        .coalesce(|left, right| match right.start <= left.end {
+            true => Ok(left.start..left.end.max(right.end)),
+            false => Err((left, right)),
+        });
+    for block in ranges.flat_map(split_into_blocks) {
+        if read_block(&source, block.clone())? != read_block(&target, block)? {
+            return Ok(false);
+        }
+    }
+    Ok(true)
+}
+
+/// Removes `name` with all below it, but nothing on another file system.
+pub fn remove_entry(caller: &Caller, directory: &File, name: &CStr) -> Result<()> {
+    let Some(entry) = OpenInode::find_entry(directory, name)? else { return Ok(()) };
+    let mut flags = AtFlags::empty();
+    if entry.metadata.is_dir() {
+        flags = AtFlags::REMOVEDIR;
+        // This fails with `EBUSY` for a mount point, even if it is not empty.
+        match rustix::fs::unlinkat(directory, name, flags) {
+            Err(Errno::NOTEMPTY | Errno::EXIST) => {}
+            result => return result.with_context(|| format!("cannot remove {name:?}")),
+        }
+        caller.grant_owner_access(&entry.file)?;
+        for (_, _, name) in list_entries(&entry.open_for_reading()?)? {
+            remove_entry(caller, &entry.file, &name)?;
+        }
+    }
+    rustix::fs::unlinkat(directory, name, flags).with_context(|| format!("cannot remove {name:?}"))
+}

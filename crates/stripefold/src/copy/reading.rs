@@ -1,0 +1,125 @@
+//! Reads the entries, extended attributes and data of open local files.
+
+use std::ffi::{CStr, CString};
+use std::fs::{File, Metadata};
+use std::ops::Range;
+use std::os::fd::AsRawFd;
+use std::os::unix::fs::{FileExt, MetadataExt};
+
+use anyhow::{Context, Result};
+use bytes::Bytes;
+use rustix::fs::{Dir, FileType, Mode, OFlags, SeekFrom};
+use rustix::io::Errno;
+
+use super::MARKER_XATTR_NAME;
+
+/// The data in one read, record or batch. Small enough to stay in the CPU's cache.
+pub const BLOCK_LENGTH: usize = 256 << 10;
+/// Linux's limit for a value, and for the list of names.
+const XATTR_BUFFER_LENGTH: usize = 64 << 10;
+
+/// The calls on descriptors refuse one with `O_PATH`. This path leads to the inode, even of a symlink.
+pub fn get_descriptor_path(file: &File) -> String {
+    format!("/proc/self/fd/{}", file.as_raw_fd())
+}
+
+/// An inode of any kind, and its attributes when it was opened.
+pub struct OpenInode {
+    pub file: File,
+    pub metadata: Metadata,
+}
+
+impl OpenInode {
+    pub fn new(file: File) -> Result<Self> {
+        Ok(Self { metadata: file.metadata()?, file })
+    }
+
+    /// Does not follow a symlink. The result has `O_PATH`.
+    pub fn find_entry(directory: &File, name: &CStr) -> Result<Option<Self>> {
+        let flags = OFlags::PATH | OFlags::NOFOLLOW | OFlags::CLOEXEC;
+        match rustix::fs::openat(directory, name, flags, Mode::empty()) {
+            Err(Errno::NOENT) => Ok(None),
+            file => Self::new(file?.into()).map(Some),
+        }
+    }
+
+    pub fn open_entry(directory: &File, name: &CStr) -> Result<Self> {
+        Ok(Self::find_entry(directory, name)?.ok_or(Errno::NOENT)?)
+    }
+
+    /// Only for a regular file or a directory.
+    pub fn open_for_reading(&self) -> std::io::Result<File> {
+        File::open(get_descriptor_path(&self.file))
+    }
+
+    pub fn get_id(&self) -> (u64, u64) {
+        (self.metadata.dev(), self.metadata.ino())
+    }
+}
+
+/// The type, the inode number and the name of each entry.
+pub fn list_entries(directory: &File) -> Result<Vec<(FileType, u64, CString)>> {
+    let entries = Dir::read_from(directory)?.map(|entry| {
+        entry.map(|entry| (entry.file_type(), entry.ino(), CString::from(entry.file_name())))
+    });
+    let mut entries = entries.collect::<Result<Vec<_>, _>>()?;
+    entries.retain(|(_, _, name)| !matches!(name.to_bytes(), b"." | b".."));
+    Ok(entries)
+}
+
+/// Omits the marker of an export, which describes only the directory that has it.
+pub fn read_xattrs(file: &File) -> Result<Vec<(Bytes, Bytes)>> {
+    let message = "cannot read its extended attributes";
+    let length = match rustix::fs::flistxattr_query(file) {
+        Err(Errno::BADF) => rustix::fs::listxattr_query(get_descriptor_path(file)),
+        length => length,
+    };
+    if let Ok(0) | Err(Errno::NOTSUP) = length {
+        return Ok(Vec::new());
+    }
+    let (path, mut buffer) = (get_descriptor_path(file), vec![0; XATTR_BUFFER_LENGTH]);
+    let length = rustix::fs::listxattr(&path, &mut buffer[..]).context(message)?;
+    let names = Bytes::copy_from_slice(&buffer[..length]);
+    let read_value = |name: &[u8]| {
+        let length = rustix::fs::getxattr(&path, name, &mut buffer[..]).context(message)?;
+        Ok((names.slice_ref(name), Bytes::copy_from_slice(&buffer[..length])))
+    };
+    let is_copied = |name: &&[u8]| !name.is_empty() && *name != MARKER_XATTR_NAME.as_bytes();
+    names.split(|byte| *byte == 0).filter(is_copied).map(read_value).collect()
+}
+
+/// The ranges between the holes in the first `size` bytes.
+pub fn list_data_ranges(file: &File, size: u64) -> Result<Vec<Range<u64>>> {
+    let (mut ranges, mut end) = (Vec::new(), 0);
+    while end < size {
+        let start = match rustix::fs::seek(file, SeekFrom::Data(end)) {
+            Err(Errno::NXIO) if file.metadata()?.len() >= size => break,
+            start => start.context("cannot find its data")?,
+        };
+        end = rustix::fs::seek(file, SeekFrom::Hole(start))?.max(start + 1).min(size);
+        ranges.push(start..end);
+    }
+    Ok(ranges)
+}
+
+pub fn split_into_blocks(range: Range<u64>) -> impl Iterator<Item = Range<u64>> {
+    let end = range.end;
+    range.step_by(BLOCK_LENGTH).map(move |start| start..end.min(start + BLOCK_LENGTH as u64))
+}
+
+pub fn read_block(file: &File, block: Range<u64>) -> Result<Vec<u8>> {
+    let mut bytes = vec![0; (block.end - block.start) as usize];
+    (file.read_exact_at(&mut bytes, block.start))
+        .with_context(|| format!("cannot read its bytes {block:?}"))?;
+    Ok(bytes)
+}
+
+/// Calls `consume` with the offset and the bytes of each block of data in the first `size` bytes.
+pub fn read_data_blocks(
+    file: &File,
+    size: u64,
+    mut consume: impl FnMut(u64, Vec<u8>) -> Result<()>,
+) -> Result<()> {
+    let mut blocks = list_data_ranges(file, size)?.into_iter().flat_map(split_into_blocks);
+    blocks.try_for_each(|block| consume(block.start, read_block(file, block)?))
+}

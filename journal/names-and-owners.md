@@ -53,7 +53,7 @@ the simulated test fails in its 21st round.
 | Accept it once the inode lock has been free after that, and else use `/proc` or `ESTALE` | Chosen. The GETATTR of an `open` runs two helpers, once per remote `chown` of a cached inode |
 
 **Open.** The check precedes the commit. A `chmod` of a file with uncommitted data commits with that data, even after another mount's `chown`
-(`known_issue_uncommitted_chmod_does_not_outlast_a_remote_chown_needs_root`). The commit has to carry the checked owners, so that the shard can
+(`known_issue_sometimes_uncommitted_chmod_does_not_outlast_a_remote_chown_needs_root`). The commit has to carry the checked owners, so that the shard can
 drop the change.
 
 ## Not changed

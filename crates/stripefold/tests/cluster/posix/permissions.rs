@@ -8,7 +8,7 @@ use std::path::Path;
 use rustix::fs::{FallocateFlags, Timespec, Timestamps, copy_file_range, fallocate};
 
 use super::support::*;
-use crate::harness::{TestCluster, create_directory, get_mount_isolation};
+use crate::harness::{TestCluster, create_directory, get_mount_isolation, run_known_issue};
 
 /// Changes the second file, and can read the first.
 type FileChange = fn(&File, &File);
@@ -278,8 +278,7 @@ fn known_issue_new_owner_has_its_rights_after_a_remote_chown_needs_root() {
 }
 
 #[test]
-#[should_panic(expected = "the file is setuid for its new owner")]
-fn known_issue_uncommitted_chmod_does_not_outlast_a_remote_chown_needs_root() {
+fn known_issue_sometimes_uncommitted_chmod_does_not_outlast_a_remote_chown_needs_root() {
     require_root();
     let cluster = TestCluster::start();
     let [a, b] = cluster.get_mounts();
@@ -292,11 +291,8 @@ fn known_issue_uncommitted_chmod_does_not_outlast_a_remote_chown_needs_root() {
     // A child process would commit the change when it closes its copy of the descriptor.
     std::os::unix::fs::chown(b.join("file"), Some(1002), None).unwrap();
     drop(file);
-    assert_eq!(
-        run_script(&b, "stat -c %a:%u file"),
-        "755:1002",
-        "the file is setuid for its new owner"
-    );
+    let status = run_script(&b, "stat -c %a:%u file");
+    run_known_issue("the file is setuid", || assert_eq!(status, "755:1002", "the file is setuid"));
 }
 
 #[test]

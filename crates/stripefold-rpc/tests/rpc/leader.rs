@@ -4,7 +4,8 @@ use futures::FutureExt;
 use futures::future::join_all;
 use parking_lot::Mutex;
 use stripefold_platform::NodePlatform;
-use stripefold_protocol::controller::{ClusterMapUpdate, GetClusterMap};
+use stripefold_protocol::compact_map::CompactMapUpdate;
+use stripefold_protocol::controller::{ClusterMapUpdate, GetCompactClusterMap};
 use stripefold_protocol::latency::{LatencyClass, NodeLatency, ReportLatencies};
 use stripefold_protocol::{
     ClusterConfig, ClusterMap, Error, Membership, Node, NodeId, NodeKind, RaftGroupId, Settings,
@@ -57,9 +58,10 @@ impl Fixture {
             let machine = world.add_machine(&node.to_string());
             let NodePlatform { runtime, network, .. } = machine.start(Role::Node);
             let mut router = Router::new();
-            router.route(|_, request: GetClusterMap| async move {
+            router.route(|_, GetCompactClusterMap(request)| async move {
+                let update = ClusterMapUpdate { changes: create_map() };
                 match request.known_version {
-                    0 => Ok(Some(ClusterMapUpdate { changes: create_map() })),
+                    0 => Ok(Some(Arc::new(CompactMapUpdate::from_update(update)))),
                     _ => std::future::pending().await,
                 }
             });

@@ -53,6 +53,9 @@ Garbage within a run costs its transfer, and each client request within a run co
 
 The chosen limit is 32 seeks; [docs/scale.md](../docs/scale.md#rotating-disks) has its results. The disks are then 95% busy, so little is left to gain.
 
+With 3,000 MiB per node, a second seed gave only 6.3 MB/s at 2.4 times, and so did a run with spans of 2 MiB. That size ends just before a fourth window, so the
+unclustered end can exceed the deleted files. With 3,400 MiB, the same seed gave 8.2. A node with less than a few windows of data thus gains less.
+
 ## Mistakes
 
 - We expected hedges to waste disk time. Delaying them gained nothing.

@@ -230,7 +230,7 @@ fn measure_rebuild_of_aged_disks() {
     let is_disk_rotating = read_variable("REBUILD_ROTATING_MODEL", true);
     let scenario = Scenario {
         node_count: read_variable("REBUILD_NODE_COUNT", 14),
-        written_mib_per_node: read_variable("REBUILD_MIB_PER_NODE", 3000.0),
+        written_mib_per_node: read_variable("REBUILD_MIB_PER_NODE", 3400.0),
         deleted_share: read_variable("REBUILD_DELETED_SHARE", 0.25),
         requests_per_second: read_variable("REBUILD_REQUEST_RATE", 16.0),
         is_disk_rotating,

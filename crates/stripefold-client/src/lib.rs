@@ -29,7 +29,7 @@ pub use client::{
     RevalidationCause, RootAccess, SavedClient, TemporaryTreeHandle, TreeImport, UsageReport,
     get_permissions, wait_for_removals,
 };
-pub use data::{ImageFile, ImageWriter, MIN_SHARED_LENGTH, WriteWatch};
+pub use data::{ImageFile, ImageWriter, MIN_SHARED_LENGTH, MemoryReservation, WriteWatch};
 pub use inspector::{Inspector, PartialResult, describe_blocker, escape_text};
 pub use kernel::{KernelCache, KernelFiles, LeaseId, Validity};
 pub use quota::QuotaCharge;

@@ -170,7 +170,7 @@ pub fn remove_tree(path: &Path) -> Result<()> {
 pub fn create_transfer_progress(length: Option<u64>) -> ProgressBar {
     let template = match length {
         Some(_) => "{wide_bar} {bytes}/{total_bytes}, {bytes_per_sec}, {eta} remaining",
-        None => "{spinner} {bytes}, {bytes_per_sec}, {elapsed}",
+        None => "{spinner} {bytes}, {bytes_per_sec}, {elapsed} {msg}",
     };
     let style = ProgressStyle::with_template(template).expect("the template is valid");
     length.map_or_else(ProgressBar::no_length, ProgressBar::new).with_style(style)

@@ -11,7 +11,7 @@ use super::Client;
 use super::directories::compute_sort_key;
 use super::names::take_created_inode;
 use crate::continuation::Continuation;
-use crate::{ImageFile, ImageWriter};
+use crate::{ImageFile, ImageWriter, MemoryReservation};
 
 impl Client {
     /// `shard` becomes the image's home, and owns the stripes that the writer stores.
@@ -65,6 +65,11 @@ impl Client {
     /// `inode` must have all its extents.
     pub fn open_image_file(&self, inode: Inode) -> ImageFile {
         self.0.files.open_image_file(inode)
+    }
+
+    /// For other work whose memory grows with a tree.
+    pub fn create_memory_reservation(&self) -> MemoryReservation {
+        self.0.files.create_memory_reservation()
     }
 
     pub fn get_image_reader(&self) -> &ImageReader {

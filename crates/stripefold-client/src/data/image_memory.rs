@@ -1,4 +1,4 @@
-//! The memory budget that a client's imports and captures share.
+//! The memory budget that a client's imports, captures and diffs share.
 //!
 //! They learn their size as they run, so they could all wait for each other. One at a time therefore
 //! takes the *large slot*, which fits any permitted size and so always lets one finish. Its holder can
@@ -9,10 +9,13 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::future::{Either, select};
+use stripefold_platform::Runtime;
 use stripefold_protocol::{Error, Result};
-use tokio::sync::{OwnedSemaphorePermit, Semaphore};
+use tokio::sync::{Mutex, OwnedSemaphorePermit, Semaphore};
 
-pub(super) const MEMORY_WAIT_TIMEOUT: Duration = Duration::from_secs(300);
+use super::Files;
+
+const MEMORY_WAIT_TIMEOUT: Duration = Duration::from_secs(300);
 
 /// The sizes in bytes.
 #[derive(Clone, Copy)]
@@ -41,10 +44,31 @@ pub(super) struct ImageMemory {
     write_pool: Arc<Semaphore>,
 }
 
-pub(super) struct MemoryCharge {
+struct MemoryCharge {
     budget: ImageMemory,
     shared_bytes: Option<OwnedSemaphorePermit>,
     large_slot: Option<OwnedSemaphorePermit>,
+}
+
+/// A share of the budget, which is returned when it is dropped.
+pub struct MemoryReservation {
+    runtime: Runtime,
+    charge: Mutex<MemoryCharge>,
+}
+
+impl MemoryReservation {
+    /// Waits until the reservation covers `byte_count` in all. It never shrinks.
+    pub async fn raise_to(&self, byte_count: usize) -> Result<()> {
+        let timeout = async { self.runtime.sleep(MEMORY_WAIT_TIMEOUT).await };
+        self.charge.lock().await.raise_charge(byte_count, timeout).await
+    }
+}
+
+impl Files {
+    pub fn create_memory_reservation(&self) -> MemoryReservation {
+        let charge = self.0.image_memory.create_charge().into();
+        MemoryReservation { runtime: self.0.runtime.clone(), charge }
+    }
 }
 
 impl Default for ImageMemory {
@@ -66,14 +90,14 @@ impl ImageMemory {
         permit.expect("the semaphore is never closed")
     }
 
-    pub fn create_charge(&self) -> MemoryCharge {
+    fn create_charge(&self) -> MemoryCharge {
         MemoryCharge { budget: self.clone(), shared_bytes: None, large_slot: None }
     }
 }
 
 impl MemoryCharge {
     /// Waits until the charge covers `byte_count`, or fails once `timeout` completes. It never shrinks.
-    pub async fn raise_charge(
+    async fn raise_charge(
         &mut self,
         byte_count: usize,
         timeout: impl Future<Output = ()>,

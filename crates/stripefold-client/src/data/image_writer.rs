@@ -12,7 +12,7 @@ use stripefold_protocol::{Error, ExtentData, Result, ShardId};
 use stripefold_stripes::RewriteDeadline;
 use tokio::sync::OwnedSemaphorePermit;
 
-use super::image_memory::{MEMORY_WAIT_TIMEOUT, MemoryCharge};
+use super::image_memory::MemoryReservation;
 use super::stored_data::is_committable;
 use super::{Context, Files};
 use crate::sessions::{Session, StripeReservation};
@@ -23,7 +23,7 @@ pub struct ImageWriter {
     session: Arc<Session>,
     image: ImageId,
     held_stripes: HeldStripes,
-    memory: tokio::sync::Mutex<MemoryCharge>,
+    memory: MemoryReservation,
 }
 
 impl Files {
@@ -32,8 +32,7 @@ impl Files {
         let session = context.metadata.sessions.get_session(shard).await?;
         let number = context.runtime.generate_u64();
         let image = ImageId { shard, session: session.get_handle().id, number };
-        let (held_stripes, memory) =
-            (HeldStripes::default(), context.image_memory.create_charge().into());
+        let (held_stripes, memory) = (HeldStripes::default(), self.create_memory_reservation());
         let writer = ImageWriter { context, session, image, held_stripes, memory };
         writer.send_change(ImageChange::Begin, Vec::new()).await.map(|()| writer)
     }
@@ -117,8 +116,7 @@ impl OpenImage for ImageWriter {
     }
 
     async fn charge_memory(&self, byte_count: usize) -> Result<()> {
-        let timeout = async { self.context.runtime.sleep(MEMORY_WAIT_TIMEOUT).await };
-        self.memory.lock().await.raise_charge(byte_count, timeout).await
+        self.memory.raise_to(byte_count).await
     }
 
     async fn store_data(&self, data: Bytes) -> Result<Vec<ExtentData>> {

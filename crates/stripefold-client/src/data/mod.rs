@@ -49,6 +49,7 @@ pub(crate) use self::handle::OpenFile;
 pub(crate) use self::handover::SavedFile;
 pub use self::image_file::ImageFile;
 use self::image_memory::ImageMemory;
+pub use self::image_memory::MemoryReservation;
 pub use self::image_writer::ImageWriter;
 pub(crate) use self::page_merge::{BaseContent, PAGE_LENGTH, WriteBase};
 use self::readahead::Prefetches;

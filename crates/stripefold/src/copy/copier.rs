@@ -19,7 +19,8 @@ use rustix::io::Errno;
 use super::MARKER_FILE_NAME;
 use super::attributes::Caller;
 use super::files::{
-    create_copy, has_equal_content, is_temporary_name, remove_entry, replace_entry,
+    build_temporary_name, create_copy, has_equal_content, is_temporary_name, remove_entry,
+    replace_entry,
 };
 use super::reading::{OpenInode, get_descriptor_path, list_entries};
 use crate::import::{STACK_BYTES, check_not_removed};
@@ -58,6 +59,7 @@ pub struct Copier<'a> {
     /// For each kept target with several names, the only source that it stands for.
     claimed_targets: Mutex<HashMap<FileId, FileId>>,
     progress: ProgressBar,
+    entry_count: AtomicUsize,
     failure_count: AtomicUsize,
 }
 
@@ -68,7 +70,7 @@ impl<'a> Copier<'a> {
         target_root: &'a OpenInode,
         options: CopyOptions,
     ) -> Result<Self> {
-        let (linked_copies, claimed_targets, failure_count) = Default::default();
+        let (linked_copies, claimed_targets, entry_count, failure_count) = Default::default();
         Ok(Self {
             source_path,
             source_root,
@@ -78,6 +80,7 @@ impl<'a> Copier<'a> {
             linked_copies,
             claimed_targets,
             progress: create_transfer_progress(None).with_finish(ProgressFinish::AndClear),
+            entry_count,
             failure_count,
         })
     }
@@ -118,8 +121,10 @@ impl<'a> Copier<'a> {
         self.caller.grant_owner_access(&target.file)?;
         let mut entries = BTreeMap::new();
         if let Some(Selection(selected)) = selection {
-            entries
-                .extend(selected.iter().map(|(name, selection)| (name.clone(), Some(selection))));
+            for (name, selection) in selected {
+                remove_entry(&self.caller, &target.file, &build_temporary_name(name))?;
+                entries.insert(name.clone(), Some(selection));
+            }
         } else {
             let source_entries = list_entries(&source.open_for_reading()?)?.into_iter();
             entries.extend(source_entries.map(|(_, _, name)| (name, None)));
@@ -147,7 +152,8 @@ impl<'a> Copier<'a> {
                 self.failure_count.fetch_add(1, Relaxed);
                 self.progress.suspend(|| eprintln!("cannot copy {path:?}: {error:#}"));
             }
-            self.progress.tick();
+            let entry_count = self.entry_count.fetch_add(1, Relaxed) + 1;
+            self.progress.set_message(format!("({entry_count} entries)"));
         });
         Ok(())
     }

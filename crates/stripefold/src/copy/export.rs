@@ -14,7 +14,7 @@ use stripefold_fuse::commands::{CommandChannel, DiffEntry, IdentifySnapshot};
 use super::attributes::Caller;
 use super::copier::{Copier, CopyOptions, Selection};
 use super::diff::{check_diff_complete, fetch_diff};
-use super::files::{is_temporary_name, replace_entry};
+use super::files::{build_temporary_name, is_temporary_name, remove_entry, replace_entry};
 use super::reading::{OpenInode, list_entries};
 use super::{MARKER_FILE_NAME, MARKER_XATTR_NAME, open_directory, open_target, resolve_target};
 
@@ -51,6 +51,16 @@ fn read_marker(root: &File) -> Result<Option<Marker>> {
     serde_json::from_slice(&bytes).context("its marker is not valid")
 }
 
+fn write_marker_file(root: &File, bytes: &[u8]) -> Result<()> {
+    remove_entry(&Caller::read_credentials()?, root, &build_temporary_name(MARKER_FILE_NAME))?;
+    replace_entry(root, MARKER_FILE_NAME, |name| {
+        let flags = OFlags::WRONLY | OFlags::CREATE | OFlags::EXCL | OFlags::CLOEXEC;
+        let mut file = File::from(rustix::fs::openat(root, name, flags, Mode::from(0o644))?);
+        file.write_all(bytes)?;
+        Ok(file.sync_all()?)
+    })
+}
+
 fn write_marker(root: &File, marker: &Marker) -> Result<()> {
     let bytes = serde_json::to_vec(marker)?;
     // An export that was moved here from another file system keeps its file.
@@ -59,12 +69,7 @@ fn write_marker(root: &File, marker: &Marker) -> Result<()> {
         None => rustix::fs::fsetxattr(root, MARKER_XATTR_NAME, &bytes, XattrFlags::empty()),
     };
     match result {
-        Err(Errno::NOTSUP) => replace_entry(root, MARKER_FILE_NAME, |name| {
-            let flags = OFlags::WRONLY | OFlags::CREATE | OFlags::EXCL | OFlags::CLOEXEC;
-            let mut file = File::from(rustix::fs::openat(root, name, flags, Mode::from(0o644))?);
-            file.write_all(&bytes)?;
-            Ok(file.sync_all()?)
-        })?,
+        Err(Errno::NOTSUP) => write_marker_file(root, &bytes)?,
         result => result.context("cannot write its marker")?,
     }
     Ok(root.sync_all()?)

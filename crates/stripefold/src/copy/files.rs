@@ -23,23 +23,22 @@ pub fn is_temporary_name(name: &CStr) -> bool {
     digits.is_some_and(|digits| digits.len() == 16 && digits.iter().all(u8::is_ascii_hexdigit))
 }
 
-/// Replaces the entry `name` at once with what `create` makes under the name that it is given. That name
-/// is the same in each run, so a resumed run removes what a killed one has left.
+/// It is the same in each run, so a resumed run can remove what a killed one has left.
+pub fn build_temporary_name(name: &CStr) -> CString {
+    CString::new(format!("{TEMPORARY_PREFIX}{:016x}", xxh3_64(name.to_bytes())))
+        .expect("it has no NUL")
+}
+
+/// Replaces the entry `name` at once with what `create` makes under its temporary name.
 pub fn replace_entry(
     directory: &File,
     name: &CStr,
     create: impl FnOnce(&CStr) -> Result<()>,
 ) -> Result<()> {
-    let temporary_name =
-        CString::new(format!("{TEMPORARY_PREFIX}{:016x}", xxh3_64(name.to_bytes())))?;
-    let remove_temporary = || rustix::fs::unlinkat(directory, &temporary_name, AtFlags::empty());
-    match remove_temporary() {
-        Err(Errno::NOENT) => {}
-        result => result?,
-    }
+    let temporary_name = build_temporary_name(name);
     (create(&temporary_name))
         .and_then(|()| Ok(rustix::fs::renameat(directory, &temporary_name, directory, name)?))
-        .inspect_err(|_| _ = remove_temporary())
+        .inspect_err(|_| _ = rustix::fs::unlinkat(directory, &temporary_name, AtFlags::empty()))
 }
 
 /// Creates `name` with the content of `source`, which is no directory. Only the caller can access it.

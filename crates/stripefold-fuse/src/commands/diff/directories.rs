@@ -1,7 +1,8 @@
 //! Compares the entries of one directory in two images.
 
-use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
+use stripefold_client::MemoryReservation;
 use stripefold_protocol::image::{
     AttachOptions, ImageDirectory, ImageEntry, ImageId, ImageInode, ImageTarget,
 };
@@ -12,9 +13,12 @@ use super::Change;
 use crate::commands::CommandContext;
 
 const READ_LENGTH: u64 = 1 << 20;
+/// An estimate of the memory for an entry until the reply is encoded, without its name.
+const ENTRY_BYTES: usize = 512;
 
 /// A directory in the old and in the new image.
 pub struct DirectoryPair {
+    /// Without their access rules, which can be large.
     pub directories: [Option<ImageDirectory>; 2],
     pub is_readable: bool,
 }
@@ -36,13 +40,25 @@ pub struct ComparedEntry {
 pub struct DirectoryComparer<'a> {
     pub context: &'a CommandContext,
     /// The old and the new image.
-    pub images: [ImageId; 2],
+    images: [ImageId; 2],
+    memory: MemoryReservation,
+    memory_bytes: AtomicUsize,
 }
 
 /// An inode with what its entry leads to.
 pub type EntryContent = (ImageInode, ImageTarget);
 
-impl DirectoryComparer<'_> {
+impl<'a> DirectoryComparer<'a> {
+    pub fn new(context: &'a CommandContext, images: [ImageId; 2]) -> Self {
+        let memory = context.client.create_memory_reservation();
+        Self { context, images, memory, memory_bytes: AtomicUsize::new(0) }
+    }
+
+    async fn charge_entry(&self, name: &Name) -> Result<()> {
+        let byte_count = ENTRY_BYTES + 2 * name.as_bytes().len();
+        self.memory.raise_to(self.memory_bytes.fetch_add(byte_count, Relaxed) + byte_count).await
+    }
+
     /// True proves that all descendants are equal, and have the same hard link ids.
     pub async fn has_equal_digests(&self, pair: &DirectoryPair) -> Result<bool> {
         let [Some(old), Some(new)] = &pair.directories else { return Ok(false) };
@@ -91,23 +107,21 @@ impl DirectoryComparer<'_> {
                 || entry.subdirectory.is_some()
                 || entry.link.is_some()
             {
+                self.charge_entry(&name).await?;
                 entries.push((name, entry));
             }
         }
         for index in (0..old.count_entries()).filter(|index| !is_matched[*index]) {
             tokio::task::coop::consume_budget().await;
             let sides = [Some(self.read_entry(&old, index).await?), None];
-            entries
-                .push((old.get_name(index), self.compare_entry(old.get_kind(index), sides).await?));
+            let name = old.get_name(index);
+            self.charge_entry(&name).await?;
+            entries.push((name, self.compare_entry(old.get_kind(index), sides).await?));
         }
         Ok(entries)
     }
 
-    async fn read_entry(
-        &self,
-        directory: &Arc<DirectoryIndex>,
-        index: usize,
-    ) -> Result<EntryContent> {
+    async fn read_entry(&self, directory: &DirectoryIndex, index: usize) -> Result<EntryContent> {
         let (image, range) = (directory.image, directory.get_record_range(index));
         match self.context.client.get_image_reader().read_entries(image, range).await?.pop() {
             // Descendants come first, so a malformed image cannot cause a cycle.
@@ -131,7 +145,12 @@ impl DirectoryComparer<'_> {
             self.context.credentials.can_copy(&inode.get_access_rules())
         };
         let subdirectory = (kind == FileKind::Directory).then(|| DirectoryPair {
-            directories: sides.each_ref().map(|side| get_directory(&side.as_ref()?.1).cloned()),
+            directories: sides.each_ref().map(|side| {
+                Some(ImageDirectory {
+                    access_rules: None,
+                    ..get_directory(&side.as_ref()?.1)?.clone()
+                })
+            }),
             is_readable: sides.iter().flatten().all(can_list),
         });
         let [old_link, new_link] = sides.each_ref().map(|side| match side {

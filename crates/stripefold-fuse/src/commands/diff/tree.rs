@@ -29,7 +29,7 @@ pub async fn compare_trees(
     old: ImageTree,
     new: ImageTree,
 ) -> Result<Vec<DiffEntry>> {
-    let comparer = DirectoryComparer { context, images: [old.image, new.image] };
+    let comparer = DirectoryComparer::new(context, [old.image, new.image]);
     let roots = [old, new].map(|tree| Some((tree.root, ImageTarget::Directory(tree.directory))));
     let mut diff = TreeDiff::default();
     diff.add_entry(None, comparer.compare_entry(FileKind::Directory, roots).await?);

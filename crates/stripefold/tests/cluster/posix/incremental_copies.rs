@@ -174,9 +174,12 @@ fn export_refuses_other_directories_and_resumes_after_a_kill() {
         assert_failure 'another snapshot' export_version 2 export
         kill_export 2 export --since $a/tree@v1
         assert_failure incomplete export_version 3 export --since $a/tree@v1
+        # The temporary file must be removed even if its entry needs no copy.
+        cp -p $(stripefold snapshot resolve $a/tree@v2)/large export
         for attempt in 1 2; do export_version 2 export --since $a/tree@v1; done
         assert_same_trees $(stripefold snapshot resolve $a/tree@v2) export
-        export_version 3 export --rescan; assert_same_trees $a/tree export"#;
+        TERM=xterm script -qec "stripefold snapshot export $a/tree@v3 export --rescan" log < /dev/null > /dev/null
+        grep -q 'B/s' log; assert_same_trees $a/tree export"#;
     let expected = "empty:\n\nforeign:\nfile\nXFSZ\nXFSZ";
     assert_eq!(run_copy_script(&cluster, local.path(), script), expected);
 }

@@ -268,10 +268,10 @@ impl Thread {
         kernel.invalidate_pages(inode, range.clone()).await;
         self.send_request(file.encode_write(offset, data, WriteFlags::FUSE_WRITE_LOCKOWNER))
             .await?;
-        kernel.raise_size(inode, range.end);
         if kernel.options.is_direct_io_coherent {
-            kernel.invalidate_pages(inode, range).await;
+            kernel.invalidate_pages(inode, range.clone()).await;
         }
+        kernel.raise_size(inode, range.end);
         Ok(())
     }
 

@@ -125,6 +125,11 @@ impl Kernel {
         if !std::mem::take(&mut page.state.lock().is_dirty) {
             return;
         }
+        // As measured on Linux 7.3, this spares the bytes of an extending cached write.
+        let padding = page.clip_range(&(inode.get_size()..usize::MAX));
+        if self.options.is_direct_io_coherent && !inode.state.lock().is_size_unstable {
+            page.state.lock().bytes[padding].fill(0);
+        }
         let file = inode.state.lock().mapped_files.iter().rev().find_map(Weak::upgrade);
         let file = file.expect("`munmap` has written the pages of a released file back");
         let (kernel, inode, page) = (self.clone(), inode.clone(), page.clone());

@@ -11,11 +11,12 @@ use parking_lot::Mutex;
 use stripefold_protocol::{Errno, Error, Result};
 
 use super::KernelWorkload;
+use super::shared_files::SharedFiles;
 use crate::kernel::{KernelFile, PAGE_SIZE, Path, Thread};
 use crate::register::Register;
 use crate::workloads::ObjectPool;
 
-const ROOT_PATH: &str = "KernelFiles";
+pub(super) const ROOT_PATH: &str = "KernelFiles";
 const MAX_SIZE: usize = 6 * PAGE_SIZE;
 const THREAD_COUNT: usize = 3;
 const ACCESSES_PER_THREAD: usize = 10;
@@ -39,6 +40,7 @@ enum Access {
 
 pub struct KernelFiles {
     pool: ObjectPool<Content>,
+    shared_files: SharedFiles,
 }
 
 /// A file that one mount has open for writing.
@@ -177,7 +179,7 @@ impl Writer {
 
 impl KernelFiles {
     pub fn new() -> Self {
-        Self { pool: ObjectPool::new() }
+        Self { pool: ObjectPool::new(), shared_files: SharedFiles::default() }
     }
 
     async fn modify_file(&self, thread: &Thread) -> Result<()> {
@@ -197,7 +199,7 @@ impl KernelFiles {
     }
 }
 
-async fn read_file(thread: &Thread, path: &Path) -> Result<Vec<u8>> {
+pub(super) async fn read_file(thread: &Thread, path: &Path) -> Result<Vec<u8>> {
     let file = match thread.open_file(path, libc::O_RDONLY).await {
         Err(Error::Posix(Errno::NotFound)) => return Ok(Vec::new()),
         result => result?,
@@ -239,6 +241,9 @@ fn check_bytes(index: usize, start: Duration, actual: &[u8], versions: &[&Vec<u8
 
 impl KernelWorkload for KernelFiles {
     async fn run_step(&self, thread: &Thread) -> Result<()> {
+        if thread.kernel.world.generate_bool(0.5) {
+            return self.shared_files.run_step(thread).await;
+        }
         match self.pool.choose_object(&thread.kernel.world, 0.3) {
             Some((index, content)) => check_file(thread, index, &content).await,
             None => self.modify_file(thread).await,
@@ -249,6 +254,6 @@ impl KernelWorkload for KernelFiles {
         for (index, content) in self.pool.list_objects() {
             check_file(thread, index, &content).await?;
         }
-        Ok(())
+        self.shared_files.verify_state(thread).await
     }
 }

@@ -3,6 +3,7 @@
 mod files;
 mod jobs;
 mod names;
+mod shared_files;
 
 use std::sync::Arc;
 

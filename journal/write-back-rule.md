@@ -1,0 +1,58 @@
+# The write-back rule
+
+## Problem
+
+The mount applied other mounts' changes to a kernel inode that local calls also change, and guessed which bytes of a written-back page were stores.
+Each better guess lost data in a new way. With release 0.4.0, a black-box checker found saved bytes replaced in 174 of 195 rounds of a `pwrite` beside
+a page fault, stores lost in 30 of 39 rounds beside an extending write, and mixed bytes in 459 of 459 rounds. Four timeouts decided results.
+
+## What the kernel does
+
+Read in Debian's Linux 6.12. Its 6.1 has the same locks and replies, and zeroes no gap. The source of 7.3 was not available, so its rows are measured.
+
+| Function | Behavior | Consequence |
+|---|---|---|
+| `fuse_perform_write` | Reads the size under the inode lock, and zeroes or discards the pages up to its offset before any request | A size that rises meanwhile exposes bytes to that |
+| `fuse_file_fallocate`, `fuse_do_setattr` | Zero from the old size after the reply, still under the lock. SETATTR applies its size whatever has overtaken it | The same |
+| `fuse_change_attributes` | At a new size, zeroes from there at any later time, without the lock. Ignores a reply that an invalidation has overtaken | Only such replies can be made harmless |
+| `fuse_send_writepage` | Ends at the size. On 7.3 a write-back also zeroes the page from there | A store beyond the size leaves no trace |
+| `fuse_page_mkwrite` | Sends no request | Only a copy shows a store, and none shows a store of the old value |
+| `fuse_notify_store` | Sets the size, and then waits for the last page | A READ of that page must see the size by other means |
+| `filemap_read` | Takes its pages, and then reads the size | A dropped page can still be read |
+| `fuse_direct_io` on 7.3 | Drops the written pages after the reply, before the size rises | An appender can wait for a READ while its size is pending |
+| `vfs_removexattr` | Holds the inode lock until the reply, and checks no permission for `system.` | The mount can hold the lock |
+
+## Options
+
+| Option | Result |
+|---|---|
+| Protected ranges and a barrier: raise the size, take and release the inode lock, drop the pages | Its write-back rule is built. Its barrier is not: between the raise and the lock, a stale holder can discard a whole dirty page, and no write-back shows that. Every page in that window would have to fail, even if only a reader had loaded it |
+| **Raise the size while holding the inode lock** | Chosen. No stale holder exists, so a page never has bytes that the kernel can zero, and nothing has to judge zeros |
+| Fail each READ that blocks the lock holder | Not built. Plain readers beside two writers would get `EIO`. Ending the READ at the kernel's size is right for them |
+| Retire the kernel inode | Not needed. It breaks long-lived descriptors |
+| Fill the padding by a helper's cached write | Not built. It raises `inotify` events, needs write permission, and misses readers of a dropped page |
+| Commit merged stores without a condition, as 0.4.0 did | Removed. A commit between the merge and its own could be replaced. A lease now delays the busy writer instead |
+
+Ranges are protected by value: a byte is the other mount's if it differs from the page's copy. Extents cannot tell more, because small files have one
+version and a write-back commits whole pages. So a byte that is rewritten with its old value is not protected, as against any buffered write.
+
+## What failed
+
+- **Answering short READs before the reply to an append that ends beyond the file.** The READ's own commit usually discovers the truncation, after that
+  reply. The client now keeps the last 256 KiB of appends of a file with readers, and serves the version that the kernel knows.
+- **Waiting for the helper that lowers the size.** It waits for a READ, which needs a second helper after a second truncation. A helper's reply with only a new
+  mtime waits for that READ too. Both stalled for `request_timeout`.
+- **Zeroing the padding in each write-back of the kernel model.** That lost cached writes in 1 of 24 seeds. Linux 7.3 lost none of 3,990 beside `sync_file_range`.
+
+## What remains
+
+| Case | Why |
+|---|---|
+| A direct read into a mapping loses its bytes if the mapped file's pages are dropped | `invalidate_inode_pages2` ignores pinned pages, and `fuse_do_setattr` calls it at each new size. A READ does not name its buffer, and can be another file system's |
+| `RWF_APPEND` of a hidden caller is a write at the kernel's size | `fuse_write_flags` sends only the descriptor's flags, and no total length. The request equals that of a `pwrite`, so only refusing those would refuse it |
+| A preempted `read` of a hidden caller can return padding | Nothing shows when it leaves `filemap_read`. Only direct I/O for all hidden callers would prevent it |
+| A hidden `read` can be short if a starved `chmod` or `truncate` applies its size just then | Its GETATTR equals that of `SEEK_END`, which holds the lock and must be answered. No mappable page is affected |
+| A running `read` can see the old bytes of a cached write's last page if its invalidation starves for 100 ms | The writer may hold that page's lock, and only `FUSE_NOTIFY_RETRIEVE` would tell. Later reads drop the page, and stores to it fail |
+| A reply from before the file's first open could zero a page later | Its thread would have to lose its CPU within `fuse_change_attributes` for a whole open, append and load. Known only by reading |
+
+SQLite's readers of a write-ahead log store to the `-shm` mapping and rely on seeing each other's stores, so the rule does not let two mounts share it.

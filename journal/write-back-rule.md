@@ -42,6 +42,10 @@ version and a write-back commits whole pages. So a byte that is rewritten with i
   reply. The client now keeps the last 256 KiB of appends of a file with readers, and serves the version that the kernel knows.
 - **Waiting for the helper that lowers the size.** It waits for a READ, which needs a second helper after a second truncation. A helper's reply with only a new
   mtime waits for that READ too. Both stalled for `request_timeout`.
+- **Taking a page for locked after 100 ms.** With the time constants divided by 100, 27 of 1,855 reads showed a cached append at a wrong offset. The
+  invalidation's thread must now be asleep too.
+- **Counting a padded page only when it is read from the cluster.** A READ that had waited for the size was not counted again, so a truncation dropped
+  its dirty page and deadlocked, in 2 of 60 seeds. The same miscount can explain those 27 reads.
 - **Zeroing the padding in each write-back of the kernel model.** That lost cached writes in 1 of 24 seeds. Linux 7.3 lost none of 3,990 beside `sync_file_range`.
 
 ## What remains
@@ -52,7 +56,7 @@ version and a write-back commits whole pages. So a byte that is rewritten with i
 | `RWF_APPEND` of a hidden caller is a write at the kernel's size | `fuse_write_flags` sends only the descriptor's flags, and no total length. The request equals that of a `pwrite`, so only refusing those would refuse it |
 | A preempted `read` of a hidden caller can return padding | Nothing shows when it leaves `filemap_read`. Only direct I/O for all hidden callers would prevent it |
 | A hidden `read` can be short if a starved `chmod` or `truncate` applies its size just then | Its GETATTR equals that of `SEEK_END`, which holds the lock and must be answered. No mappable page is affected |
-| A running `read` can see the old bytes of a cached write's last page if its invalidation starves for 100 ms | The writer may hold that page's lock, and only `FUSE_NOTIFY_RETRIEVE` would tell. Later reads drop the page, and stores to it fail |
+| A running `read` can see the old bytes of a cached write's last page if that page is dirty and its write-back takes 100 ms | The sleeping invalidation looks like one that waits for the writer's lock, and only `FUSE_NOTIFY_RETRIEVE` would tell. Later reads drop the page, and stores to it fail |
 | A reply from before the file's first open could zero a page later | Its thread would have to lose its CPU within `fuse_change_attributes` for a whole open, append and load. Known only by reading |
 
 SQLite's readers of a write-ahead log store to the `-shm` mapping and rely on seeing each other's stores, so the rule does not let two mounts share it.

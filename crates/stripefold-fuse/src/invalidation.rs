@@ -131,6 +131,22 @@ impl Invalidator {
         self.send_notifications(Gate::PageInvalidations, vec![notification]).await
     }
 
+    /// Drops the page at `offset`, after setting `thread_path` to the sender's directory in `/proc`.
+    pub async fn drop_observed_page(
+        &self,
+        inode: InodeId,
+        offset: u64,
+        thread_path: Arc<OnceLock<String>>,
+    ) -> io::Result<()> {
+        let invalidation = Notification::InvalidatePages {
+            node: INodeNo(inode.0),
+            offset: offset as i64,
+            length: 1,
+        };
+        let notifications = vec![Notification::RecordThread(thread_path), invalidation];
+        self.send_notifications(Gate::PageInvalidations, notifications).await
+    }
+
     /// `size` must not be 0.
     pub async fn raise_size(&self, inode: InodeId, size: u64) -> io::Result<()> {
         let notification = Notification::RaiseSize { node: INodeNo(inode.0), size };

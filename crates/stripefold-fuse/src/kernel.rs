@@ -3,6 +3,7 @@
 
 use std::io;
 use std::path::PathBuf;
+use std::sync::{Arc, OnceLock};
 
 use fuser::INodeNo;
 use stripefold_coherence::{HelperCall, NameInvalidation, ThreadId};
@@ -18,6 +19,8 @@ pub enum Notification {
         offset: i64,
         length: i64,
     },
+    /// Sets the directory in `/proc` of the thread that sends the following notifications.
+    RecordThread(Arc<OnceLock<String>>),
     /// Raises the size of a file to `size` if it is less, and changes no byte in its pages.
     RaiseSize {
         node: INodeNo,

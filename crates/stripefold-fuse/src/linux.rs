@@ -103,6 +103,11 @@ fn write_notification(
         Notification::InvalidatePages { node, offset, length } => {
             notifier.inval_inode(node, offset, length)
         }
+        Notification::RecordThread(path) => {
+            let link = std::fs::read_link("/proc/thread-self").unwrap_or_default();
+            path.get_or_init(|| link.display().to_string());
+            Ok(())
+        }
         Notification::RaiseSize { node, size } => raise_size(descriptor, node, size),
         Notification::InvalidateName { directory, name, invalidation } => {
             let name = OsStr::from_bytes(name.as_bytes());

@@ -120,6 +120,10 @@ impl Adapter {
             {
                 data = self.client.load_pages(thread_id, handle, pages.start, length).await?;
             }
+            // A resize can have taken this page for dropped.
+            if data.len() < length {
+                self.client.record_padded_page(inode);
+            }
             let Some(conflict) = self.find_load_conflict(inode, &pages, &data) else {
                 return Ok(data);
             };

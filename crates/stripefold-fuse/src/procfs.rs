@@ -226,6 +226,12 @@ impl ProcessTable {
         }
     }
 
+    /// True if the own thread at `path` is known not to wait for a page.
+    pub fn is_unblocked(&self, path: &str) -> bool {
+        let status = self.host.read_proc_file(&format!("{path}/status")).unwrap_or_default();
+        find_field(&status, "State:").is_some_and(|state| !state.starts_with('D'))
+    }
+
     /// Returns when each thread has been asleep or has used a CPU, so that none is still preempted at the
     /// same instruction as at the call.
     pub async fn wait_for_progress(&self, runtime: &Runtime, thread_ids: Vec<ThreadId>) {

@@ -470,17 +470,22 @@ impl Adapter {
         Ok(())
     }
 
-    /// Drops the page of `range`, in which a pending cached write ends. The writer keeps that page locked
-    /// if it is not loaded, and only a blocked invalidation shows that. Its bytes then count as doubtful.
+    /// Drops the page of `range`, in which a pending cached write ends. The writer keeps that page locked if it
+    /// is not loaded, and only an invalidation that sleeps shows that. Its bytes then count as doubtful.
     pub async fn drop_locked_page(&self, inode: InodeId, range: Range<u64>) {
-        let timeout = async {
-            // A starved mount delays this notification, which meets no page, like the other.
-            drop(self.invalidator.drop_page_range(inode, i64::MAX as u64 - 1..u64::MAX).await);
-            self.client.get_runtime().sleep(MAX_NOTIFICATION_DELAY).await;
-        };
-        let invalidation = self.invalidator.drop_page_range(inode, range.clone());
-        if let Either::Right(_) = select(pin!(invalidation), pin!(timeout)).await {
-            self.client.record_doubtful_range(inode, range);
+        let (runtime, thread_path) =
+            (self.client.get_runtime(), Arc::<OnceLock<String>>::default());
+        let mut invalidation =
+            pin!(self.invalidator.drop_observed_page(inode, range.start, thread_path.clone()));
+        let mut is_blocked = false;
+        while runtime.run_with_timeout(MAX_NOTIFICATION_DELAY / 2, &mut invalidation).await.is_err()
+        {
+            // A single sample can show the write-back of a page that is loaded.
+            let was_blocked = is_blocked;
+            is_blocked = thread_path.get().is_some_and(|path| !self.processes.is_unblocked(path));
+            if was_blocked && is_blocked {
+                return self.client.record_doubtful_range(inode, range);
+            }
         }
     }
 

@@ -232,6 +232,12 @@ impl Adapter {
                         && self.client.can_have_padded_page(inode));
             // Without a writer, the caller can have zeroed pages from a size that has risen since.
             let needs_invalidation = can_be_dirty || !self.client.is_open_for_writing(inode);
+            // A READ can load that page after this check.
+            let is_suspended = is_truncation && self.client.is_mappable(inode);
+            let resize = Resize {
+                locked_page: is_suspended.then(|| get_page_start(padding_start)),
+                ..resize
+            };
             if is_truncation && needs_invalidation {
                 Ok(())
             } else {

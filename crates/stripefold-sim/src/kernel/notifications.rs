@@ -63,6 +63,7 @@ impl Kernel {
                 let end = if length > 0 { (offset + length) as usize } else { usize::MAX };
                 self.invalidate_pages(&inode, offset as usize..end).await;
             }
+            Notification::RecordThread(path) => _ = path.set("unknown".to_owned()),
             // `fuse_notify_store`, which fails to copy the data.
             Notification::RaiseSize { node, size } => {
                 self.preempt_thread().await;

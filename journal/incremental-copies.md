@@ -53,3 +53,6 @@ export run on separate mounts that have not read the new snapshot, and the expor
 
 After the three exports, `rsync -niacHAX --delete` printed nothing. The full export took 179 s. One directory misses the goal,
 because a digest covers a whole directory, so both versions are decoded. Creating each snapshot still takes 7 to 10 s, and 6 to 41 s for one directory.
+
+One `tree import --update` of 5,000 new files of 3,000 bytes took 17 s at opt-level 0 under that load, and a second one without changes 0.3 s.
+`rsync -aHAXS` to the same mount had not finished after 100 s. Both wait for each file to be durable, but the update does so on 32 threads.

@@ -52,9 +52,14 @@ the simulated test fails in its 21st round.
 | Accept the kernel's check once it has the new owner | Wrong: a `stat` can refresh the inode between the check and its request |
 | Accept it once the inode lock has been free after that, and else use `/proc` or `ESTALE` | Chosen. The GETATTR of an `open` runs two helpers, once per remote `chown` of a cached inode |
 
-**Open.** The check precedes the commit. A `chmod` of a file with uncommitted data commits with that data, even after another mount's `chown`
-(`known_issue_sometimes_uncommitted_chmod_does_not_outlast_a_remote_chown_needs_root`). The commit has to carry the checked owners, so that the shard can
-drop the change.
+**Setid bits.** The check precedes the commit, so a `chmod` can commit after another mount's `chown`. For most modes that equals the opposite order,
+but a `chown` clears the setid bits. A loop of `fchmod(04755)` left a setuid file of root in 13 of 20 rounds, and uncommitted data widened the race to a second.
+
+Such a `chmod` now waits for the file's data, and drops the bits if that commit shows new owners. If only its own commit shows them, a second one clears the bits
+before the call returns. A logged `chmod` needs neither: a `chown` waits for its lease, and a replay checks the ctime.
+
+**Open.** The file is setuid for the new owner between those two commits, and stays so if the mount dies or an outage begins then. The commit has to carry
+the checked owners, so that the shard can drop the change.
 
 ## Not changed
 

@@ -5,7 +5,7 @@ So a failed commit lost the stores, and [every call returned 0](bugs/loss-after-
 
 **Rule.** From the first FLUSH of a mappable handle, the mount does not drop that file's write-backs for an outage or a quota. A FLUSH does not say
 whether it is the last, so a `close` in a forked child counts too. Write-backs are conditional on the file's version, so a repetition after
-an unknown outcome is safe. Plain writes are not, and their descriptor reports the failure, so they are still dropped, with everything behind them.
+an unknown outcome is safe. Plain writes are not, and their descriptor reports the failure, so they are still dropped, with the plain writes behind them.
 
 ## Outage
 
@@ -20,6 +20,22 @@ an unknown outcome is safe. Plain writes are not, and their descriptor reports t
 Delayed stores return their share of the session's grant, and a plain write stops waiting for the buffer. Otherwise the first would get a false `ENOSPC`,
 and the second would hang. A lock can protect any file, so none passes on while stores are delayed.
 
+## Failed writes
+
+At first, stores behind a failed write were dropped with it, and their handle refused later ones until an `fsync`. No such call follows a
+`close`, so an independent test lost all of 1 MiB on a healthy cluster, after another process's append had failed.
+
+Stores are unordered, so they leave no gap unless they extend the file. They are now kept, and cropped to the size without the lost writes.
+
+| Rejected | Reason |
+|---|---|
+| Keep them whole | The kernel's size includes a failed append, so the last page would save a part of it |
+| Merge them with the saved bytes | A page's base has the failed write, so each store to those bytes would count as a conflict and be dropped |
+
+A saved page can include bytes of a failed overwrite, which "may have taken effect" anyway.
+
+Release 0.4.0 does not record a `close`, so after a restart from it each mappable handle counts as closed.
+
 ## Quota
 
 FUSE sends no request for a store, at which ext4 raises `SIGBUS`. The last request before it is the READ of the page fault.
@@ -33,6 +49,6 @@ FUSE sends no request for a store, at which ext4 raises `SIGBUS`. The last reque
 
 A user can still exceed a quota on purpose, by loading the pages before the `close` or through another descriptor.
 
-**Not covered.** A full cluster, and a file whose plain write has failed first. The next `fsync` reports those.
+**Not covered.** A full cluster. The next `fsync` reports it.
 
 **Tests.** Those in `delayed_stores.rs`, `stores_after_the_last_close_outlast_an_outage` and `stores_after_the_last_close_are_saved_or_refused_needs_root`.

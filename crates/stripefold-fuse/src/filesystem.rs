@@ -357,10 +357,12 @@ impl Filesystem for RequestHandler {
         respond!(call.with_accesses(|_| size_access), reply, |adapter| {
             let mut changes = AttributeChanges { should_clear_setid, ..changes };
             let has_owner_check = fields.size.is_none() && to_attribute_changes(&fields) != Default::default();
+            let setid_owners = adapter.find_setid_owners(id, changes).await?;
             if has_owner_check && adapter.check_owner(caller, kernel_id, OwnerChange::Attributes(changes)).await? {
                 changes.mode = changes.mode.map(|mode| mode & !SETGID_BIT);
             }
             let attributes = adapter.set_attributes(caller, id, fields.size, changes, handle.is_some()).await?;
+            let attributes = adapter.clear_setid_bits_of_new_owners(attributes, setid_owners).await?;
             if changes.mode.is_some() || changes.uid.or(changes.gid).is_some() {
                 adapter.kernel_permissions.record_own_change(kernel_id, &attributes.inode);
             }

@@ -5,10 +5,12 @@
 //! the mount repeats the check. If that needs credentials that `/proc` does not show, the kernel gets the
 //! current owners, and the call fails with `ESTALE`.
 
+use stripefold_client::AttributeReply;
 use stripefold_coherence::KernelId;
 use stripefold_protocol::metadata::{AttributeChanges, TimeChange};
 use stripefold_protocol::{
-    Capability, Errno, Inode, Result, SETGID_BIT, UserCredentials, WRITE_ACCESS,
+    Capability, Errno, FileKind, Inode, InodeId, Result, SETGID_BIT, SETUID_BIT, UserCredentials,
+    WRITE_ACCESS,
 };
 
 use crate::adapter::{Adapter, CallerIds};
@@ -82,6 +84,35 @@ impl Adapter {
             self.kernel_permissions.confirm_owners(id, version);
         }
         Err(Errno::Stale.into())
+    }
+
+    /// The owner and group whose rights a `chmod` with `changes` grants, if any. Call it before
+    /// [`Self::check_owner`].
+    pub async fn find_setid_owners(
+        &self,
+        id: InodeId,
+        changes: AttributeChanges,
+    ) -> Result<Option<(u32, u32)>> {
+        if changes.mode.is_none_or(|mode| mode & (SETUID_BIT | SETGID_BIT) == 0) {
+            return Ok(None);
+        }
+        let inode = self.client.get_owners(id).await?;
+        let owners = (changes.uid.unwrap_or(inode.uid), changes.gid.unwrap_or(inode.gid));
+        Ok((inode.kind != FileKind::Directory).then_some(owners))
+    }
+
+    /// The shard checks no owner, so a concurrent `chown` can have committed before the `chmod` whose
+    /// result is `reply`. This makes that `chown` the later call.
+    pub async fn clear_setid_bits_of_new_owners(
+        &self,
+        reply: AttributeReply,
+        setid_owners: Option<(u32, u32)>,
+    ) -> Result<AttributeReply> {
+        if setid_owners.is_none_or(|owners| owners == (reply.inode.uid, reply.inode.gid)) {
+            return Ok(reply);
+        }
+        let changes = AttributeChanges { should_clear_setid: true, ..Default::default() };
+        Box::pin(self.client.set_attributes(reply.inode.id, None, changes)).await
     }
 
     /// The result of [`Self::check_owner`], or `None` if it depends on unknown credentials.

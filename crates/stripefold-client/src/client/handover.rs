@@ -164,7 +164,7 @@ impl Client {
     }
 
     fn restore_handle(&self, saved: SavedHandle) {
-        let file = self.0.files.restore_file(saved.file);
+        let file = self.0.files.restore_file(saved.file, saved.is_mappable);
         if saved.is_mappable {
             file.allow_mapping();
         }

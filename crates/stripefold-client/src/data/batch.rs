@@ -6,7 +6,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use stripefold_platform::{Instant, Task};
 use stripefold_protocol::metadata::{AttributeChanges, FileChange};
-use stripefold_protocol::{ExtentData, Result, Timestamp};
+use stripefold_protocol::{ExtentData, Result};
 use stripefold_stripes::{BufferPool, PooledBuffer};
 use tokio::sync::oneshot;
 
@@ -76,8 +76,8 @@ pub(super) struct Batch {
     pub charge: Charge,
     pub reservation: Reservation,
     pub quota_charge: QuotaCharge,
-    /// Set for the permissions of a failed commit, which must not replace a change after this time.
-    pub max_ctime: Option<Timestamp>,
+    /// Set for the permissions of a failed commit, which must not replace a later change.
+    pub is_requeued: bool,
     /// The data version from whose size the `expected_end` of the appends was computed.
     pub append_base_version: Option<u64>,
     pub start_time: Instant,
@@ -101,7 +101,7 @@ impl Batch {
             charge: Charge::default(),
             reservation: Reservation::default(),
             quota_charge: QuotaCharge::default(),
-            max_ctime: None,
+            is_requeued: false,
             append_base_version: None,
             start_time,
             is_acknowledged: false,

@@ -10,7 +10,7 @@ use stripefold_protocol::metadata::{
     AttributeChanges, Effects, MAX_COMMIT_INLINE_BYTES, Operation,
 };
 use stripefold_protocol::timing::{MAX_BATCH_AGE, Tunable};
-use stripefold_protocol::{Errno, Error, Result, Timestamp};
+use stripefold_protocol::{Errno, Error, Result};
 use stripefold_stripes::RewriteDeadline;
 
 use super::batch::{Change, convert_changes};
@@ -35,8 +35,8 @@ pub(super) struct Part {
 struct Commit {
     parts: Vec<Part>,
     attributes: AttributeChanges,
-    /// See [`Batch::max_ctime`].
-    max_ctime: Option<Timestamp>,
+    /// See [`Batch::is_requeued`].
+    is_requeued: bool,
 }
 
 impl File {
@@ -136,15 +136,16 @@ impl File {
     /// Waits for the upload of the first batch, and adds the following batches that are ready.
     fn poll_commit(&self, task: &mut std::task::Context<'_>) -> Poll<Result<Commit>> {
         let mut state = self.state.lock();
+        self.crop_write_backs(&mut state);
         let (mut size, data_version) = (state.inode.size, state.inode.data_version);
-        let mut commit = Commit { max_ctime: state.batches[0].max_ctime, ..Commit::default() };
+        let mut commit = Commit { is_requeued: state.batches[0].is_requeued, ..Commit::default() };
         let (mut change_count, mut inline_length) = (0, 0);
         for batch in state.batches.iter_mut().take_while(|batch| !batch.is_open()) {
             change_count += batch.changes.len();
             inline_length += if batch.upload.is_none() { batch.get_bytes().len() } else { 0 };
             if change_count > MAX_COMMIT_CHANGE_COUNT
                 || inline_length as u64 > MAX_COMMIT_INLINE_BYTES
-                || batch.max_ctime != commit.max_ctime
+                || batch.is_requeued != commit.is_requeued
             {
                 break;
             }
@@ -170,8 +171,8 @@ impl File {
     /// Merges the write-backs that the shard refuses. A busy neighbor can outdate each merge, so from the
     /// second refusal on, a lease delays its commits.
     async fn send_commit(&self, commit: &mut Commit) -> Result<Effects> {
-        if let Some(max_ctime) = commit.max_ctime {
-            Box::pin(self.check_no_later_change(commit.attributes, max_ctime)).await?;
+        if commit.is_requeued {
+            Box::pin(self.check_only_restricts(commit.attributes)).await?;
         }
         let changes = commit.parts.iter().flat_map(|part| &part.changes);
         try_join_all(Vec::from_iter(changes.filter_map(Change::find_claim))).await?;

@@ -31,21 +31,20 @@ impl File {
     }
 
     fn has_delayed_stores(&self) -> bool {
-        self.state.lock().batches.front().is_some_and(|batch| batch.is_delayed)
+        self.state.lock().batches.iter().any(|batch| batch.is_delayed)
     }
 
     /// Removes and returns the batches that `error` fails. Fails the waiters of the others too.
     pub(super) fn take_failed_batches(&self, state: &mut FileState, error: &Error) -> Vec<Batch> {
         let metadata = &self.context.metadata;
-        let mut can_delay = is_outage(error)
+        // The error of a commit that starts with another change need not concern the stores.
+        let can_delay = (is_outage(error) || !state.batches[0].outlasts_outage)
             && !self.context.is_shutting_down.load(Ordering::Relaxed)
             && !metadata.context.is_stopped()
             && metadata.sessions.find_fence().is_none();
         let mut failed_batches = Vec::new();
         for mut batch in std::mem::take(&mut state.batches) {
             if !(can_delay && batch.outlasts_outage && !batch.has_failed_claim()) {
-                // Later batches would leave a gap.
-                can_delay &= !batch.is_acknowledged;
                 failed_batches.push(batch);
                 continue;
             }
@@ -58,6 +57,35 @@ impl File {
             state.batches.push_back(batch);
         }
         failed_batches
+    }
+
+    /// The kernel's size can include lost writes. A write-back beyond the file's size would save a part
+    /// of them, or zeros in their place.
+    pub(super) fn crop_write_backs(&self, state: &mut FileState) {
+        if state.last_loss_number == 0 {
+            return;
+        }
+        let (mut size, mut is_cropped) = (state.inode.size, false);
+        for batch in state.batches.iter_mut().take_while(|batch| !batch.is_open()) {
+            batch.changes.retain_mut(|change| {
+                let new_size = change.apply_to_size(size);
+                match change {
+                    Change::Write { offset, bytes, base: Some(base) } if new_size > size => {
+                        let length = size.saturating_sub(*offset) as usize;
+                        (bytes.end, *base) = (bytes.start + length, base.split_to(length));
+                        is_cropped = true;
+                        length > 0
+                    }
+                    _ => {
+                        size = new_size;
+                        true
+                    }
+                }
+            });
+        }
+        if is_cropped {
+            self.record_doubtful_store(state, "its page extends into a lost write");
+        }
     }
 
     /// The failed commit has consumed their uploads.

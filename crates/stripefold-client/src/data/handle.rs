@@ -5,7 +5,9 @@ use std::sync::{Arc, OnceLock};
 
 use bytes::Bytes;
 use stripefold_protocol::metadata::AttributeChanges;
-use stripefold_protocol::{Errno, Error, Inode, MAX_FILE_SIZE, Result, SecurityXattr};
+use stripefold_protocol::{
+    Errno, Error, Inode, MAX_FILE_SIZE, Result, SETGID_BIT, SETUID_BIT, SecurityXattr,
+};
 
 use super::WriteBase;
 use super::batch::Change;
@@ -18,6 +20,7 @@ use crate::{AllocateMode, Permissions, SeekTarget, get_permissions};
 ///
 /// After buffered writes are lost, every write and close of the handles that were open fails, so
 /// that no data is stored behind the gap. An `fsync` reports the loss and clears it for its handle.
+/// Stores to a closed mapping are still accepted, since no call could report their refusal.
 pub(crate) struct OpenFile {
     pub(super) file: Arc<File>,
     /// The file's `failure_count` at the open or the last `fsync`.
@@ -119,12 +122,23 @@ impl OpenFile {
     pub async fn set_attributes(
         &self,
         size: Option<u64>,
-        attributes: AttributeChanges,
+        mut attributes: AttributeChanges,
     ) -> Result<()> {
         let size = size.map(|size| compute_end(0, size)).transpose()?;
+        // Behind another client's `chown`, these bits would grant the rights of the new owners.
+        let has_setid_bits =
+            attributes.mode.is_some_and(|mode| mode & (SETUID_BIT | SETGID_BIT) != 0);
+        if has_setid_bits {
+            let get_owners = |(_, uid, gid): Permissions| (uid, gid);
+            let owners = get_owners(self.get_permissions());
+            self.file.commit().await?;
+            // A `chown` during that commit counts as the later call.
+            let should_clear_setid = get_owners(self.get_permissions()) != owners;
+            attributes.merge_later(AttributeChanges { should_clear_setid, ..Default::default() });
+        }
         let commit = {
             let mut state = self.file.state.lock();
-            let is_deferred = size.is_none() && state.has_open_batch(false);
+            let is_deferred = size.is_none() && !has_setid_bits && state.has_open_batch(false);
             if size.is_some_and(|size| size < state.inode.size) {
                 self.file.context.quotas.record_usage_release();
             }
@@ -257,7 +271,10 @@ impl OpenFile {
             },
         };
         let mut state = file.state.lock();
-        self.check_failure(&state)?;
+        match outlasts_outage {
+            true => file.context.metadata.sessions.check_not_fenced()?,
+            false => self.check_failure(&state)?,
+        }
         let open_batch = state.batches.back().filter(|batch| batch.is_open());
         if open_batch.is_some_and(|batch| {
             !batch.get_bytes().is_empty()

@@ -17,8 +17,9 @@ pub(crate) struct SavedFile {
     verified_version: u64,
     failure_count: u64,
     seen_failure_count: u64,
+    /// Release 0.4.0 does not know it, and no further `close` has to follow.
     #[serde(default)]
-    is_closed_mapping: bool,
+    is_closed_mapping: Option<bool>,
     last_failure: Option<Error>,
 }
 
@@ -33,17 +34,17 @@ impl OpenFile {
             verified_version: state.verified_version,
             failure_count: state.failure_count + u64::from(fence_error.is_some()),
             seen_failure_count: self.seen_failure_count.load(Ordering::Relaxed),
-            is_closed_mapping: self.closed_mapping.get().is_some(),
+            is_closed_mapping: Some(self.closed_mapping.get().is_some()),
             last_failure: fence_error.or_else(|| state.last_failure.clone()),
         }
     }
 }
 
 impl Files {
-    pub fn restore_file(&self, saved: SavedFile) -> OpenFile {
+    pub fn restore_file(&self, saved: SavedFile, is_mappable: bool) -> OpenFile {
         let handle = self.open(saved.inode);
         handle.seen_failure_count.store(saved.seen_failure_count, Ordering::Relaxed);
-        if saved.is_closed_mapping {
+        if saved.is_closed_mapping.unwrap_or(is_mappable) {
             handle.record_closed_mapping();
         }
         let mut state = handle.file.state.lock();

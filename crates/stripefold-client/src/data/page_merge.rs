@@ -144,7 +144,7 @@ impl OpenFile {
 
 impl File {
     /// Fails the `fsync` and `close` of each descriptor that allows a writable mapping.
-    fn record_doubtful_store(&self, state: &mut FileState, reason: &str) {
+    pub(super) fn record_doubtful_store(&self, state: &mut FileState, reason: &str) {
         tracing::error!(inode = %self.id, reason, "a store to a mapping may not be saved");
         metrics::counter!("stripefold_client_doubtful_stores_total").increment(1);
         self.count_failure(state, &Errno::Io.into());

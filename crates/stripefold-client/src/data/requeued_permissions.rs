@@ -1,17 +1,15 @@
-//! A `chmod` or `chown` that has returned outlasts the failure of the data that it had joined.
+//! The mode bits that a `chmod` has removed outlast the failure of the data that it had joined.
 //! Otherwise later data would be saved with the previous permissions.
 
-use std::sync::Arc;
-
 use stripefold_protocol::metadata::{AttributeChanges, Operation};
-use stripefold_protocol::{Errno, Error, Result, SETGID_BIT, SETUID_BIT, Timestamp};
+use stripefold_protocol::{Errno, Error, Result, SETGID_BIT, SETUID_BIT};
 
 use super::batch::Batch;
 use super::file::{File, FileState};
 
 impl File {
     pub(super) fn requeue_permissions(
-        self: &Arc<Self>,
+        &self,
         state: &mut FileState,
         failed_batches: &[Batch],
         error: &Error,
@@ -30,27 +28,22 @@ impl File {
                 && failed_batches.iter().all(|batch| batch.changes.is_empty());
         if attributes != AttributeChanges::default() && !is_final {
             let mut batch = Batch::new(self.context.runtime.now());
-            batch.max_ctime =
-                failed_batches[0].max_ctime.or(changes.change_time.max(Some(state.inode.ctime)));
+            batch.is_requeued = true;
             batch.attributes = AttributeChanges { should_clear_setid: true, ..attributes };
             batch.is_acknowledged = true;
             batch.seal();
-            self.seal_batch(state);
-            state.batches.push_back(batch);
+            // Delayed stores must not be saved with the previous permissions either.
+            state.batches.push_front(batch);
         }
     }
 
-    /// Any change after `max_ctime` can have set the permissions, even to the values that they had. If
-    /// there is one, this saves only the mode bits that `attributes` removes, and fails if that is not
-    /// all. The data that was written under `attributes` then fails too.
-    pub(super) async fn check_no_later_change(
-        &self,
-        attributes: AttributeChanges,
-        max_ctime: Timestamp,
-    ) -> Result<()> {
+    /// Another client can have set the permissions since, even to the values that they had, and no time
+    /// shows that. So this saves only the mode bits that `attributes` removes, and fails if that is not
+    /// all. The writes that were made under `attributes` then fail too.
+    pub(super) async fn check_only_restricts(&self, attributes: AttributeChanges) -> Result<()> {
         let metadata = &self.context.metadata;
         let current = metadata.fetch_inode(self.id).await?;
-        if current.ctime <= max_ctime || current.link_count == 0 {
+        if current.link_count == 0 {
             return Ok(());
         }
         let mut requested = (*current).clone();
@@ -60,7 +53,7 @@ impl File {
         if restricted == requested {
             return Ok(());
         }
-        tracing::error!(inode = %self.id, ?attributes, "cannot save permissions after a later change");
+        tracing::error!(inode = %self.id, ?attributes, "cannot save the permissions of a failed commit");
         if restricted.mode != current.mode {
             let attributes = AttributeChanges { mode: Some(restricted.mode), ..Default::default() };
             let operation = Operation::Commit { inode: self.id, changes: Vec::new(), attributes };

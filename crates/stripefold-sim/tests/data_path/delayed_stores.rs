@@ -6,7 +6,7 @@ use std::time::Duration;
 use bytesize::ByteSize;
 use futures::future::join;
 use stripefold_client::FileHandle;
-use stripefold_protocol::metadata::{FileLock, LockMode};
+use stripefold_protocol::metadata::{AttributeChanges, FileLock, LockMode};
 use stripefold_protocol::usage::Usage;
 use stripefold_protocol::{Errno, InodeId, Settings};
 
@@ -70,6 +70,44 @@ fn outage_fails_calls_and_delays_stores() {
                 fixture.assert_content(inode, &data).await;
                 assert!(!client.is_open_for_writing(inode));
                 client.fsync(open_file(client, inode).await).await.unwrap();
+            },
+        );
+    }
+}
+
+#[test]
+fn stores_outlast_a_failed_append_and_save_none_of_it() {
+    const LENGTH: usize = 200 * KIB + 100;
+    for (outage, is_after_outage) in
+        [(Outage::Storage, false), (Outage::Network, false), (Outage::Storage, true)]
+    {
+        run_test(
+            1,
+            |_| {},
+            async |fixture| {
+                let (client, (inode, handle)) =
+                    (&fixture.writer, map_and_close_file(fixture, LENGTH).await);
+                let (data, appender) =
+                    (fixture.generate_data(2 * LENGTH), open_file(client, inode).await);
+                client.append(appender, &data[LENGTH..]).await.unwrap();
+                // It adds mode bits, so it fails with the append, and must not fail the stores.
+                let changes = AttributeChanges { mode: Some(0o777), ..Default::default() };
+                client.set_attributes(inode, None, changes).await.unwrap();
+                outage.begin_fault(fixture);
+                // The kernel's size includes the append.
+                let pages = &data[..LENGTH.next_multiple_of(4 * KIB)];
+                if !is_after_outage {
+                    client.write_back_pages(handle, 0, pages).await.unwrap();
+                }
+                close_file(client, appender).await.unwrap_err();
+                fixture.world.sleep(OUTAGE_DURATION).await;
+                outage.end_fault(fixture);
+                fixture.world.sleep(OUTAGE_DURATION).await;
+                if is_after_outage {
+                    client.write_back_pages(handle, 0, pages).await.unwrap();
+                }
+                client.release(handle).await.unwrap_err();
+                fixture.assert_content(inode, &data[..LENGTH]).await;
             },
         );
     }

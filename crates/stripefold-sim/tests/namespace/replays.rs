@@ -260,6 +260,45 @@ fn permissions_of_a_failed_commit_only_restrict_a_file_that_has_changed() {
     }
 }
 
+#[test]
+fn chmod_of_a_failed_commit_replaces_no_later_one_that_its_mount_has_seen() {
+    run_default_scenario(async |scenario @ Scenario { cluster, a, b }| {
+        let file = a.create_exclusively(&create_location(ROOT, "file")).await.unwrap();
+        a.client.write(file.handle, 0, &[1; 200_000]).await.unwrap();
+        a.client.set_attributes(file.inode, None, create_mode_change(0o666)).await.unwrap();
+        cluster.get_nodes(NodeKind::Storage).iter().for_each(|node| node.machine.kill());
+        scenario.sleep(LEASE_TERM).await;
+        b.client.set_attributes(file.inode, None, create_mode_change(0o600)).await.unwrap();
+        a.client.get_attributes(file.inode).await.unwrap();
+        a.client.fsync(file.handle).await.unwrap_err();
+        scenario.sleep(LEASE_TERM).await;
+        assert_eq!(b.get_attributes(file.inode).await.unwrap().mode, 0o600);
+    });
+}
+
+#[test]
+fn setuid_bit_does_not_outlast_a_chown_during_the_commit_of_its_data() {
+    run_default_scenario(async |scenario @ Scenario { cluster, a, b }| {
+        let file = a.create_exclusively(&create_location(ROOT, "file")).await.unwrap();
+        let storage_nodes = cluster.get_nodes(NodeKind::Storage);
+        a.client.write(file.handle, 0, &[1; 200_000]).await.unwrap();
+        storage_nodes.iter().for_each(|node| node.machine.pause());
+        let chmod = a.client.set_attributes(file.inode, None, create_mode_change(0o4755));
+        let chown = async {
+            scenario.sleep(Duration::from_millis(100)).await;
+            let changes =
+                AttributeChanges { uid: Some(7), should_clear_setid: true, ..Default::default() };
+            let result = b.client.set_attributes(file.inode, None, changes).await;
+            storage_nodes.iter().for_each(|node| node.machine.resume());
+            result
+        };
+        futures::future::try_join(chmod, chown).await.unwrap();
+        a.client.fsync(file.handle).await.unwrap();
+        let saved = b.get_attributes(file.inode).await.unwrap();
+        assert_eq!((saved.mode, saved.uid), (0o755, 7));
+    });
+}
+
 fn use_default_write_back(settings: &mut Settings) {
     settings.unowned_write_back = Settings::default().unowned_write_back;
 }

@@ -146,3 +146,25 @@ fn write_back_after_a_restart_keeps_the_write_of_another_client_to_its_page() {
         assert_eq!(next.client.read(handle, 0, 4).await.unwrap()[..], [1, 2, 0, 0]);
     });
 }
+
+#[test]
+fn stores_outlast_an_outage_after_a_restart_from_a_release_that_saves_no_close() {
+    run_default_scenario(async |scenario @ Scenario { cluster, a, b }| {
+        let inode = a.write_file(&create_location(ROOT, "file"), &[0; 4]).await.unwrap();
+        let handle = a.open_for_writing(inode).await.unwrap().handle;
+        a.client.allow_mapping(handle).unwrap();
+        a.client.load_pages(0, handle, 0, 4096).await.unwrap();
+        a.client.flush(handle, 0).await.unwrap();
+        let _mutations = a.client.pause_mutations().await.unwrap();
+        let state = serde_json::to_string(&a.client.save_state(false)).unwrap();
+        let (head, tail) = state.split_once(r#""is_closed_mapping":true,"#).unwrap();
+        let next = cluster.start_mount(&a.machine).await.unwrap();
+        next.client.restore_state(serde_json::from_str(&[head, tail].concat()).unwrap());
+        cluster.get_world().get_network().isolate_machine(&a.machine);
+        next.client.write_back_pages(handle, 0, &[1; 4]).await.unwrap();
+        next.client.release(handle).await.unwrap_err();
+        cluster.get_world().get_network().heal_partitions();
+        scenario.sleep(crate::replays::AFTER_SESSION_TIMEOUT).await;
+        assert_eq!(b.read_file(inode).await.unwrap(), [1; 4].as_slice());
+    });
+}

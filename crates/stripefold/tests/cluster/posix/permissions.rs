@@ -8,7 +8,7 @@ use std::path::Path;
 use rustix::fs::{FallocateFlags, Timespec, Timestamps, copy_file_range, fallocate};
 
 use super::support::*;
-use crate::harness::{TestCluster, create_directory, get_mount_isolation, run_known_issue};
+use crate::harness::{TestCluster, create_directory, get_mount_isolation};
 
 /// Changes the second file, and can read the first.
 type FileChange = fn(&File, &File);
@@ -278,7 +278,7 @@ fn known_issue_new_owner_has_its_rights_after_a_remote_chown_needs_root() {
 }
 
 #[test]
-fn known_issue_sometimes_uncommitted_chmod_does_not_outlast_a_remote_chown_needs_root() {
+fn setuid_bit_of_uncommitted_data_does_not_outlast_a_remote_chown_needs_root() {
     require_root();
     let cluster = TestCluster::start();
     let [a, b] = cluster.get_mounts();
@@ -291,8 +291,27 @@ fn known_issue_sometimes_uncommitted_chmod_does_not_outlast_a_remote_chown_needs
     // A child process would commit the change when it closes its copy of the descriptor.
     std::os::unix::fs::chown(b.join("file"), Some(1002), None).unwrap();
     drop(file);
-    let status = run_script(&b, "stat -c %a:%u file");
-    run_known_issue("the file is setuid", || assert_eq!(status, "755:1002", "the file is setuid"));
+    assert_eq!(run_script(&b, "stat -c %a:%u file"), "755:1002");
+}
+
+#[test]
+fn setuid_bit_does_not_outlast_a_concurrent_remote_chown_needs_root() {
+    require_root();
+    let cluster = TestCluster::start();
+    let [a, b] = cluster.get_mounts();
+    for index in 0..10 {
+        let name = index.to_string();
+        run_script(&b, &format!("install -o 1001 -g 1001 /dev/null {name}"));
+        let file = File::open(a.join(&name)).unwrap();
+        let chmod = || file.set_permissions(Permissions::from_mode(0o4755));
+        run_as_user(1001, || repeat_if_hidden(chmod, is_stale).unwrap());
+        std::thread::scope(|scope| {
+            scope.spawn(|| run_as_user(1001, || while chmod().is_ok() {}));
+            std::thread::sleep(std::time::Duration::from_millis(20));
+            std::os::unix::fs::chown(b.join(&name), Some(1002), None).unwrap();
+        });
+        assert_eq!(run_script(&b, &format!("stat -c %a:%u {name}")), "755:1002");
+    }
 }
 
 #[test]

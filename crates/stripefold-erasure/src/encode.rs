@@ -6,6 +6,7 @@ use std::ops::Range;
 use bytes::Bytes;
 use stripefold_protocol::{BLOCK_SIZE, Codec, Error, MAX_FRAGMENT_COUNT, Result, Stripe};
 
+use crate::blocks::{BlockLayout, FragmentBlocks, check_fragment_index};
 use crate::checksum::{CHECKSUM_LENGTH, bind_to_content, compute_checksum, get_row_length};
 use crate::coder::get_coder;
 
@@ -115,4 +116,52 @@ fn get_padded_slice(data: &[u8], range: Range<usize>) -> Cow<'_, [u8]> {
     padded.extend_from_slice(data.get(range.start..).unwrap_or_default());
     padded.resize(range.len(), 0);
     Cow::Owned(padded)
+}
+
+impl FragmentBlocks {
+    /// Computes `blocks` of one fragment from the same blocks of `sources`, which can lack the padding.
+    /// A data fragment needs only itself, and gets only its own checksums. A parity fragment needs all
+    /// data fragments and gets their checksums too, so every decoded block can be verified.
+    pub fn encode(
+        stripe: &Stripe,
+        fragment_index: u8,
+        blocks: Range<u32>,
+        sources: &[Bytes],
+    ) -> Result<Self> {
+        let layout = BlockLayout::locate(stripe, blocks.start, blocks.len() as u32)?;
+        check_fragment_index(stripe, fragment_index)?;
+        let length = layout.data.len();
+        let pad_source = |source: &Bytes| get_padded_slice(source, 0..length).into_owned();
+        let (mut parts, mut first_index) =
+            (Vec::from_iter(sources.iter().map(pad_source)), fragment_index);
+        let is_parity = fragment_index >= stripe.data_count;
+        if parts.len() != if is_parity { stripe.data_count.into() } else { 1 } {
+            let count = parts.len();
+            return Err(Error::Invalid(format!(
+                "{count} sources do not fit fragment {fragment_index}"
+            )));
+        }
+        if is_parity {
+            let mut parity = vec![vec![0; length]; stripe.parity_count.into()];
+            let data_chunks = Vec::from_iter(parts.iter().map(Vec::as_slice));
+            let mut parity_chunks = Vec::from_iter(parity.iter_mut().map(Vec::as_mut_slice));
+            get_coder(stripe)
+                .encode(&data_chunks, &mut parity_chunks)
+                .expect("there are k + m chunks of equal length");
+            parts.extend(parity);
+            first_index = 0;
+        }
+        let mut checksums = vec![0; layout.checksums.len()];
+        for (index, part) in (first_index..).zip(&parts) {
+            let rows = checksums.chunks_mut(get_row_length(stripe));
+            for ((row, block), bytes) in
+                rows.zip(blocks.clone()).zip(part.chunks(BLOCK_SIZE as usize))
+            {
+                row.as_chunks_mut::<CHECKSUM_LENGTH>().0[usize::from(index)] =
+                    compute_checksum(stripe, index, block, bytes);
+            }
+        }
+        let data = parts.swap_remove((fragment_index - first_index).into());
+        Self::from_parts(stripe, fragment_index, blocks, checksums.into(), data.into())
+    }
 }

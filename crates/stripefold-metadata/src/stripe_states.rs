@@ -12,7 +12,7 @@ use stripefold_protocol::{
 };
 use stripefold_raft::Group;
 use stripefold_rpc::ClusterClient;
-use stripefold_shard::{ImageResource, Reader, RecordStore, ShardState};
+use stripefold_shard::{FileDigest, FileRecords, ImageResource, Reader, RecordStore, ShardState};
 
 use crate::shards::Shards;
 
@@ -35,6 +35,23 @@ pub struct ReadImageStates {
     pub resources: Vec<ImageResource>,
 }
 define_request!(502, ReadImageStates => Vec<bool>, Role::NODE);
+
+/// Like [`ReadStripeStates`], for the files that the leader is about to repack.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ReadFileDigests {
+    pub shard: ShardId,
+    pub min_index: u64,
+    pub files: Vec<FileRecords>,
+}
+define_request!(5600, ReadFileDigests => Vec<Option<FileDigest>>, Role::NODE);
+
+pub async fn read_file_digests(
+    shards: Arc<Shards>,
+    ReadFileDigests { shard, min_index, files }: ReadFileDigests,
+) -> Result<Vec<Option<FileDigest>>> {
+    read_states(&shards, shard, min_index, files, |reader, file| reader.compute_file_digest(file))
+        .await
+}
 
 pub async fn read_stripe_states(
     shards: Arc<Shards>,
@@ -133,7 +150,7 @@ pub async fn count_votes<S, R: Request<Response = Vec<S>>>(
         tracing::error!(
             request = R::NAME,
             denied_count,
-            "the followers deny that items are garbage"
+            "the followers' records differ from the leader's"
         );
         metrics::counter!("stripefold_metadata_unconfirmed_deletions_total")
             .increment(denied_count);

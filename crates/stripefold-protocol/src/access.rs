@@ -178,14 +178,25 @@ pub fn list_accesses(request: &impl Request) -> Option<Vec<Access>> {
         ReadOrRedirect => list_fragment_accesses(&request.0.stripe),
         ReadCachedFragment => list_fragment_accesses(&request.read.stripe),
         ReadStripeRange | DecodeStripeRange => {
-            vec![Access::StripeRead(request.stripe.id, request.range.clone())]
+            vec![Access::from_stripe_range(&request.stripe, request.range.clone())]
         },
     } else return None))
 }
 
 /// Checksums and parity depend on all bytes of `stripe`.
 fn list_fragment_accesses(stripe: &crate::Stripe) -> Vec<Access> {
-    vec![Access::StripeRead(stripe.id, 0..stripe.length)]
+    vec![Access::from_stripe_range(stripe, 0..stripe.length)]
+}
+
+/// Stands for the stored bytes of a compressed stripe, each of which can disclose any of its user data.
+const COMPRESSED_RANGE: std::ops::Range<u32> = 0..u32::MAX;
+
+impl Access {
+    /// The access to `range` of the bytes that `stripe` describes.
+    pub fn from_stripe_range(stripe: &crate::Stripe, range: std::ops::Range<u32>) -> Self {
+        let is_stored_form = stripe.id.find_compressed_length() == Some(stripe.length);
+        Self::StripeRead(stripe.id, if is_stored_form { COMPRESSED_RANGE } else { range })
+    }
 }
 
 /// Returns `None` for an operation that no restricted client may send. Add no wildcard arm.
@@ -416,11 +427,9 @@ impl Disclosure {
     fn add_extents(&mut self, extents: &[Extent]) {
         for extent in extents {
             if let ExtentData::Stripe { stripe, offset, length } = extent.data {
-                self.resources.push(Resource::from_stripe_range(
-                    stripe.id,
-                    offset,
-                    offset + length,
-                ));
+                let is_whole = stripe.is_compressed() && length == stripe.length;
+                let end = if is_whole { COMPRESSED_RANGE.end } else { offset + length };
+                self.resources.push(Resource::from_stripe_range(stripe.id, offset, end));
             }
         }
     }

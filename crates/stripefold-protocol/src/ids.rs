@@ -101,8 +101,33 @@ impl StripeId {
     /// Set in the sequence of a pack. The sequences of a client are smaller.
     pub const PACK_BIT: u64 = 1 << 56;
 
+    /// Set in the sequence of a stripe that repacking has written. The 14 bits below `PACK_BIT` are then
+    /// its compressed length, or 0. So an extent has the same encoding in every release.
+    const REPACKED_BIT: u64 = 1 << 57;
+    const STORED_LENGTH_SHIFT: u32 = 42;
+    pub const STORED_LENGTH_UNIT: u32 = 256;
+
     pub fn is_pack(self) -> bool {
         self.sequence & Self::PACK_BIT != 0
+    }
+
+    pub fn is_repacked(self) -> bool {
+        self.sequence & Self::REPACKED_BIT != 0
+    }
+
+    /// `compressed_length` is a multiple of [`Self::STORED_LENGTH_UNIT`] below 4 MiB. Ids stay distinct
+    /// if their sequences are less than 2^42 apart.
+    pub fn mark_repacked(self, compressed_length: Option<u32>) -> Self {
+        let unit_count = u64::from(compressed_length.unwrap_or(0) / Self::STORED_LENGTH_UNIT);
+        let length_bits = unit_count << Self::STORED_LENGTH_SHIFT;
+        assert!(length_bits < Self::PACK_BIT, "compressed_length is {compressed_length:?}");
+        let kept_bits = self.sequence & (Self::PACK_BIT | ((1 << Self::STORED_LENGTH_SHIFT) - 1));
+        Self { sequence: Self::REPACKED_BIT | length_bits | kept_bits, ..self }
+    }
+
+    pub fn find_compressed_length(self) -> Option<u32> {
+        let unit_count = ((self.sequence % Self::PACK_BIT) >> Self::STORED_LENGTH_SHIFT) as u32;
+        (self.is_repacked() && unit_count > 0).then_some(unit_count * Self::STORED_LENGTH_UNIT)
     }
 
     pub const ENCODED_LENGTH: usize = 18;

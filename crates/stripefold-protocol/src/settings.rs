@@ -79,6 +79,11 @@ pub struct Settings {
     pub directory_split_entries: u64,
     /// The inline bytes per second that a metadata node admits for the shards that it leads.
     pub staging_rate: ByteSize,
+    /// How long a file stays unchanged before it is repacked, and the pause between two scans.
+    #[serde(with = "humantime_serde")]
+    pub repack_age: Duration,
+    /// The bytes per second that a metadata node repacks for the shards that it leads. 0 disables that.
+    pub repack_rate: ByteSize,
 
     // Storage.
     /// Limits the bytes that a storage node uses. Unset: the size of its file system.
@@ -147,6 +152,8 @@ impl Default for Settings {
             garbage_retention: Duration::from_secs(60),
             directory_split_entries: 8192,
             staging_rate: ByteSize::mib(64),
+            repack_age: Duration::from_secs(600),
+            repack_rate: ByteSize::mib(8),
 
             storage_capacity: None,
             segment_size: ByteSize::mib(64),
@@ -180,6 +187,7 @@ impl Settings {
             ("lease_term", self.lease_term),
             ("session_timeout", self.session_timeout),
             ("garbage_retention", self.garbage_retention),
+            ("repack_age", self.repack_age),
             ("scrub_interval", self.scrub_interval),
             ("request_timeout", self.request_timeout),
         ];
@@ -196,6 +204,9 @@ impl Settings {
         check_range("metadata_replica_count", self.metadata_replica_count.unwrap_or(3), 1, 7)?;
         check_range("directory_split_entries", self.directory_split_entries, 2, 16_384)?;
         check_range("min_rebuild_rate", self.min_rebuild_rate, ByteSize::mib(1), ByteSize::tib(1))?;
+        if self.repack_rate != ByteSize(0) {
+            check_range("repack_rate", self.repack_rate, ByteSize::kib(64), ByteSize::tib(1))?;
+        }
         let storage_capacity = self.storage_capacity.unwrap_or(ByteSize::tib(1));
         check_range("storage_capacity", storage_capacity, ByteSize::mib(4), ByteSize::pib(1))?;
         let cache_size = self.metadata_cache_size;

@@ -24,6 +24,8 @@ pub enum Codec {
 ///
 /// Data fragment `i` holds bytes `i * fragment_length..` of the stripe. All fragments have the same
 /// length; the data is padded with zeros.
+///
+/// For a compressed stripe, extents describe the user data and fragments [`Self::get_stored_stripe`].
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Stripe {
     pub id: StripeId,
@@ -50,6 +52,16 @@ impl Stripe {
             && self.length >= 1
             && self.length <= u32::from(self.data_count) * MAX_FRAGMENT_LENGTH;
         if is_valid { Ok(()) } else { Err(Error::Invalid(format!("invalid geometry in {self:?}"))) }
+    }
+
+    /// True if the fragments do not contain the described bytes, but their compressed form.
+    pub fn is_compressed(&self) -> bool {
+        self.get_stored_stripe().length != self.length
+    }
+
+    /// Describes the bytes in the fragments.
+    pub fn get_stored_stripe(&self) -> Self {
+        Self { length: self.id.find_compressed_length().unwrap_or(self.length), ..*self }
     }
 
     pub fn get_fragment_count(&self) -> usize {

@@ -16,6 +16,8 @@ pub enum Feature {
     RebuildRate,
     /// Listings of fragments have log positions, and digests tell which ranges to list.
     SlotInventories,
+    /// The packer of cold files, its requests to followers, and compressed stripes.
+    Repacking,
 }
 
 impl Feature {

@@ -134,6 +134,7 @@ pub enum Command {
     /// Drops the links of the names that are only in the image of a removed attachment.
     DropLazyLinks(stripefold_protocol::image::PinId),
     PrepareEviction(stripefold_protocol::ClientId),
+    MoveExtents(super::ExtentMove),
 }
 
 /// The settings that influence the state machine. They are logged so that replicas agree on them.

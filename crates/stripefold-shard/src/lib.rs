@@ -8,6 +8,7 @@ mod attachments;
 mod backups;
 mod capability_key;
 mod captures;
+mod cold_scan;
 mod command;
 mod commits;
 mod cycle_checks;
@@ -15,6 +16,7 @@ mod diagnostics;
 mod directories;
 mod exclusive;
 mod extent_generations;
+mod extent_moves;
 mod extents;
 mod garbage;
 mod images;
@@ -62,6 +64,8 @@ mod golden_tests;
 #[cfg(test)]
 mod limit_tests;
 #[cfg(test)]
+mod move_tests;
+#[cfg(test)]
 mod namespace_tests;
 #[cfg(test)]
 mod stripe_tests;
@@ -87,10 +91,12 @@ pub use self::backups::{
     BackupChange, BackupRecords, BackupStatus, BackupSummary, list_referenced_stripes,
 };
 pub use self::captures::{Capture, Captures};
+pub use self::cold_scan::{ColdStripe, RepackCriteria, ScanPosition};
 pub use self::command::*;
 pub use self::cycle_checks::MAX_DIRECTORY_DEPTH;
 pub use self::exclusive::find_covering_directory;
 pub use self::extent_generations::ExtentRange;
+pub use self::extent_moves::{ExtentMove, FileDigest, FileRecords};
 pub use self::garbage::{GarbageItem, GarbageQueue};
 pub use self::images::ImageResource;
 use self::keys::Prefix;
@@ -439,6 +445,7 @@ impl<'a> Applier<'a> {
             }
             Command::BeginPacking(source) => self.begin_packing(source),
             Command::CommitPack(pack) => self.commit_pack(pack)?,
+            Command::MoveExtents(extent_move) => self.move_extents(extent_move)?,
             Command::Materialize(batches) => self.materialize_batches(batches)?,
             Command::MaterializePath(path) => self.materialize_path(path)?,
             Command::MaterializeUnlinked { ancestor, file } => {

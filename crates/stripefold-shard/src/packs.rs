@@ -6,7 +6,9 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
-use stripefold_protocol::{Error, Extent, InodeId, Result, SessionId, Stripe, StripeId, encode};
+use stripefold_protocol::{
+    Error, Extent, Inode, InodeId, Result, SessionId, Stripe, StripeId, encode,
+};
 
 use super::extents::VersionedExtent;
 use super::inodes::InodeRecord;
@@ -15,13 +17,14 @@ use super::stripes::ReferenceChanges;
 use super::{Applier, GarbageItem, GarbageQueue, Reader};
 
 /// The reverse index of a pack: the file ranges that referred to it when it was committed.
-type Members = Vec<(InodeId, Range<u64>)>;
+pub(super) type Members = Vec<(InodeId, Range<u64>)>;
 
 /// Each source has its own packer on the leader.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum PackSource {
     StagedExtents,
     SparsePacks,
+    ColdFiles,
 }
 
 /// Ranges of one file, with the bytes that they had at `index`.
@@ -29,6 +32,9 @@ pub enum PackSource {
 pub struct FileRanges {
     pub inode: InodeId,
     pub index: u64,
+    /// The directory whose lease covers the file.
+    #[serde(default)]
+    pub directory: InodeId,
     pub is_unlinked: bool,
     /// The staged window that contains the ranges.
     pub window: Option<u64>,
@@ -37,7 +43,16 @@ pub struct FileRanges {
 
 impl FileRanges {
     pub(super) fn new(inode: InodeId, index: u64) -> Self {
-        Self { inode, index, is_unlinked: false, window: None, extents: Vec::new() }
+        let directory = InodeId::default();
+        Self { inode, index, directory, is_unlinked: false, window: None, extents: Vec::new() }
+    }
+
+    pub(super) fn from_inode(inode: &Inode, index: u64) -> Self {
+        Self { directory: inode.parent, ..Self::new(inode.id, index) }
+    }
+
+    pub fn count_bytes(&self) -> u64 {
+        self.extents.iter().map(|extent| extent.data.get_length()).sum()
     }
 }
 
@@ -56,6 +71,10 @@ pub(super) fn build_members_key(pack: StripeId) -> Vec<u8> {
 }
 
 impl Reader<'_> {
+    pub fn find_packer(&self, source: PackSource) -> Option<SessionId> {
+        self.state.stripe_sequences.find_packer(source)
+    }
+
     /// The extents that still refer to `pack`, except those of unlinked files.
     pub fn list_pack_extents(&self, pack: StripeId) -> Result<Vec<FileRanges>> {
         let members: Members = self.store.get_record(&build_members_key(pack))?.unwrap_or_default();
@@ -65,6 +84,7 @@ impl Reader<'_> {
             let Some(record) = record.filter(|record| record.inode.link_count > 0) else {
                 return Ok(file);
             };
+            file.directory = record.inode.parent;
             for (_, range) in members {
                 self.scan_extents(&record, range.start, range.end, |row| {
                     if row.extent.find_stripe().is_some_and(|stripe| stripe.id == pack) {
@@ -95,25 +115,38 @@ impl Applier<'_> {
         self.state.stripe_sequences.replace_packer(self.store, source, SessionId(self.index));
     }
 
+    pub(super) fn declare_packer_stripe(
+        &self,
+        stripe: Stripe,
+        references: &mut ReferenceChanges,
+    ) -> Result<()> {
+        let StripeId { session, sequence, .. } = stripe.id;
+        if !self.state.stripe_sequences.is_packer(session)
+            || self.state.stripe_sequences.is_committed(session, sequence)
+        {
+            return Err(Error::Invalid(format!("pack {} is fenced or committed", stripe.id)));
+        }
+        references.declare_stripe(stripe);
+        Ok(())
+    }
+
+    pub(super) fn store_members(&mut self, pack: StripeId, members: &Members) {
+        self.store.put_new(build_members_key(pack), encode(members));
+    }
+
     pub(super) fn commit_pack(&mut self, pack: PackCommit) -> Result<()> {
         let mut changes = PackChanges::default();
         for stripe in
             pack.files.iter().flat_map(|file| &file.extents).filter_map(Extent::find_stripe)
         {
-            let StripeId { session, sequence, .. } = stripe.id;
-            if !self.state.stripe_sequences.is_packer(session)
-                || self.state.stripe_sequences.is_committed(session, sequence)
-            {
-                return Err(Error::Invalid(format!("pack {} is fenced or committed", stripe.id)));
-            }
-            changes.references.declare_stripe(stripe);
+            self.declare_packer_stripe(stripe, &mut changes.references)?;
         }
         for file in pack.files {
             self.switch_file(file, &mut changes)?;
         }
         self.load_overflow_windows()?;
         for (stripe, members) in changes.members {
-            self.store.put_new(build_members_key(stripe), encode(&members));
+            self.store_members(stripe, &members);
         }
         for item in pack.sparse_packs {
             let is_queued = self.dequeue(&item, &item.value.id.to_bytes())?;

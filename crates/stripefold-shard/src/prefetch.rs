@@ -32,8 +32,9 @@ impl Prefetch {
             Command::ChangeLocks { inode, .. } => vec![Self::Inode(*inode)],
             Command::ReceiveUsage(_, batch) => batch.list_inodes().map(Self::Inode).collect(),
             Command::PurgeInodes(items) => Self::list_for_purge(items),
-            Command::CommitPack(pack) => {
-                pack.files.iter().map(|file| Self::Inode(file.inode)).collect()
+            Command::CommitPack(crate::PackCommit { files, .. })
+            | Command::MoveExtents(crate::ExtentMove { files, .. }) => {
+                files.iter().map(|file| Self::Inode(file.inode)).collect()
             }
             _ => Vec::new(),
         }

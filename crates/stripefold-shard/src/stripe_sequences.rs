@@ -43,6 +43,10 @@ impl StripeSequences {
         self.packers.values().any(|packer| *packer == session)
     }
 
+    pub fn find_packer(&self, source: PackSource) -> Option<SessionId> {
+        self.packers.get(&source).copied()
+    }
+
     /// Fences the stripes of the previous packer of `source`.
     pub fn replace_packer(
         &mut self,

@@ -236,7 +236,9 @@ impl Applier<'_> {
             if let StoredCount::Bytes(previous_count) = previous {
                 self.observe_reference_count(stripe, previous_count, count)?;
             }
-            let is_sparse = |count| count <= u64::from(stripe.length) / 2;
+            // Compaction does not compress, so a compressed pack waits for repacking.
+            let is_sparse =
+                |count| count <= u64::from(stripe.length) / 2 && !stripe.is_compressed();
             let was_sparse = matches!(previous, StoredCount::Bytes(count) if is_sparse(count));
             let key = build_stripe_key(stripe.id);
             let is_increase = !is_new && byte_count > 0;

@@ -32,4 +32,6 @@ pub use procedures::{Procedure, erase_metadata_disks, upgrade_nodes};
 pub use recovery::Operator;
 pub use run::{FIRST_RECOVERY_FAULT_SEED, Report, run_seed};
 pub use tree_model::{FileModel, TreeModel, locate_path, resolve_path};
-pub use workloads::{KernelJobs, KernelNames, WorkloadKind, generate_content, read_snapshot};
+pub use workloads::{
+    KernelJobs, KernelNames, WorkloadKind, generate_content, generate_random_bytes, read_snapshot,
+};

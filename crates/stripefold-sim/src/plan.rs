@@ -105,6 +105,7 @@ impl Plan {
             garbage_retention: choose_seconds(&[2, 6]),
             directory_split_entries: *world.choose_item(&[2, 4, 16, 8192]),
             request_timeout: choose_seconds(&[15, 20]),
+            repack_age: choose_seconds(&[1, 1, 3, 600]),
             segment_size: ByteSize::mib(2),
             scrub_interval: choose_seconds(&[10, 30]),
             inline_limit: ByteSize(*world.choose_item(&[0, 1024, 64 << 10, 64 << 10])),

@@ -9,8 +9,8 @@ use stripefold_protocol::{InodeId, NodeKind, UserCredentials};
 use stripefold_sim_platform::{Simulation, World};
 
 use crate::checks::{
-    audit_fragments, check_namespace, check_packs, check_reclamation, check_references,
-    check_usage, remove_tree,
+    audit_fragments, check_namespace, check_overhead, check_packs, check_reclamation,
+    check_references, check_usage, remove_tree,
 };
 use crate::clients::{ClientMachine, Load, has_lost_changes};
 use crate::faults::{FaultInjector, REPAIR_TIMEOUT};
@@ -174,6 +174,9 @@ async fn verify_all_mounts(
 ) -> SimulatedMount {
     let cluster = &load.cluster;
     cluster.wait_until_ok("packing", REPAIR_TIMEOUT, || check_packs(cluster)).await;
+    if cluster.get_settings().repack_age < REPAIR_TIMEOUT {
+        cluster.wait_until_ok("overhead", REPAIR_TIMEOUT, || check_overhead(cluster)).await;
+    }
     cluster.wait_until_ok("references", REPAIR_TIMEOUT, || check_references(cluster)).await;
     let mount = verify_without_two_storage_nodes(load, injector).await;
     for client in clients {

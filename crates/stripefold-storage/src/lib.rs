@@ -2,6 +2,7 @@
 //!
 //! docs/design/storage.md describes the protocols and the on-disk format.
 
+mod decompressed_reads;
 mod heartbeat;
 mod hot_fragments;
 mod identity;

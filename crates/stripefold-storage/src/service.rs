@@ -16,6 +16,7 @@ use stripefold_protocol::{
 };
 use stripefold_rpc::{Authorizer, Router};
 
+use crate::decompressed_reads::read_decompressed_blocks;
 use crate::node::{MAP_TIMEOUT, Node, find_slot};
 use crate::store::{ClientWrite, Fragment, measure_parts};
 use crate::{hot_fragments, maintenance, repair};
@@ -169,6 +170,9 @@ impl Service {
         let node = &self.node;
         let fragment = Fragment { stripe: request.stripe, index: request.fragment_index };
         fragment.validate()?;
+        if request.stripe.is_compressed() {
+            return Ok(((), Box::pin(read_decompressed_blocks(&node.cluster, request)).await?));
+        }
         let layout =
             BlockLayout::locate(&request.stripe, request.first_block, request.block_count)?;
         let start = node.runtime.now();
@@ -202,6 +206,9 @@ impl Service {
         ReadOrRedirect(read): ReadOrRedirect,
     ) -> Result<(Option<NodeId>, Vec<Bytes>)> {
         read.stripe.validate()?;
+        if read.stripe.is_compressed() {
+            return Ok((None, self.read_fragment(read).await?.1));
+        }
         Ok(match hot_fragments::choose_cache_node(&self.node, &read) {
             None => (None, self.read_fragment(read).await?.1),
             cache_node => (cache_node, Vec::new()),

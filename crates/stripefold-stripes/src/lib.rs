@@ -1,6 +1,8 @@
 //! Reads, writes and checks stripes, for mounts and metadata nodes. See docs/design/data-path.md.
 
 mod buffer_pool;
+mod compressed_reader;
+mod compression;
 mod fragment_reader;
 mod hedge;
 mod image_index;

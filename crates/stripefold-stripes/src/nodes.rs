@@ -23,6 +23,7 @@ use stripefold_protocol::{Errno, Error, Node, NodeId, Request, Result, Stripe};
 use stripefold_rpc::ClusterClient;
 use tokio::sync::{Notify, Semaphore};
 
+use crate::compressed_reader::FrameIndexCache;
 use crate::fragment_reader::Redirects;
 use crate::hedge::{HedgePolicy, MAX_FAULTY_DOMAIN_COUNT, RequestClass, STRAGGLER_FACTOR};
 use crate::outage::StorageOutage;
@@ -119,6 +120,7 @@ pub struct StorageNodes {
     pub runtime: Runtime,
     pub affinity: Mutex<GroupAffinity>,
     pub redirects: Redirects,
+    pub(crate) frame_indexes: FrameIndexCache,
     pub outage: StorageOutage,
     /// Until then, full nodes count as having no garbage, and stripes may leave them out.
     pub narrow_stripes_end: Mutex<Instant>,
@@ -201,6 +203,7 @@ impl StorageNodes {
             affinity: Mutex::default(),
             narrow_stripes_end: Mutex::default(),
             redirects: Redirects::default(),
+            frame_indexes: FrameIndexCache::default(),
             outage: StorageOutage::default(),
             state: Mutex::default(),
             suspicion_raised: Notify::new(),

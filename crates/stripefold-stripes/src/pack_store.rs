@@ -2,16 +2,22 @@
 
 use bytes::Bytes;
 use futures::future::try_join_all;
-use stripefold_protocol::{Errno, Error, ExtentData, Result, Stripe, StripeId};
+use stripefold_protocol::{ErasureCode, Errno, Error, ExtentData, Result, Stripe, StripeId};
 use stripefold_rpc::ClusterClient;
 
+use crate::compression::compress_data;
 use crate::nodes::StorageNodes;
-use crate::placement::SpaceClass;
+use crate::placement::{Placement, SpaceClass, choose_placement};
 use crate::range_reader::concatenate;
 use crate::stripe_reader::{Piece, read_piece};
 use crate::stripe_writer::{RewriteDeadline, StoredData, StripeWriter, store_stripes};
 
-pub struct PackStore(StripeWriter);
+const SAMPLE_LENGTH: u32 = 64 << 10;
+
+pub struct PackStore {
+    writer: StripeWriter,
+    wide_writer: StripeWriter,
+}
 
 /// Durable and uncommitted stripes.
 pub struct StoredPack(StoredData<()>);
@@ -23,6 +29,10 @@ impl StoredPack {
     }
 }
 
+fn has_full_code(placement: &Placement) -> bool {
+    placement.get_data_count() == placement.group.code.data_count
+}
+
 impl PackStore {
     /// One full stripe at k = 4.
     pub const MAX_PACK_LENGTH: usize = 4 << 20;
@@ -32,7 +42,55 @@ impl PackStore {
     }
 
     pub fn from_nodes(nodes: std::sync::Arc<StorageNodes>) -> Self {
-        Self(StripeWriter::new(nodes, Self::MAX_PACK_LENGTH))
+        let mut wide_writer = StripeWriter::new(nodes.clone(), Self::MAX_PACK_LENGTH);
+        wide_writer.is_full_width = true;
+        Self { writer: StripeWriter::new(nodes, Self::MAX_PACK_LENGTH), wide_writer }
+    }
+
+    /// The code of new stripes, unless the storage nodes are overloaded or too few can take one.
+    pub fn find_writable_code(&self) -> Option<ErasureCode> {
+        let nodes = &self.writer.nodes;
+        let placement = choose_placement(nodes, usize::MAX, &[], &SpaceClass::Unreserved).ok()?;
+        (has_full_code(&placement) && !nodes.is_overloaded()).then_some(placement.group.code)
+    }
+
+    /// Reads a random range of `stripe`. Returns its length, and whether it compresses.
+    pub async fn sample_stripe(&self, stripe: Stripe) -> Result<(u32, bool)> {
+        let (runtime, length) = (&self.writer.nodes.runtime, stripe.length.min(SAMPLE_LENGTH));
+        let offset = runtime.generate_index((stripe.length - length) as usize + 1) as u32;
+        let sample = self.read_range(stripe, offset, length).await?;
+        Ok((length, runtime.run_blocking(move || compress_data(&sample)).await?.is_some()))
+    }
+
+    /// Writes up to [`Self::MAX_PACK_LENGTH`] bytes as one stripe with the full k of its placement
+    /// group, or fails. They are compressed if that saves space.
+    pub async fn write_cold_stripe(
+        &self,
+        data: Bytes,
+        allocate_id: impl Fn() -> StripeId,
+    ) -> Result<Stripe> {
+        let (writer, source) = (&self.wide_writer, data.clone());
+        let compressed = writer.nodes.runtime.run_blocking(move || compress_data(&source)).await?;
+        let (length, compressed_length) =
+            (data.len() as u32, compressed.as_ref().map(|bytes| bytes.len() as u32));
+        let stored_data = compressed.map_or(data, Bytes::from);
+        let reserve_stripe = || (allocate_id().mark_repacked(compressed_length), ());
+        let (deadline, class) = (writer.nodes.compute_deadline(), SpaceClass::Unreserved);
+        let StoredData { stripes, placement, .. } =
+            store_stripes(writer, reserve_stripe, &stored_data, deadline, class).await?;
+        match stripes[..] {
+            [stripe]
+                if has_full_code(&placement) && !placement.has_failed_holder(&writer.nodes) =>
+            {
+                // The k of the group can be too small for the length of the user data.
+                let stripe = Stripe { length, ..stripe };
+                stripe.validate().map(|()| stripe)
+            }
+            _ => Err(Error::Unavailable(format!(
+                "placement group {} has too few usable storage nodes for code {}",
+                placement.group.id, placement.group.code
+            ))),
+        }
     }
 
     /// With `may_use_reserve`, data that finds no other space goes to the nodes' write reserve.
@@ -42,7 +100,7 @@ impl PackStore {
         allocate_id: impl Fn() -> StripeId,
         may_use_reserve: bool,
     ) -> Result<StoredPack> {
-        let (writer, mut deadline) = (&self.0, RewriteDeadline::new(&self.0.nodes));
+        let (writer, mut deadline) = (&self.writer, RewriteDeadline::new(&self.writer.nodes));
         let reserve_stripe = || (allocate_id(), ());
         let mut class = SpaceClass::Unreserved;
         loop {
@@ -63,9 +121,9 @@ impl PackStore {
 
     /// Returns `length` verified bytes at `offset` of the stripe's user data.
     pub async fn read_range(&self, stripe: Stripe, offset: u32, length: u32) -> Result<Bytes> {
-        let deadline = self.0.nodes.compute_deadline();
+        let deadline = self.writer.nodes.compute_deadline();
         let pieces = Piece::split_range(stripe, offset, length)?.into_iter();
-        let reads = pieces.map(|piece| read_piece(&self.0.nodes, piece, deadline));
+        let reads = pieces.map(|piece| read_piece(&self.writer.nodes, piece, deadline));
         try_join_all(reads).await.map(concatenate)
     }
 }

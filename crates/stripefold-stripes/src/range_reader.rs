@@ -21,7 +21,8 @@ use crate::stripe_reader::{Piece, find_preferred_holder};
 impl StorageNodes {
     /// The client's capabilities, unless it may read all of `stripe`.
     pub fn find_partial_access(&self, stripe: &Stripe) -> Option<&CapabilityTable> {
-        let access = Access::StripeRead(stripe.id, 0..stripe.length);
+        let stripe = stripe.get_stored_stripe();
+        let access = Access::from_stripe_range(&stripe, 0..stripe.length);
         let table = self.cluster.get_rpc().get_capabilities();
         table.filter(|table| table.find_capability(&access).is_none())
     }
@@ -58,7 +59,8 @@ async fn read_range(
     let read_from_holder = async {
         let report_late = move || drop(late_sender);
         let (fragment_index, _) = stripe.locate_range(&range)?;
-        let node = find_preferred_holder(nodes, &stripe, fragment_index).ok_or(Error::Busy)?;
+        let holder = find_preferred_holder(nodes, &stripe, fragment_index);
+        let node = holder.filter(|_| !stripe.is_compressed()).ok_or(Error::Busy)?;
         let call = Call::for_read(&node, &stripe, range.len(), deadline);
         let request = ReadStripeRange { stripe, range: range.clone() };
         nodes.call(call, &request, Vec::new(), report_late).await.map(|((), payload)| payload)

@@ -15,6 +15,9 @@ use stripefold_protocol::{BLOCK_SIZE, Error, Membership, Node, NodeId, Result, S
 use stripefold_rpc::ClusterClient;
 use tokio::sync::Semaphore;
 
+use crate::compression::{FrameIndex, compute_index_length};
+use crate::stripe_reader::Piece;
+
 const MAX_CONCURRENT_STRIPE_COUNT: usize = 32;
 const FRAGMENT_TIMEOUT: Tunable = Tunable::from_secs(10);
 const RETRY_DELAY: Tunable = Tunable::from_millis(100);
@@ -115,6 +118,7 @@ impl<'a> StripeChecker<'a> {
     }
 
     pub async fn check_stripe(&self, stripe: &Stripe) -> Result<StripeReport> {
+        let stripe = &stripe.get_stored_stripe();
         stripe.validate()?;
         let block_count = if self.is_quick { 1 } else { stripe.get_block_count() };
         Ok(self.check_blocks(stripe, 0..block_count, true).await?.0)
@@ -122,12 +126,29 @@ impl<'a> StripeChecker<'a> {
 
     /// The health of `range` of the user data. It is readable without k fragments if its own are intact.
     /// A node that has failed must first answer a probe, because a stripe can have thousands of ranges.
-    pub async fn check_range(
+    pub async fn check_range(&self, stripe: &Stripe, range: Range<u32>) -> Result<StripeHealth> {
+        let stored_stripe = stripe.get_stored_stripe();
+        if !stripe.is_compressed() {
+            return Ok(self.check_stored_range(stripe, range).await?.0);
+        }
+        Piece::split_range(*stripe, range.start, range.len() as u32)?;
+        let index_range = 0..compute_index_length(stripe.length);
+        let (index_health, bytes) = self.check_stored_range(&stored_stripe, index_range).await?;
+        if index_health > StripeHealth::Degraded {
+            return Ok(index_health);
+        }
+        let frames = FrameIndex::from_stripe(stripe, &bytes)?.locate_frames(&range);
+        Ok(self.check_stored_range(&stored_stripe, frames).await?.0.max(index_health))
+    }
+
+    /// Also returns the bytes of `range`, which are complete if it is intact or degraded.
+    async fn check_stored_range(
         &self,
         stripe: &Stripe,
         mut range: Range<u32>,
-    ) -> Result<StripeHealth> {
+    ) -> Result<(StripeHealth, Vec<u8>)> {
         stripe.validate()?;
+        let mut bytes = Vec::new();
         let (fragment_length, mut worst) = (stripe.get_fragment_length(), StripeHealth::Intact);
         while !range.is_empty() && worst < StripeHealth::Lost {
             let length =
@@ -135,18 +156,20 @@ impl<'a> StripeChecker<'a> {
             let (index, offset) = stripe.locate_range(&(range.start..range.start + length))?;
             let blocks = offset / BLOCK_SIZE..(offset + length).div_ceil(BLOCK_SIZE);
             let (report, decoder) = self.check_blocks(stripe, blocks, false).await?;
+            let data = decoder.decode_data(index);
+            if let Ok(data) = &data {
+                bytes.extend(&data[(offset % BLOCK_SIZE) as usize..][..length as usize]);
+            }
             worst = worst.max(
                 match (report.get_health(), report.fragments[usize::from(index)].state) {
-                    (health, _) if decoder.decode_data(index).is_ok() => {
-                        health.min(StripeHealth::Degraded)
-                    }
+                    (health, _) if data.is_ok() => health.min(StripeHealth::Degraded),
                     (_, FragmentState::Unreachable) => StripeHealth::Unavailable,
                     (health, _) => health,
                 },
             );
             range.start += length;
         }
-        Ok(worst)
+        Ok((worst, bytes))
     }
 
     async fn check_blocks(

@@ -14,6 +14,7 @@ use stripefold_platform::{Backoff, Instant};
 use stripefold_protocol::storage::RepairFragment;
 use stripefold_protocol::{BLOCK_SIZE, Errno, Error, Node, NodeId, Result, Stripe};
 
+use crate::compressed_reader::read_compressed_piece;
 use crate::fragment_reader::read_blocks;
 use crate::nodes::{Call, Health, StorageNodes};
 use crate::range_reader::read_permitted_ranges;
@@ -104,10 +105,22 @@ pub async fn read_piece(
     piece: Piece,
     deadline: Instant,
 ) -> Result<Bytes> {
-    let stripe = piece.stripe;
-    if let Some(table) = nodes.find_partial_access(&stripe) {
-        return Box::pin(read_permitted_ranges(nodes, table, piece, deadline)).await;
+    if let Some(table) = nodes.find_partial_access(&piece.stripe) {
+        Box::pin(read_permitted_ranges(nodes, table, piece, deadline)).await
+    } else if piece.stripe.is_compressed() {
+        Box::pin(read_compressed_piece(nodes, piece, deadline)).await
+    } else {
+        read_stored_piece(nodes, piece, deadline).await
     }
+}
+
+/// Like [`read_piece`], for a piece of the bytes that the fragments contain.
+pub async fn read_stored_piece(
+    nodes: &Arc<StorageNodes>,
+    piece: Piece,
+    deadline: Instant,
+) -> Result<Bytes> {
+    let stripe = piece.stripe;
     let target = piece.get_fragment_index();
     let start = piece.start % stripe.get_fragment_length();
     let blocks = start / BLOCK_SIZE..(start + piece.get_length() as u32).div_ceil(BLOCK_SIZE);

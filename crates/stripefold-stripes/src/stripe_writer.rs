@@ -49,6 +49,8 @@ pub struct StripeWriter {
     parity_buffers: Arc<BufferPool>,
     short_uploads: UploadWindow,
     large_uploads: UploadWindow,
+    /// `min_fragment_size` does not lower the k of its stripes.
+    pub(crate) is_full_width: bool,
 }
 
 /// Limits the concurrent uploads to those that complete in a fraction of `request_timeout`.
@@ -84,6 +86,7 @@ impl StripeWriter {
                 INITIAL_LARGE_UPLOAD_COUNT,
                 1..=MAX_CONCURRENT_LARGE_UPLOADS,
             ),
+            is_full_width: false,
         }
     }
 }
@@ -197,6 +200,7 @@ async fn attempt_until_stored<R>(
     mut class: SpaceClass,
 ) -> Result<StoredData<R>> {
     let nodes = &writer.nodes;
+    let length = if writer.is_full_width { usize::MAX } else { data.len() };
     let (late_sender, mut late_receiver) = mpsc::unbounded();
     let mut attempts: Vec<Attempt> = Vec::new();
     let mut results = FuturesUnordered::new();
@@ -221,7 +225,7 @@ async fn attempt_until_stored<R>(
         // A running attempt ends by its own timeouts.
         if now >= deadline && attempts.is_empty() {
             // A write that was only too slow is no outage.
-            if choose_placement(nodes, data.len(), &[], &class).is_err() {
+            if choose_placement(nodes, length, &[], &class).is_err() {
                 Box::pin(nodes.record_write_failure()).await;
             }
             return Err(last_error);
@@ -235,7 +239,7 @@ async fn attempt_until_stored<R>(
             let late_nodes = attempts.iter().flat_map(|attempt| &attempt.late_nodes);
             let excluded_nodes: Vec<_> =
                 late_nodes.chain(&failed_nodes).copied().chain(full_nodes.drain(..)).collect();
-            match choose_other_placement(nodes, data.len(), &excluded_nodes, &class) {
+            match choose_other_placement(nodes, length, &excluded_nodes, &class) {
                 Ok(placement) => {
                     if next_id > 0 {
                         counter!("stripefold_client_stripe_rewrites_total").increment(1);

@@ -21,10 +21,13 @@ pub fn list_event_counters(role: &str) -> &'static [&'static str] {
         "metadata" => &[
             "stripefold_controller_identity_replacements_total",
             "stripefold_dropped_log_lines_total",
+            "stripefold_metadata_cold_repacked_bytes_total",
+            "stripefold_metadata_compression_saved_bytes_total",
             "stripefold_metadata_file_lease_waits_total",
             "stripefold_metadata_materialized_records_total",
             "stripefold_metadata_pack_failures_total",
             "stripefold_metadata_packed_bytes_total",
+            "stripefold_metadata_repack_failures_total",
             "stripefold_metadata_repacked_bytes_total",
             "stripefold_metadata_revocation_timeouts_total",
             "stripefold_metadata_snapshot_failures_total",

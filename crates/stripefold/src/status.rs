@@ -12,7 +12,8 @@ use serde::Serialize;
 use stripefold_controller::recovery::Survey;
 use stripefold_metadata::recovery::{Manifest, advise_recovery};
 use stripefold_protocol::controller::{ClusterStatus, GetClusterStatus, Health, NodeStatus};
-use stripefold_protocol::{Error, Membership, RaftGroupId, Role};
+use stripefold_protocol::usage::GetUsage;
+use stripefold_protocol::{Error, InodeId, Membership, RaftGroupId, Role};
 use stripefold_rpc::ClusterClient;
 
 use crate::admin::certificate_index::find_expiry_warning;
@@ -65,6 +66,7 @@ impl StatusArguments {
                     .warnings
                     .extend(find_expiry_warning(&self.cluster.config_directory, revoked_ids));
                 if report.health != Health::Unavailable {
+                    report.file_bytes = fetch_file_bytes(&cluster).await;
                     // Fails for a restricted certificate, and before all nodes are upgraded.
                     let inspector = stripefold_client::Inspector::new(&cluster, WATCH_INTERVAL);
                     report
@@ -97,6 +99,9 @@ pub struct StatusReport {
     pub next_steps: Vec<String>,
     /// Live fragments, parity included.
     pub stored_bytes: u64,
+    /// The usage of the root directory. Only `status` sets it, and only with a certificate for that root.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub file_bytes: Option<u64>,
     pub available_bytes: u64,
     pub capacity_bytes: u64,
     pub fragment_count: u64,
@@ -145,6 +150,13 @@ async fn fetch_confirmed_status(cluster: &ClusterClient) -> Result<ClusterStatus
     }
     tokio::time::sleep(CONFIRMATION_DELAY).await;
     fetch_status(cluster).await
+}
+
+async fn fetch_file_bytes(cluster: &ClusterClient) -> Option<u64> {
+    let request = GetUsage { shard: InodeId::ROOT.get_shard(), inodes: vec![InodeId::ROOT] };
+    let deadline = cluster.get_runtime().now() + WATCH_INTERVAL;
+    let usages = cluster.call_leader(request.shard, &request, deadline).await.ok()?.value;
+    Some(usages.first()?.as_ref()?.to_usage().bytes)
 }
 
 pub async fn fetch_report(cluster: &ClusterClient) -> StatusReport {
@@ -205,6 +217,7 @@ impl StatusReport {
             warnings: status.warnings,
             next_steps: Vec::new(),
             stored_bytes: usage.stored_bytes,
+            file_bytes: None,
             available_bytes: usage.available_bytes,
             capacity_bytes: usage.capacity_bytes,
             fragment_count: usage.fragment_count,
@@ -241,6 +254,14 @@ impl StatusReport {
         let [stored, available, capacity] =
             [self.stored_bytes, self.available_bytes, self.capacity_bytes].map(ByteSize);
         writeln!(output, "capacity: {stored} stored, {available} of {capacity} available")?;
+        if let Some(file_bytes) = self.file_bytes.filter(|bytes| *bytes > 0) {
+            let ratio = self.stored_bytes as f64 / file_bytes as f64;
+            writeln!(
+                output,
+                "files:    {}, {ratio:.2} stored bytes per byte",
+                ByteSize(file_bytes)
+            )?;
+        }
         if self.rebuild.incomplete_slot_count > 0 {
             writeln!(output, "rebuild:  {}", self.rebuild)?;
         }

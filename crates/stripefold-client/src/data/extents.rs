@@ -66,12 +66,9 @@ impl ExtentView {
         extents[first_index..].iter().take_while(move |extent| extent.offset < range.end)
     }
 
-    /// True if the view has the bytes of `inode` or newer ones.
+    /// Repacking changes only the version, and a read of a deleted stripe waits for each silent holder.
     fn is_current(&self, inode: &Inode) -> bool {
-        let own = self.get_inode();
-        // A compaction changes only the count.
-        own.version >= inode.version
-            || (own.data_version == inode.data_version && own.extent_count == inode.extent_count)
+        self.get_inode().version >= inode.version
     }
 }
 

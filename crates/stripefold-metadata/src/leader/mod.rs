@@ -122,6 +122,7 @@ impl Leader {
         leader.spawn(leader.clone().remove_expired_trees(NodeContext::new(&leader)));
         leader.spawn(leader.clone().monitor_followers());
         leader.start_packers();
+        leader.spawn(leader.clone().run_repacking());
         if shard == InodeId::ROOT.get_shard() {
             let context = NodeContext::new(&leader);
             leader.spawn(leader.clone().charge_snapshots(context.clone()));

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use stripefold_rpc::ClusterClient;
 use stripefold_stripes::{ImageReader, PackStore};
 
-use super::packs::StagingBudget;
+use super::packs::{RepackBudget, StagingBudget};
 use super::reads::ReadPermits;
 use crate::clock::NodeClock;
 use crate::guard::Guard;
@@ -19,6 +19,7 @@ pub struct NodeResources {
     pub pack_store: Arc<PackStore>,
     pub(super) image_reader: Arc<ImageReader>,
     pub(super) staging_budget: Arc<StagingBudget>,
+    pub(super) repack_budget: RepackBudget,
 }
 
 impl NodeResources {
@@ -37,6 +38,7 @@ impl NodeResources {
             image_reader: Arc::new(ImageReader::new(cluster.clone(), pack_store.clone())),
             pack_store,
             staging_budget: Arc::default(),
+            repack_budget: RepackBudget::default(),
         }
     }
 }

@@ -9,7 +9,7 @@ use stripefold_shard::{Exposure, Prefetch, Reader, collect_reads};
 
 use super::registry::{Routes, check_length};
 use crate::leader::{Leader, fall_back_to_image};
-use crate::stripe_states::read_stripe_states;
+use crate::stripe_states::{read_file_digests, read_stripe_states};
 
 async fn look_up_name(
     leader: Arc<Leader>,
@@ -182,6 +182,8 @@ pub fn add_query_routes(routes: &mut Routes<'_>) {
     );
     let shards = routes.shards.clone();
     routes.router.route(move |_, request| read_stripe_states(shards.clone(), request));
+    let shards = routes.shards.clone();
+    routes.router.route(move |_, request| read_file_digests(shards.clone(), request));
     routes.add(
         |request: &ScanInodes| request.shard,
         |leader, _, request| async move {

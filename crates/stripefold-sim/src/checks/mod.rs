@@ -12,7 +12,7 @@ use stripefold_protocol::{Extent, Inode, Result, ShardId};
 
 use crate::SimulatedCluster;
 pub use namespace::{check_namespace, check_purge, check_reclamation, list_tree, remove_tree};
-pub use packs::{check_packs, check_staging};
+pub use packs::{check_overhead, check_packs, check_staging};
 pub use stripes::{FragmentAudit, audit_fragments, check_references, list_lost_files};
 pub use usage::check_usage;
 

@@ -73,6 +73,7 @@ async fn verify_fragment(
     stripe: &Stripe,
     fragment_index: u8,
 ) -> Result<()> {
+    let stripe = &stripe.get_stored_stripe();
     let request = ReadFragment::new(*stripe, fragment_index, 0..stripe.get_block_count());
     let rpc = cluster.get_admin().get_rpc();
     let timeout = READ_TIMEOUT * stripe.length.div_ceil(1 << 20);

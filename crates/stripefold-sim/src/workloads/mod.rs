@@ -120,6 +120,16 @@ pub(crate) async fn create_workload(
 
 /// Pseudo-random bytes that depend only on `seed`.
 pub fn generate_content(seed: u64, length: usize) -> Vec<u8> {
+    let mut content = generate_random_bytes(seed, length);
+    // Two of three seeds compress. No byte becomes zero, which would hide a hole.
+    if !seed.is_multiple_of(3) {
+        content.iter_mut().for_each(|byte| *byte = *byte & 0x0f | 0x40);
+    }
+    content
+}
+
+/// Bytes that do not compress.
+pub fn generate_random_bytes(seed: u64, length: usize) -> Vec<u8> {
     let mut content = vec![0; length];
     rand::rngs::SmallRng::seed_from_u64(seed).fill_bytes(&mut content);
     content

@@ -12,7 +12,7 @@ use stripefold_client::{Client, FileHandle, OpenOptions};
 use stripefold_protocol::metadata::NewInode;
 use stripefold_protocol::*;
 use stripefold_sim::{
-    ClusterOptions, SimulatedCluster, SimulatedNode, create_location, generate_content,
+    ClusterOptions, SimulatedCluster, SimulatedNode, create_location, generate_random_bytes,
 };
 use stripefold_sim_platform::{Machine, Simulation, World};
 
@@ -110,7 +110,7 @@ pub async fn read_file(client: &Client, inode: InodeId) -> Result<Bytes> {
 
 impl Fixture {
     pub fn generate_data(&self, length: usize) -> Vec<u8> {
-        generate_content(self.world.get_runtime().generate_u64(), length)
+        generate_random_bytes(self.world.get_runtime().generate_u64(), length)
     }
 
     /// Creates and opens a file on the writer.

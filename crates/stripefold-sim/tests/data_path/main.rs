@@ -1,5 +1,6 @@
 //! The client's data path against production nodes, in simulated time.
 
+mod compression;
 mod delayed_stores;
 mod disk_cache;
 mod failures;
@@ -11,6 +12,7 @@ mod overload;
 mod packs;
 mod placement;
 mod prefetch;
+mod repacking;
 mod requests;
 mod saturation;
 mod semantics;

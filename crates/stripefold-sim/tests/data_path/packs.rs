@@ -12,8 +12,8 @@ use stripefold_sim::{SimulatedMount, SimulatedNode, create_location};
 
 use crate::fixture::*;
 
-const TIMEOUT: Duration = Duration::from_secs(30);
-const FILE_LENGTH: usize = 16 * KIB;
+pub const TIMEOUT: Duration = Duration::from_secs(30);
+pub const FILE_LENGTH: usize = 16 * KIB;
 
 type Files = Vec<(InodeId, Vec<u8>)>;
 
@@ -28,7 +28,7 @@ fn run_staging_test(seed_count: u64, configure: fn(&mut Settings), test: impl As
 
 impl Fixture {
     /// Their names in the root directory are their indexes.
-    async fn write_small_files(&self, mount: &SimulatedMount, count: usize) -> Files {
+    pub async fn write_small_files(&self, mount: &SimulatedMount, count: usize) -> Files {
         let mut files = Vec::new();
         for index in 0..count {
             let location = create_location(InodeId::ROOT, index.to_string());
@@ -38,7 +38,7 @@ impl Fixture {
         files
     }
 
-    async fn assert_contents(&self, files: &[(InodeId, Vec<u8>)]) {
+    pub async fn assert_contents(&self, files: &[(InodeId, Vec<u8>)]) {
         for (inode, data) in files {
             self.assert_content(*inode, data).await;
         }
@@ -48,7 +48,7 @@ impl Fixture {
         self.cluster.wait_until_ok("packing", TIMEOUT, || check_staging(&self.cluster)).await;
     }
 
-    async fn wait_for_stored_bytes(&self, expected: std::ops::RangeInclusive<usize>) {
+    pub async fn wait_for_stored_bytes(&self, expected: std::ops::RangeInclusive<usize>) {
         let check_bytes = async || {
             let status = self.cluster.get_status().await?;
             let bytes: u64 = status.nodes.iter().map(|node| node.usage.stored_bytes).sum();

@@ -59,6 +59,9 @@ async fn describe_extent(reader: &ClusterReader<'_>, extent: &Extent) -> Result<
         "{range}: stripe {} from offset {offset}, code {}+{}, placement group {}",
         stripe.id, stripe.data_count, stripe.parity_count, stripe.group
     );
+    if let Some(length) = stripe.id.find_compressed_length() {
+        text += &format!(", {} bytes compressed to {length}", stripe.length);
+    }
     let (report, map) = (reader.check_stripe(stripe).await?, reader.cluster.get_map());
     for (index, fragment) in report.fragments.iter().enumerate() {
         let kind = if index < stripe.data_count.into() { "data" } else { "parity" };

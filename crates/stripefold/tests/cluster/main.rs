@@ -24,6 +24,7 @@ mod posix;
 mod random_writes;
 mod rebuild;
 mod recovery;
+mod repacking;
 mod rollback;
 mod scopes;
 mod upgrade;

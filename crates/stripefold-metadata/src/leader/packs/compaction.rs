@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering;
 
 use stripefold_protocol::timing::Tunable;
-use stripefold_protocol::{Errno, Error, Extent, ExtentData, Result, Stripe};
+use stripefold_protocol::{Errno, Error, ExtentData, Result, Stripe};
 use stripefold_shard::{FileRanges, GarbageItem, GarbageQueue, Reader};
 
 use super::packing::{MAX_PACK_EXTENT_COUNT, PACKING_INTERVAL, PackContent, Packer};
@@ -26,22 +26,11 @@ impl Leader {
     /// Returns the ranges that refer to `pack`, with their bytes inline.
     async fn read_sparse_pack(self: &Arc<Self>, pack: Stripe) -> Result<Vec<FileRanges>> {
         let list_extents = move |reader: Reader<'_>| reader.list_pack_extents(pack.id);
-        let files = self.read_with_disk(Arc::new(list_extents), true).await;
-        let mut files = self.stop_on_disk_error(files)?.value;
-        let get_range = |extent: &Extent| match extent.data {
-            ExtentData::Stripe { offset, length, .. } => offset..offset + length,
-            ExtentData::Inline(_) => unreachable!("the extents refer to the pack"),
-        };
-        let ranges = files.iter().flat_map(|file| &file.extents).map(get_range);
-        let span =
-            ranges.reduce(|left, right| left.start.min(right.start)..left.end.max(right.end));
-        let Some(span) = span else { return Ok(files) };
-        let data = self.packs.store.read_range(pack, span.start, span.end - span.start).await?;
-        for extent in files.iter_mut().flat_map(|file| &mut file.extents) {
-            let range = get_range(extent);
-            let bytes = &data[(range.start - span.start) as usize..][..range.len()];
-            // A slice would keep the whole span in memory.
-            extent.data = ExtentData::Inline(bytes.to_vec().into());
+        let mut files = self.read_for_packing(list_extents).await?;
+        let extents = Vec::from_iter(files.iter().flat_map(|file| &file.extents));
+        let contents = self.load_extents(&extents).await;
+        for (extent, content) in files.iter_mut().flat_map(|file| &mut file.extents).zip(contents) {
+            extent.data = ExtentData::Inline(content?.into());
         }
         Ok(files)
     }

@@ -1,7 +1,9 @@
-//! Moves staged file data into packs, compacts packs, and grants the credits for staging.
+//! Moves staged file data into packs, compacts packs, repacks cold data, and grants the credits for staging.
 
 mod compaction;
+mod extent_loading;
 mod packing;
+mod repacking;
 mod staging_credits;
 
 use std::sync::Arc;
@@ -12,6 +14,7 @@ use stripefold_platform::Instant;
 use stripefold_protocol::timing::Tunable;
 use stripefold_stripes::PackStore;
 
+pub use self::repacking::RepackBudget;
 pub use self::staging_credits::StagingBudget;
 
 /// No credit is granted while staged data can be older than this.

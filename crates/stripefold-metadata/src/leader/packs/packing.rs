@@ -14,11 +14,12 @@ use stripefold_stripes::PackStore;
 
 use super::MAX_PACKING_LAG;
 use crate::leader::Leader;
+use crate::leader::reads::ReadState;
 
 /// Half the interval of checkpoints, so that most staged bytes never reach the store.
 pub const PACKING_INTERVAL: Tunable = Tunable::from_millis(500);
 /// These two limit the time for which one entry occupies the state machine.
-const MAX_PACK_FILE_COUNT: usize = 512;
+pub const MAX_PACK_FILE_COUNT: usize = 512;
 pub const MAX_PACK_EXTENT_COUNT: usize = 4096;
 const MAX_CONCURRENT_PACKS: usize = 4;
 /// Limits the time for which a read holds the shard's lock.
@@ -53,7 +54,7 @@ impl PackContent {
 pub struct Packer {
     pub leader: Arc<Leader>,
     source: PackSource,
-    session: SessionId,
+    pub session: SessionId,
     first_sequence: u64,
     stripe_count: AtomicU64,
 }
@@ -67,14 +68,34 @@ impl Leader {
                 let packer = Packer::create(leader, source, proposal.await).await;
                 match source {
                     PackSource::StagedExtents => packer.run_packing().await,
-                    PackSource::SparsePacks => packer.run_compaction().await,
+                    _ => packer.run_compaction().await,
                 }
             });
         }
     }
+
+    /// Reads many keys. They can be stale, because the entry of a pack checks them again.
+    pub(super) async fn read_for_packing<T: Send + 'static>(
+        self: &Arc<Self>,
+        read_state: impl ReadState<T>,
+    ) -> Result<T> {
+        Ok(self.stop_on_disk_error(self.read_with_disk(Arc::new(read_state), true).await)?.value)
+    }
 }
 
 impl Packer {
+    /// Fences the stripes of the previous packer of `source`.
+    pub async fn begin(leader: Arc<Leader>, source: PackSource) -> Self {
+        let output = leader.propose(Command::BeginPacking(source)).await;
+        Self::create(leader, source, output).await
+    }
+
+    pub fn allocate_id(&self, is_pack: bool) -> StripeId {
+        let number = self.first_sequence + self.stripe_count.fetch_add(1, Ordering::Relaxed);
+        let sequence = number + if is_pack { StripeId::PACK_BIT } else { 0 };
+        StripeId { shard: self.leader.shard, session: self.session, sequence }
+    }
+
     /// `output` is that of a first attempt to log `BeginPacking`.
     async fn create(leader: Arc<Leader>, source: PackSource, output: Result<Output>) -> Self {
         let propose = || leader.propose(Command::BeginPacking(source));
@@ -89,8 +110,7 @@ impl Packer {
             }
         });
         // A shard that was restored from a copy can assign a session id again (I1).
-        let random_bits = leader.runtime.generate_u64() % (StripeId::PACK_BIT / 2);
-        let first_sequence = StripeId::PACK_BIT + random_bits;
+        let first_sequence = leader.runtime.generate_u64() % (StripeId::PACK_BIT / 2);
         Self { leader, source, session, first_sequence, stripe_count: AtomicU64::new(0) }
     }
 
@@ -99,8 +119,7 @@ impl Packer {
         if self.stripe_count.load(Ordering::Relaxed) == 0 {
             return self;
         }
-        let output = self.leader.propose(Command::BeginPacking(self.source)).await;
-        Self::create(self.leader, self.source, output).await
+        Self::begin(self.leader, self.source).await
     }
 
     async fn run_packing(mut self) {
@@ -133,8 +152,7 @@ impl Packer {
                 let files = chunk.iter();
                 collect_reads(files.map(|(_, id, window)| reader.read_staged_window(*id, *window)))
             };
-            let files = leader.read_with_disk(Arc::new(read_windows), true).await;
-            for file in leader.stop_on_disk_error(files)?.value {
+            for file in leader.read_for_packing(read_windows).await? {
                 full_packs.extend(open_packs[usize::from(file.is_unlinked)].add_files(vec![file]));
             }
             if full_packs.len() >= MAX_CONCURRENT_PACKS {
@@ -160,7 +178,7 @@ impl Packer {
         let output = leader.propose(Command::CommitPack(commit)).await?;
         match self.source {
             PackSource::StagedExtents => counter!("stripefold_metadata_packed_bytes_total"),
-            PackSource::SparsePacks => {
+            _ => {
                 // The emptied packs belong to the garbage that a request waits for.
                 leader.garbage.extend_urgent_request(output.index);
                 counter!("stripefold_metadata_repacked_bytes_total")
@@ -178,11 +196,7 @@ impl Packer {
                 data.extend_from_slice(bytes);
             }
         }
-        let allocate_id = || StripeId {
-            shard: self.leader.shard,
-            session: self.session,
-            sequence: self.first_sequence + self.stripe_count.fetch_add(1, Ordering::Relaxed),
-        };
+        let allocate_id = || self.allocate_id(true);
         // A compaction frees at least twice what it writes. Staged data can wait for space.
         let may_use_reserve = self.source == PackSource::SparsePacks;
         let store = &self.leader.packs.store;

@@ -37,14 +37,17 @@ impl Leader {
         if is_admitted { compute_share(TOTAL_CREDIT_BYTES, rank).max(MIN_CREDIT_BYTES) } else { 0 }
     }
 
+    pub(super) fn are_followers_caught_up(&self) -> bool {
+        self.group.get_status().followers.values().all(|follower| follower.is_caught_up)
+    }
+
     /// Pauses the credits of this node while a follower is behind. The groups share one log, and
     /// staged bytes would push the entries that the follower needs out of it.
     pub async fn monitor_followers(self: Arc<Self>) {
         let mut was_behind = false;
         loop {
             self.runtime.sleep(FOLLOWER_CHECK_INTERVAL.get_value()).await;
-            let is_behind =
-                self.group.get_status().followers.values().any(|follower| !follower.is_caught_up);
+            let is_behind = !self.are_followers_caught_up();
             if std::mem::replace(&mut was_behind, is_behind) && is_behind {
                 let pause_end = self.runtime.now() + 2 * FOLLOWER_CHECK_INTERVAL.get_value();
                 let mut spent_until = self.packs.staging_budget.0.lock();

@@ -15,7 +15,7 @@ use stripefold_protocol::clients::DirectoryLoad;
 use tokio::sync::Notify;
 
 pub use self::access_times::AccessQueue;
-pub use self::cold_reads::ReadPermits;
+pub use self::cold_reads::{ReadPermits, ReadState};
 use self::diagnostics::LoadSamples;
 use self::scope_reads::ScopeReads;
 pub use self::scope_reads::list_moved_directories;

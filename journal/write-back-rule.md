@@ -34,7 +34,9 @@ Read in Debian's Linux 6.12. Its 6.1 has the same locks and replies, and zeroes 
 | Commit merged stores without a condition, as 0.4.0 did | Removed. A commit between the merge and its own could be replaced. A lease now delays the busy writer instead |
 
 Ranges are protected by value: a byte is the other mount's if it differs from the page's copy. Extents cannot tell more, because small files have one
-version and a write-back commits whole pages. So a byte that is rewritten with its old value is not protected, as against any buffered write.
+version and a write-back commits whole pages. So a byte that is rewritten with its old value is not protected, and two records can still mix. Refusing
+every store to a changed page would close that, but would break stores of two mounts to different bytes of a page. The next attempt is for
+the shard to keep the exact ranges of the commits that a data lease is revoked for.
 
 ## What failed
 
@@ -46,6 +48,8 @@ version and a write-back commits whole pages. So a byte that is rewritten with i
   invalidation's thread must now be asleep too.
 - **Counting a padded page only when it is read from the cluster.** A READ that had waited for the size was not counted again, so a truncation dropped
   its dirty page and deadlocked, in 2 of 60 seeds. The same miscount can explain those 27 reads.
+- **Lowering the size under the lock of a `ZERO_RANGE`.** The kernel ignores sizes during any call that can extend the file. An independent test found the stall.
+- **Assuming that a truncation sets its size before it waits for a page.** On 7.3 an extending one zeroes first. The same test found that stall.
 - **Zeroing the padding in each write-back of the kernel model.** That lost cached writes in 1 of 24 seeds. Linux 7.3 lost none of 3,990 beside `sync_file_range`.
 
 ## What remains

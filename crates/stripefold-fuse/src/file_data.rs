@@ -285,9 +285,10 @@ impl Adapter {
         );
         if is_hole {
             let _change = self.client.change_directly(handle, range.clone(), allocation).await?;
-            self.update_size(inode, |kernel| {
-                kernel.set_sharing(request_id, LockSharing::AnyResize)
-            });
+            // The kernel takes no smaller size during a call that can extend the file.
+            let sharing =
+                if is_extension { LockSharing::Growth(None) } else { LockSharing::AnyResize };
+            self.update_size(inode, |kernel| kernel.set_sharing(request_id, sharing));
             self.invalidator.drop_page_range(inode, range.clone()).await?;
         } else {
             allocation.await?;

@@ -15,7 +15,7 @@ use crate::kernel_size::KernelSize;
 pub enum LockSharing {
     /// The request is about to change the size itself.
     None,
-    /// It is a cached write, which can keep the page at this offset locked.
+    /// Its caller keeps the size from falling. A cached write can keep the page at this offset locked.
     Growth(Option<u64>),
     AnyResize,
 }

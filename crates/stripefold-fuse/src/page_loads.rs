@@ -127,14 +127,16 @@ impl Adapter {
             let Some(conflict) = self.find_load_conflict(inode, &pages, &data) else {
                 return Ok(data);
             };
-            // The caller of a truncation applies its size before it waits for a page.
-            let is_truncating = |kernel: &mut KernelSize| {
-                kernel
-                    .changes
-                    .reply
-                    .is_some_and(|reply| reply.is_exact && reply.is_unique && !reply.is_applied)
+            // The caller of a truncation applies a smaller size before it waits for a page.
+            let is_shortening = |kernel: &mut KernelSize| {
+                kernel.changes.reply.is_some_and(|reply| {
+                    reply.is_exact && !reply.is_applied && reply.size < kernel.max_size
+                })
             };
-            if self.access_size(inode, is_truncating) && state == LockState::Blocked {
+            if state == LockState::Blocked
+                && wait.get_blocked_duration() < STALL_TIMEOUT
+                && self.access_size(inode, is_shortening)
+            {
                 state = LockState::Progressing;
             }
             let is_blocked = state != LockState::Progressing;

@@ -84,6 +84,7 @@ impl Adapter {
                 return Box::pin(async {});
             }
             let (client, (sender, mut receiver)) = (adapter.client.clone(), oneshot::channel());
+            let observer = adapter.clone();
             // It continues after the caller's timeout. The calls fail only after the unmount.
             client.get_runtime().spawn(async move {
                 let has_lowered = |kernel: &mut KernelSize| !kernel.changes.is_lowering;
@@ -97,12 +98,25 @@ impl Adapter {
             });
             Box::pin(async move {
                 let (runtime, interval) = (client.get_runtime(), BLOCKING_COMMIT_TIMEOUT / 5);
-                let start = runtime.now();
-                while runtime.run_with_timeout(interval, &mut receiver).await.is_err()
-                    && (client.find_blocking_commit_start(inode)).is_none_or(|time| {
-                        runtime.now() - time.max(start) < BLOCKING_COMMIT_TIMEOUT
-                    })
-                {}
+                // A READ can wait for a request that changes the size, and that for its commit.
+                let has_blocked_load = |kernel: &mut KernelSize| {
+                    !kernel.changes.waiting_loads.is_empty()
+                        && kernel
+                            .changes
+                            .holder
+                            .is_some_and(|holder| holder.sharing == LockSharing::None)
+                        && kernel.changes.is_resize_exclusive.is_none()
+                };
+                let mut unblocked_time = runtime.now();
+                while runtime.run_with_timeout(interval, &mut receiver).await.is_err() {
+                    if !observer.access_size(inode, has_blocked_load) {
+                        let commit_start = client.find_blocking_commit_start(inode);
+                        unblocked_time = unblocked_time.max(commit_start.unwrap_or(runtime.now()));
+                    }
+                    if runtime.now() - unblocked_time >= BLOCKING_COMMIT_TIMEOUT {
+                        return;
+                    }
+                }
             })
         });
     }

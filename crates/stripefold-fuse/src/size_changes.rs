@@ -64,8 +64,8 @@ impl Adapter {
         Ok(())
     }
 
-    fn share_write_lock(&self, resize: Resize, is_direct: bool) {
-        let sharing = if is_direct {
+    fn share_write_lock(&self, resize: Resize, can_lower: bool) {
+        let sharing = if can_lower {
             LockSharing::AnyResize
         } else {
             LockSharing::Growth(resize.locked_page)
@@ -101,7 +101,11 @@ impl Adapter {
         // The READ of such a page can be waiting for the size. After a smaller one, no further `read` may
         // start before the caller has raised it again.
         self.access_size(inode, |kernel| kernel.changes.write_end = range.end);
-        self.share_write_lock(resize, request.is_direct());
+        // The kernel takes no smaller size during a `copy_file_range` that extends the file.
+        self.share_write_lock(
+            resize,
+            request.is_direct() && (request.is_append() || range.end <= size),
+        );
         if range.start < end.min(unlocked_end) {
             self.invalidator.drop_page_range(inode, range.start..end.min(unlocked_end)).await?;
         }
@@ -226,14 +230,19 @@ impl Adapter {
             self.wait_until_size(inode, has_run).await?;
             // At a new size in the reply, the kernel drops all pages, even those that a direct read is
             // filling. But a truncation suspends the write-back of the padded page.
-            let can_be_dirty = self.client.has_mapped_pages(inode)
+            let is_loading = |kernel: &mut KernelSize| {
+                kernel.changes.waiting_loads.iter().any(|load| load.contains(&max_size))
+            };
+            let is_loading = padding_start == max_size && self.access_size(inode, is_loading);
+            let can_be_dirty = !is_loading
+                && self.client.has_mapped_pages(inode)
                 && (padding_start < max_size
                     || get_page_start(max_size) < max_size
                         && self.client.can_have_padded_page(inode));
             // Without a writer, the caller can have zeroed pages from a size that has risen since.
             let needs_invalidation = can_be_dirty || !self.client.is_open_for_writing(inode);
             // A READ can load that page after this check.
-            let is_suspended = is_truncation && self.client.is_mappable(inode);
+            let is_suspended = is_truncation && !is_loading && self.client.is_mappable(inode);
             let resize = Resize {
                 locked_page: is_suspended.then(|| get_page_start(padding_start)),
                 ..resize

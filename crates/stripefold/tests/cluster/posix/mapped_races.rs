@@ -91,6 +91,63 @@ fn store_to_bytes_that_another_mount_then_saves_is_refused() {
 }
 
 #[test]
+#[should_panic(expected = "mixed records")]
+fn known_issue_store_is_refused_if_another_mount_rewrites_its_bytes_with_their_old_values() {
+    let cluster = TestCluster::start();
+    let [a, b] = cluster.get_mounts().map(|mount| mount.join("file"));
+    save_file(&a, b"AAAAAAAA").unwrap();
+    let file = open_read_write(&a);
+    let mapping = SharedMapping::new(&file, 8, true).unwrap();
+    mapping.store_bytes(0, b"CCCCAAAA");
+    save_file(&b, b"AAAABBBB").unwrap();
+    let (is_saved, content) = (is_accepted(mapping.sync_pages()), fs::read(&b).unwrap());
+    assert!(content == b"AAAABBBB" || is_saved && content == b"CCCCAAAA", "mixed records");
+}
+
+/// Repeats `change_file` with the round's index on the second mount and then on the first, beside a mapping's
+/// loads and a reader there. A load or read can fail, but no call may wait for `request_timeout`.
+fn check_changes_do_not_stall(change_file: impl Fn(&File, &File, u64)) {
+    let cluster = TestCluster::configure().with_setting("request_timeout=60s").start();
+    let paths = cluster.get_mounts().map(|mount| mount.join("file"));
+    save_file(&paths[0], [1; 100]).unwrap();
+    let [file, remote_file] = paths.each_ref().map(open_read_write);
+    let (mapping, sink) =
+        (SharedMapping::new(&file, 1, false).unwrap(), tempfile::tempfile().unwrap());
+    let read_file = |thread_index, _| {
+        match thread_index {
+            0 => drop(mapping.write_to(&sink)),
+            _ => drop(fs::read(&paths[0])),
+        }
+        sleep(Duration::from_micros(100));
+    };
+    repeat_during(2, read_file, || {
+        for round in 0..20 {
+            let start = std::time::Instant::now();
+            change_file(&file, &remote_file, round);
+            assert!(start.elapsed().as_secs() < 50, "round {round} has waited for request_timeout");
+        }
+    });
+}
+
+#[test]
+fn extending_truncation_after_a_remote_append_does_not_wait_for_a_page_fault() {
+    check_changes_do_not_stall(|file, remote_file, round| {
+        let size = 100 + 150 * round;
+        remote_file.write_all_at(&[2; 100], size).and_then(|()| remote_file.sync_all()).unwrap();
+        file.set_len(size + 150).unwrap();
+    });
+}
+
+#[test]
+fn zero_range_after_a_remote_truncation_does_not_wait_for_a_read() {
+    check_changes_do_not_stall(|file, remote_file, _| {
+        file.write_all_at(&[1; 9000], 0).and_then(|()| file.sync_all()).unwrap();
+        remote_file.set_len(3000).unwrap();
+        fallocate(file, FallocateFlags::ZERO_RANGE, 100, 100).unwrap();
+    });
+}
+
+#[test]
 fn store_of_old_values_to_a_page_that_has_outlasted_its_lease_is_refused() {
     let cluster = TestCluster::configure().with_setting("lease_term=1s").start();
     let [a, b] = cluster.get_mounts().map(|mount| mount.join("file"));

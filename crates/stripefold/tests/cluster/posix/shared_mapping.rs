@@ -43,6 +43,14 @@ impl SharedMapping {
         assert_eq!(unsafe { libc::pread(source.as_raw_fd(), address, length, 0) }, length as isize);
     }
 
+    /// Copies the mapping to the start of `target`. A failed page fault gives `EFAULT` instead of `SIGBUS`.
+    pub fn write_to(&self, target: &File) -> io::Result<()> {
+        // SAFETY: the range is mapped, and the kernel only reads it.
+        let length =
+            unsafe { libc::pwrite(target.as_raw_fd(), self.0.as_ptr().cast(), self.0.len(), 0) };
+        if length < 0 { Err(io::Error::last_os_error()) } else { Ok(()) }
+    }
+
     pub fn sync_pages(&self) -> io::Result<()> {
         let address = self.0.as_ptr().cast_mut().cast();
         // SAFETY: the range is mapped.

@@ -43,7 +43,7 @@ the shard to keep the exact ranges of the commits that a data lease is revoked f
 - **Answering short READs before the reply to an append that ends beyond the file.** The READ's own commit usually discovers the truncation, after that
   reply. The client now keeps the last 256 KiB of appends of a file with readers, and serves the version that the kernel knows.
 - **Waiting for the helper that lowers the size.** It waits for a READ, which needs a second helper after a second truncation. A helper's reply with only a new
-  mtime waits for that READ too. Both stalled for `request_timeout`.
+  mtime waits for that READ too. Both stalled for `request_timeout`, and so did a second reply that the kernel ignored while the first helper waited.
 - **Taking a page for locked after 100 ms.** With the time constants divided by 100, 27 of 1,855 reads showed a cached append at a wrong offset. The
   invalidation's thread must now be asleep too.
 - **Counting a padded page only when it is read from the cluster.** A READ that had waited for the size was not counted again, so a truncation dropped

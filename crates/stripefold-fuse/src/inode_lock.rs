@@ -101,7 +101,7 @@ impl Adapter {
     pub async fn end_lock_sharing(&self, inode: InodeId, request_id: u64) -> Result<()> {
         self.wait_until_size(inode, |kernel| {
             kernel.set_sharing(request_id, LockSharing::None);
-            kernel.changes.is_resize_exclusive.is_none()
+            kernel.changes.is_resize_exclusive != Some(true)
         })
         .await
     }

@@ -54,8 +54,8 @@ pub struct SizeChanges {
     pub is_lowering: bool,
     /// The reply to a helper may lower the size.
     pub can_lower: bool,
-    /// The helpers that have received such a reply. Each zeroes the pages from that size on.
-    pub lowering_threads: Vec<u32>,
+    /// The helpers that have received such a reply, each with its size. It zeroes the pages from there on.
+    pub lowering_threads: Vec<(u32, u64)>,
     /// The smallest size that a helper has set while a cached write can have held the inode lock.
     pub unlocked_size: Option<u64>,
     /// The end of the pending write under whose lock the size can be lowered, or 0.
@@ -138,12 +138,14 @@ impl KernelSize {
     fn record_lowering_reply(&mut self, thread_id: u32, size: u64) -> bool {
         let can_rise = !self.changes.raised_sizes.is_empty()
             || self.changes.reply.is_some_and(|reply| !reply.is_applied && reply.size > size);
-        if !self.changes.can_lower || size >= self.min_size || can_rise {
+        let has_other_holder =
+            self.changes.is_resize_exclusive == Some(false) && self.changes.holder.is_some();
+        if !self.changes.can_lower || size >= self.min_size || can_rise || has_other_holder {
             return false;
         }
         self.include_size(size);
         let changes = &mut self.changes;
-        changes.lowering_threads.push(thread_id);
+        changes.lowering_threads.push((thread_id, size));
         if changes.is_resize_exclusive == Some(false) {
             changes.unlocked_size = Some(size.min(changes.unlocked_size.unwrap_or(size)));
         }
@@ -174,10 +176,10 @@ impl KernelSize {
         let pending_sizes =
             changes.raised_sizes.iter().copied().chain(reply.map(|reply| reply.size));
         self.max_size = self.max_size.min(pending_sizes.fold(size, u64::max));
-        if changes.lowering_threads.is_empty() {
-            let min_size = reply.filter(|reply| reply.is_exact).map_or(size, |reply| reply.size);
-            self.min_size = self.min_size.max(min_size.min(size));
-        }
+        let exact_size = reply.filter(|reply| reply.is_exact).map(|reply| reply.size);
+        let lowered_sizes =
+            changes.lowering_threads.iter().map(|(_, size)| *size).chain(exact_size);
+        self.min_size = self.min_size.max(lowered_sizes.fold(size, u64::min));
     }
 
     /// The largest size below which a mapping can be used at once.

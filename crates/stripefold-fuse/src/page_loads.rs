@@ -172,7 +172,11 @@ impl Adapter {
             if state == LockState::Blocked {
                 self.check_stalled_load(inode, &pages, wait.get_blocked_duration())?;
             }
-            if is_blocked && conflict == SizeConflict::Shrunk {
+            // That can fail a cached write, so the earlier version gets some more attempts.
+            let is_early = state == LockState::Blocked
+                && wait.get_blocked_duration() < STALL_TIMEOUT / 10
+                && self.client.can_have_cached_writes(inode);
+            if is_blocked && !is_early && conflict == SizeConflict::Shrunk {
                 self.start_resize(inode, true);
             }
             let is_blocked_by_load = |kernel: &KernelSize| {
@@ -281,10 +285,10 @@ impl Adapter {
 
     /// Fails if a helper can zero a part of `data`, a cached write at `offset`, or has done so.
     pub async fn check_cached_write(&self, inode: InodeId, offset: u64, data: &[u8]) -> Result<()> {
-        let is_affected = |kernel: &mut KernelSize| {
-            kernel.changes.unlocked_size.is_some()
-                || kernel.changes.is_resize_exclusive == Some(false)
-        };
+        // No further helper lowers the size during this request.
+        let end = offset + data.len() as u64;
+        let is_affected =
+            |kernel: &mut KernelSize| kernel.changes.unlocked_size.is_some_and(|size| size < end);
         if !self.access_size(inode, is_affected) {
             return Ok(());
         }

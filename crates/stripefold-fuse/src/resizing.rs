@@ -310,6 +310,7 @@ impl Adapter {
         change: impl Future<Output = Result<()>>,
     ) -> Result<()> {
         let (inode, request_id) = (resize.inode, resize.request_id.unwrap_or_default());
+        self.wait_for_unlocked_resize(inode).await?;
         let mut has_lock = false;
         self.wait_until_size(inode, |kernel| {
             kernel.set_sharing(request_id, LockSharing::None);
@@ -524,12 +525,13 @@ impl Adapter {
         scopeguard::defer!(self.update_size(inode, |kernel| kernel.changes.is_lowering = false));
         let (start, mut attempt_count) = (runtime.now(), 0);
         loop {
-            let mut thread_ids =
+            let mut helpers =
                 self.access_size(inode, |kernel| kernel.changes.lowering_threads.clone());
-            thread_ids.retain(|id| self.coherence.is_helper(*id));
-            let has_zeroing_helper = !thread_ids.is_empty();
-            self.update_size(inode, |kernel| kernel.changes.lowering_threads = thread_ids);
-            if has_shrunk() && self.observe_size(inode).await.is_none() && !has_zeroing_helper {
+            helpers.retain(|(id, _)| self.coherence.is_helper(*id));
+            let has_zeroing_helper = !helpers.is_empty();
+            self.update_size(inode, |kernel| kernel.changes.lowering_threads = helpers);
+            // Also if the file has grown again, so that the next notification starts from a known size.
+            if self.observe_size(inode).await.is_none() && has_shrunk() && !has_zeroing_helper {
                 return self.lower_size_without_helper(inode, is_mappable);
             }
             // A holder of the inode lock can raise the size again, or make the kernel ignore the reply.

@@ -161,7 +161,10 @@ impl Adapter {
             });
             let is_done = is_ready
                 && kernel.is_lock_holder(request_id)
-                && kernel.changes.is_resize_exclusive.is_none();
+                && kernel
+                    .changes
+                    .is_resize_exclusive
+                    .is_none_or(|is_exclusive| !is_exclusive && end <= kernel.padding_start);
             if is_done {
                 kernel.set_sharing(request_id, LockSharing::None);
                 kernel.record_raising_reply(thread_id, end);

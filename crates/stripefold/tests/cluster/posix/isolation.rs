@@ -121,8 +121,7 @@ fn known_issue_stat_of_a_mapped_file_by_a_hidden_caller_causes_no_inotify_event_
 }
 
 #[test]
-#[should_panic(expected = "each call has waited")]
-fn known_issue_setxattr_of_a_hidden_caller_does_not_wait_after_a_chmod_needs_root() {
+fn setxattr_of_a_hidden_caller_does_not_wait_after_a_chmod_needs_root() {
     run_command(&mut build_isolated_command("no-ptrace", ":", &["its_own_inode_lock"]));
 }
 

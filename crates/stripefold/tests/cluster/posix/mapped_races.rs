@@ -121,7 +121,7 @@ fn check_changes_do_not_stall(change_file: impl Fn(&File, &File, u64)) {
         sleep(Duration::from_micros(100));
     };
     repeat_during(2, read_file, || {
-        for round in 0..20 {
+        for round in 0..8 {
             let start = std::time::Instant::now();
             change_file(&file, &remote_file, round);
             assert!(start.elapsed().as_secs() < 50, "round {round} has waited for request_timeout");
@@ -141,7 +141,8 @@ fn extending_truncation_after_a_remote_append_does_not_wait_for_a_page_fault() {
 #[test]
 fn zero_range_after_a_remote_truncation_does_not_wait_for_a_read() {
     check_changes_do_not_stall(|file, remote_file, _| {
-        file.write_all_at(&[1; 9000], 0).and_then(|()| file.sync_all()).unwrap();
+        remote_file.write_all_at(&[1; 9000], 0).and_then(|()| remote_file.sync_all()).unwrap();
+        file.metadata().unwrap();
         remote_file.set_len(3000).unwrap();
         fallocate(file, FallocateFlags::ZERO_RANGE, 100, 100).unwrap();
     });

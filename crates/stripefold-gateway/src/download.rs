@@ -28,6 +28,8 @@ use crate::tree::Tree;
 /// A file up to this length is read while its record is, which saves the time of a round trip.
 const MAX_PREFETCH_LENGTH: u64 = 64 << 10;
 const FOLLOW_INTERVAL: Duration = Duration::from_millis(250);
+/// An inode does not count truncations, so `follow_file` compares this many bytes before its offset.
+const FOLLOW_OVERLAP_LENGTH: usize = 64 << 10;
 pub const BINARY_TYPE: HeaderValue = HeaderValue::from_static("application/octet-stream");
 
 pub struct Object {
@@ -91,9 +93,8 @@ impl Object {
         request: &HeaderMap,
         response: &HeaderMap,
     ) -> Result<Option<Range<u64>>> {
-        let is_current = |validator| {
-            [ETAG, LAST_MODIFIED].iter().any(|name| response.get(name) == Some(validator))
-        };
+        // Two versions can have the same `Last-Modified`, so a date is not a strong validator.
+        let is_current = |validator| response.get(ETAG) == Some(validator);
         let range = request.get(RANGE).filter(|_| request.get(IF_RANGE).is_none_or(is_current));
         let Some(range) = range.and_then(|value| s3s::dto::Range::parse(value.to_str().ok()?).ok())
         else {
@@ -176,31 +177,59 @@ fn build_body(chunks: impl Stream<Item = Result<Bytes>> + Send + 'static) -> Bod
     Body::http_body_unsync(StreamBody::new(frames))
 }
 
-/// The bytes of `file` from `offset`, as they are written. Ends when the file has been removed or
-/// truncated, and fails when the gateway stops.
-pub fn follow_file(
+struct Follower {
+    tree: Tree,
+    file: OpenFile,
+    offset: u64,
+    /// The bytes that preceded `offset` when they were read.
+    overlap: Bytes,
+    is_stopping: watch::Receiver<bool>,
+}
+
+impl Follower {
+    /// Returns `None` if the file has been removed, or no longer has `overlap` before `offset`.
+    async fn read_appended_bytes(&mut self) -> Result<Option<Bytes>> {
+        loop {
+            let version = self.file.inode.data_version;
+            while self.file.inode.size == self.offset && self.file.inode.data_version == version {
+                if self.file.inode.link_count == 0 {
+                    return Ok(None);
+                }
+                tokio::time::sleep(FOLLOW_INTERVAL).await;
+                if *self.is_stopping.borrow() {
+                    return Err(S3Error::new(S3ErrorCode::ServiceUnavailable).into());
+                }
+                self.file.revalidate_inode().await?;
+                self.tree.check_access(&self.file.inode, READ_ACCESS)?;
+            }
+            if self.file.inode.size < self.offset {
+                return Ok(None);
+            }
+            let mut range = self.offset - self.overlap.len() as u64..self.file.inode.size;
+            let data = self.file.read_chunk(&mut range).await?;
+            let Some(appended) = data.strip_prefix(&*self.overlap) else { return Ok(None) };
+            self.offset = range.start;
+            self.overlap = data.slice(data.len().saturating_sub(FOLLOW_OVERLAP_LENGTH)..);
+            if !appended.is_empty() {
+                return Ok(Some(data.slice_ref(appended)));
+            }
+        }
+    }
+}
+
+/// The bytes of `file` from `offset`, as they are written. Ends when the file has been removed,
+/// truncated or rewritten, and fails when the gateway stops.
+pub async fn follow_file(
     tree: Tree,
     file: OpenFile,
     offset: u64,
     is_stopping: watch::Receiver<bool>,
-) -> Body {
-    let state = (tree, file, offset, is_stopping);
-    build_body(futures::stream::try_unfold(state, async |(tree, mut file, offset, is_stopping)| {
-        while file.inode.size == offset && file.inode.link_count > 0 {
-            tokio::time::sleep(FOLLOW_INTERVAL).await;
-            if *is_stopping.borrow() {
-                return Err(S3Error::new(S3ErrorCode::ServiceUnavailable).into());
-            }
-            if allow_absent(file.revalidate_inode().await)?.is_none() {
-                return Ok(None);
-            }
-            tree.check_access(&file.inode, READ_ACCESS)?;
-        }
-        let mut range = offset..file.inode.size;
-        if range.is_empty() {
-            return Ok(None);
-        }
-        let data = file.read_chunk(&mut range).await?;
-        Ok(Some((data, (tree, file, range.start, is_stopping))))
-    }))
+) -> Result<Body> {
+    let mut range = offset.saturating_sub(FOLLOW_OVERLAP_LENGTH as u64)..offset;
+    let overlap = file.read_chunk(&mut range).await?;
+    let follower = Follower { tree, file, offset, overlap, is_stopping };
+    Ok(build_body(futures::stream::try_unfold(follower, async |mut follower| {
+        let data = allow_absent(follower.read_appended_bytes().await)?.flatten();
+        Ok(data.map(|data| (data, follower)))
+    })))
 }

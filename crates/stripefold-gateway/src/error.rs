@@ -24,6 +24,12 @@ impl Error {
     pub fn is_absent(&self) -> bool {
         self.has_errno(&[Errno::NotFound, Errno::NotDirectory, Errno::Stale])
     }
+
+    /// For the creation of an inode or a name, where `NotFound` means that the directory has been
+    /// removed since its lookup.
+    pub fn map_absent_to_stale(self) -> Self {
+        if self.has_errno(&[Errno::NotFound]) { Errno::Stale.into() } else { self }
+    }
 }
 
 /// Maps the errors of [`Error::is_absent`] to `None`.

@@ -7,7 +7,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use futures::{FutureExt, Stream};
 use stripefold_client::{Client, FileHandle, OpenOptions};
-use stripefold_protocol::metadata::XattrCondition;
+use stripefold_protocol::metadata::{AttributeChanges, XattrCondition};
 use stripefold_protocol::{Errno, FileKind, Inode, InodeId, Name, READ_ACCESS};
 
 use crate::error::Result;
@@ -129,6 +129,13 @@ impl OpenFile {
             (range.start, offset) = (range.start + length, offset + length);
         }
         Ok(())
+    }
+
+    /// For a file that this request has created. Durable on return.
+    pub async fn set_mode(&self, mode: u16) -> Result<()> {
+        let changes = AttributeChanges { mode: Some(mode), ..AttributeChanges::default() };
+        self.client.set_attributes(self.inode.id, None, changes).boxed().await?;
+        Ok(self.client.fsync(self.handle).boxed().await?)
     }
 
     pub async fn sync_data(&mut self) -> Result<()> {

@@ -160,7 +160,7 @@ async fn send_file(
         return Ok(build_response(
             StatusCode::OK,
             &headers,
-            follow_file(tree, file, offset, state.is_stopping.subscribe()),
+            follow_file(tree, file, offset, state.is_stopping.subscribe()).await?,
         ));
     }
     let mut download = object.start_download(&request.headers, has_body).await?;

@@ -209,14 +209,14 @@ impl Tree {
         Ok(self.client.make_node(parent.id, name, inode).await?.attributes.inode)
     }
 
-    /// `mkdir -p`.
+    /// `mkdir -p`. Fails with `Stale` if a directory of the path is removed meanwhile.
     pub async fn create_directories(&self, names: &[Name]) -> Result<Arc<Inode>> {
         let (mut location, absent_names) = self.resolve_prefix(names).await?;
         for name in absent_names {
             while !self.follow_name(&mut location, name).await? {
                 match self.create_directory(&location.inode, name, 0o777).await {
                     Err(error) if error.has_errno(&[Errno::Exists]) => {}
-                    result => drop(result?),
+                    result => drop(result.map_err(Error::map_absent_to_stale)?),
                 }
             }
         }
@@ -257,15 +257,14 @@ impl Tree {
         &self,
         source: (InodeId, &Name),
         (directory, name): (&Inode, &Name),
+        mode: RenameMode,
         expected: Option<InodeId>,
     ) -> Result<()> {
         self.check_writable(directory)?;
         let has_privilege = &|_: (_, &_), _: &_| self.user.has_capability(Capability::Fowner);
         let remover =
             Remover { uid: Some(self.user.uid), has_privilege, expected_directory: expected };
-        self.client
-            .rename_as([source, (directory.id, name)], RenameMode::Replace, &remover)
-            .await?;
+        self.client.rename_as([source, (directory.id, name)], mode, &remover).await?;
         self.sync_names().await
     }
 

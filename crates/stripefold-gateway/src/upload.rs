@@ -4,6 +4,7 @@ use std::sync::Arc;
 
 use hyper::HeaderMap;
 use s3s::S3ErrorCode;
+use stripefold_protocol::metadata::RenameMode;
 use stripefold_protocol::{Errno, FileKind, Inode, Name};
 
 use crate::conditions::{Conditions, Evaluation, build_precondition_error};
@@ -18,6 +19,7 @@ use crate::tree::Tree;
 /// A new object up to this length is received into memory and created by one mutation.
 const MAX_WHOLE_FILE_LENGTH: u64 = 256 << 10;
 const MAX_PUBLISH_ATTEMPTS: usize = 16;
+const MAX_RESOLVE_ATTEMPTS: usize = 32;
 pub const FILE_MODE: u16 = 0o666;
 
 /// Makes the bytes of `file` and its record durable. Returns the complete record.
@@ -54,7 +56,24 @@ fn check_absent_target(conditions: &Conditions) -> Result<()> {
     if conditions.if_match.is_some() { Err(build_precondition_error()) } else { Ok(()) }
 }
 
-/// Gives the sealed `file` its name. Returns true if it has replaced another file.
+/// A replacement must not disclose a private file.
+fn restrict_mode(mode: u16, previous: &Inode) -> u16 {
+    mode & (previous.mode | 0o700)
+}
+
+/// Repeats `attempt`, which resolves a path, if a directory of that path is removed while it runs.
+async fn retry_if_stale<T, F: Future<Output = Result<T>>>(attempt: impl Fn() -> F) -> Result<T> {
+    for _ in 1..MAX_RESOLVE_ATTEMPTS {
+        match attempt().await {
+            Err(error) if error.has_errno(&[Errno::Stale]) => {}
+            result => return result,
+        }
+    }
+    attempt().await
+}
+
+/// Gives the sealed `file` its name. Returns true if it has replaced another file. Fails with
+/// `Stale` if `directory` has been removed.
 pub async fn publish_file(
     tree: &Tree,
     file: &OpenFile,
@@ -65,15 +84,26 @@ pub async fn publish_file(
         let Some(previous) = check_target(tree, directory, name, conditions).await? else {
             match tree.link_file(file.inode.id, directory, name).await {
                 Err(error) if error.has_errno(&[Errno::Exists]) => continue,
-                result => return result.map(|()| false),
+                result => return result.map(|()| false).map_err(Error::map_absent_to_stale),
             }
         };
+        let mode = restrict_mode(file.inode.mode, &previous);
+        if mode != file.inode.mode {
+            file.set_mode(mode).await?;
+        }
         let staging = Staging::find_or_create(tree).await?;
         let staged_name = Name::new(generate_staged_name().as_bytes())?;
         staging.tree.link_file(file.inode.id, &staging.directory, &staged_name).await?;
         let expected = conditions.restricts_writes().then_some(previous.id);
         let source = (staging.directory.id, &staged_name);
-        let Err(error) = tree.replace_file(source, (directory, name), expected).await else {
+        // Only an exchange fails if the name has been removed since the check.
+        let must_exist = conditions.if_match.is_some();
+        let rename_mode = if must_exist { RenameMode::Exchange } else { RenameMode::Replace };
+        let Err(error) = tree.replace_file(source, (directory, name), rename_mode, expected).await
+        else {
+            if must_exist && let Err(error) = staging.remove_entry(&staged_name).await {
+                tracing::warn!(?error, "cannot remove a replaced file from the staging directory");
+            }
             return Ok(true);
         };
         // The file cannot be linked again after that, so the client has to repeat the request.
@@ -82,6 +112,7 @@ pub async fn publish_file(
             error if error.has_errno(&[Errno::Stale]) && expected.is_some() => {
                 build_precondition_error()
             }
+            error if error.is_absent() && must_exist => build_precondition_error(),
             error if error.is_absent() => break,
             error => error,
         });
@@ -116,13 +147,16 @@ pub async fn check_upload(
     conditions: &Conditions,
 ) -> Result<Destination> {
     let (name, parent_names) = split_file_path(path)?;
-    let (location, absent_names) = tree.resolve_prefix(parent_names).await?;
-    let previous = match absent_names {
-        [] => check_target(tree, &location.inode, name, conditions).await?,
-        _ => check_absent_target(conditions).map(|()| None)?,
-    };
-    tree.check_writable(&location.inode)?;
-    Ok(Destination { directory: location.inode, has_parent: absent_names.is_empty(), previous })
+    retry_if_stale(|| async {
+        let (location, absent_names) = tree.resolve_prefix(parent_names).await?;
+        let previous = match absent_names {
+            [] => check_target(tree, &location.inode, name, conditions).await?,
+            _ => check_absent_target(conditions).map(|()| None)?,
+        };
+        tree.check_writable(&location.inode)?;
+        Ok(Destination { directory: location.inode, has_parent: absent_names.is_empty(), previous })
+    })
+    .await
 }
 
 fn split_file_path(path: &ObjectPath) -> Result<(&Name, &[Name])> {
@@ -143,17 +177,23 @@ impl<'a> Upload<'a> {
         destination: Destination,
     ) -> Result<Self> {
         let (name, parent_names) = split_file_path(path)?;
-        // A replacement must not disclose a private file.
-        let mode = destination.previous.map_or(FILE_MODE, |inode| FILE_MODE & (inode.mode | 0o600));
-        let file = tree.create_file(&destination.directory, mode).await?;
+        // This saves `publish_file` a commit, unless the mode changes during the upload.
+        let mode = destination.previous.map_or(FILE_MODE, |inode| restrict_mode(FILE_MODE, &inode));
+        let create_file = || async {
+            let directory = tree.resolve_prefix(parent_names).await?.0.inode;
+            tree.create_file(&directory, mode).await.map_err(Error::map_absent_to_stale)
+        };
+        let file = retry_if_stale(create_file).await?;
         Ok(Self { tree, parent_names, name, conditions, file })
     }
 
     pub async fn publish(mut self, record: Record) -> Result<Published> {
         let record = seal_file(self.tree, &mut self.file, record).await?;
-        let directory = self.tree.create_directories(self.parent_names).await?;
-        let has_replaced =
-            publish_file(self.tree, &self.file, (&directory, self.name), &self.conditions).await?;
+        let has_replaced = retry_if_stale(|| async {
+            let directory = self.tree.create_directories(self.parent_names).await?;
+            publish_file(self.tree, &self.file, (&directory, self.name), &self.conditions).await
+        })
+        .await?;
         Ok(Published { record, inode: self.file.inode.clone(), has_replaced })
     }
 }
@@ -176,7 +216,7 @@ pub async fn put_object(
             let message = "a path that ends with `/` is a directory, which cannot have a body";
             return Err(Error::new(S3ErrorCode::InvalidArgument, message));
         }
-        let inode = tree.create_directories(&path.names).await?;
+        let inode = retry_if_stale(|| tree.create_directories(&path.names)).await?;
         return Ok(Published { record: Record::for_directory(), inode, has_replaced: false });
     }
     let conditions = Conditions::from_headers(content.headers, "");
@@ -192,7 +232,7 @@ pub async fn put_object(
     let record = Record { digests, ..record };
     let directory = match destination.has_parent {
         true => destination.directory,
-        false => tree.create_directories(parent_names).await?,
+        false => retry_if_stale(|| tree.create_directories(parent_names)).await?,
     };
     let xattr = record.encode_json()?.map(|json| (RECORD_XATTR.into(), json.into()));
     match tree.create_whole_file((&directory, name), FILE_MODE, &data, xattr).await {

@@ -80,7 +80,7 @@ fn second_machine_gets_all_ccache_hits_while_a_storage_node_a_leader_and_a_gatew
 }
 
 /// Sends all of a `PUT` but its last byte, after the gateway has created the file.
-fn start_upload(gateway: &Gateway, path: &str, content: &[u8]) -> TcpStream {
+pub(super) fn start_upload(gateway: &Gateway, path: &str, content: &[u8]) -> TcpStream {
     let (mut stream, token) = (
         TcpStream::connect(&gateway.address).unwrap(),
         BASE64_STANDARD.encode("owner:owner-secret"),

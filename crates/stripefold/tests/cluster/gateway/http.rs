@@ -26,6 +26,10 @@ fn plain_http_and_a_mount_see_the_same_files() {
     let response = send("HEAD /bucket/a/b%20c", b"").expect_status(200);
     assert_eq!(response.get_header("content-length"), "10");
     let etag = response.get_header("etag");
+    let file = fs::File::open(&path).unwrap();
+    file.set_modified(std::time::UNIX_EPOCH).unwrap();
+    let date = "Thu, 01 Jan 1970 00:00:00 GMT";
+    assert_eq!(send("HEAD /bucket/a/b%20c", b"").get_header("last-modified"), date.to_lowercase());
 
     for (headers, status, body) in [
         ("Range: bytes=2-4".to_owned(), 206, "234"),
@@ -33,6 +37,8 @@ fn plain_http_and_a_mount_see_the_same_files() {
         ("Range: bytes=8-99".into(), 206, "89"),
         ("Range: bytes=10-".into(), 416, "the object has 10 bytes\n"),
         (format!("Range: bytes=8-\nIf-Range: {old_etag}"), 200, "0123456789"),
+        (format!("Range: bytes=8-\nIf-Range: {etag}"), 206, "89"),
+        (format!("Range: bytes=8-\nIf-Range: {date}"), 200, "0123456789"),
         (format!("If-None-Match: {old_etag}"), 200, "0123456789"),
         (format!("If-None-Match: {old_etag}, W/{etag}"), 304, ""),
         (format!("If-Match: {old_etag}"), 412, "a precondition of the request is false\n"),

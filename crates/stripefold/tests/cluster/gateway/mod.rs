@@ -4,6 +4,7 @@ mod configuration;
 mod failures;
 mod http;
 mod permissions;
+mod races;
 mod s3;
 
 use std::fs;

@@ -1,0 +1,164 @@
+//! Requests whose file or directory changes while they run.
+
+use std::fs;
+use std::io::{BufRead, BufReader, Read, Write};
+use std::os::unix::fs::{FileExt, MetadataExt};
+use std::path::Path;
+use std::process::Stdio;
+use std::time::{Duration, Instant};
+
+use rustix::process::{Pid, Signal, kill_process};
+
+use super::failures::start_upload;
+use super::{Fixture, set_mode};
+use crate::harness::{TestCluster, run_known_issue};
+
+const ROUND_COUNT: u32 = 30;
+
+fn get_mode(path: &Path) -> u32 {
+    path.metadata().unwrap().mode() & 0o777
+}
+
+/// Replaces `bucket/file` with `If-Match` in each round, and calls `change_file` at a different time
+/// of the request. `check_round` gets its result and the status of the request.
+fn race_with_conditional_uploads<T>(
+    fixture: &Fixture,
+    change_file: impl Fn(&Path) -> T,
+    check_round: impl Fn(&Path, T, u16),
+) {
+    let (gateway, path) = (fixture.start_gateway(&[]), fixture.root.join("bucket/file"));
+    let mut delay = Duration::MAX;
+    for _ in 0..ROUND_COUNT {
+        fs::write(&path, "old").unwrap();
+        set_mode(&path, 0o644);
+        let response = gateway.send_http("owner", "HEAD /bucket/file", b"");
+        let request = format!("PUT /bucket/file\nIf-Match: {}", response.get_header("etag"));
+        let start_time = Instant::now();
+        let (result, status) = std::thread::scope(|scope| {
+            let upload = scope.spawn(|| gateway.send_http("owner", &request, b"new").status);
+            while !upload.is_finished() && start_time.elapsed() < delay {
+                std::thread::sleep(Duration::from_micros(200));
+            }
+            delay = start_time.elapsed();
+            (change_file(&path), upload.join().unwrap())
+        });
+        assert!([200, 412].contains(&status), "status {status}");
+        // The delays move from the end of the request toward its start.
+        delay = delay.mul_f64(0.93);
+        check_round(&path, result, status);
+    }
+}
+
+#[test]
+fn upload_with_if_match_does_not_recreate_a_deleted_object() {
+    let fixture = Fixture::start();
+    race_with_conditional_uploads(
+        &fixture,
+        |path| fs::remove_file(path).unwrap(),
+        |path, (), status| assert!(!path.exists(), "the object exists after status {status}"),
+    );
+    let gateway = fixture.start_gateway(&[]);
+    gateway.send_http("owner", "PUT /bucket/file", b"old").expect_status(201);
+    gateway.send_http("owner", "PUT /bucket/file\nIf-Match: *", b"new").expect_status(200);
+    assert_eq!(fs::read(fixture.root.join("bucket/file")).unwrap(), b"new");
+    assert_eq!(fixture.list_names(".stripefold-uploads"), [""; 0]);
+}
+
+#[test]
+fn known_issue_sometimes_upload_with_if_match_replaces_a_file_that_was_just_written() {
+    run_known_issue("the write is lost", || {
+        let write_file = |path: &Path| {
+            let file = fs::File::options().write(true).open(path).unwrap();
+            let inode = file.metadata().unwrap().ino();
+            let result = file.write_all_at(b"mount", 0).and_then(|()| file.sync_all());
+            result.is_ok() && path.metadata().unwrap().ino() == inode
+        };
+        race_with_conditional_uploads(&Fixture::start(), write_file, |path, is_written, _| {
+            assert!(!is_written || fs::read(path).unwrap() == b"mount", "the write is lost");
+        });
+    });
+}
+
+#[test]
+fn known_issue_sometimes_upload_reverts_a_chmod_just_before_its_rename() {
+    run_known_issue("the chmod is lost", || {
+        let restrict_file = |path: &Path| {
+            let inode = path.metadata().unwrap().ino();
+            set_mode(path, 0o600);
+            path.metadata().unwrap().ino() == inode
+        };
+        race_with_conditional_uploads(&Fixture::start(), restrict_file, |path, is_changed, _| {
+            assert!(!is_changed || get_mode(path) == 0o600, "the chmod is lost");
+        });
+    });
+}
+
+#[test]
+fn upload_keeps_a_chmod_during_its_body() {
+    let fixture = Fixture::start();
+    let (gateway, path) = (fixture.start_gateway(&[]), fixture.root.join("bucket/file"));
+    fs::write(&path, "old").unwrap();
+    set_mode(&path, 0o644);
+    let mut stream = start_upload(&gateway, "/bucket/file", b"secret");
+    set_mode(&path, 0o600);
+    stream.write_all(b"t").unwrap();
+    assert_eq!(BufReader::new(stream).lines().next().unwrap().unwrap(), "HTTP/1.1 200 OK");
+    assert_eq!((get_mode(&path), fs::read(&path).unwrap()), (0o600, b"secret".into()));
+    gateway.send_http("bob", "GET /bucket/file", b"").expect_status(403);
+}
+
+#[test]
+fn upload_recreates_a_directory_that_is_removed_meanwhile() {
+    let fixture = Fixture::start();
+    let (gateway, directory) = (fixture.start_gateway(&[]), fixture.root.join("bucket/a"));
+    for round in 0..ROUND_COUNT {
+        let request = "PUT /bucket/a/b/file";
+        let content = vec![1; if round.is_multiple_of(2) { 1 } else { 300 << 10 }];
+        std::thread::scope(|scope| {
+            let upload = scope.spawn(|| gateway.send_http("owner", request, &content));
+            // Fewer removals than the gateway's attempts, so that no upload may fail.
+            let mut removal_count = 0;
+            while !upload.is_finished() && removal_count < 8 {
+                let paths = [&directory.join("b"), &directory];
+                removal_count += paths.iter().filter(|path| fs::remove_dir(path).is_ok()).count();
+            }
+            upload.join().unwrap().expect_status(201);
+        });
+        assert!(fs::read(directory.join("b/file")).unwrap() == content);
+        fs::remove_file(directory.join("b/file")).unwrap();
+    }
+}
+
+/// Follows a log with `old_content`, which is truncated and gets `new_content` between two polls.
+/// Returns what the gateway sends after the last byte of `old_content`.
+fn follow_rewritten_log(old_content: &[u8], new_content: &[u8]) -> String {
+    let fixture = Fixture::start_with(TestCluster::configure().with_setting("lease_term=1s"));
+    let (gateway, path) = (fixture.start_gateway(&[]), fixture.root.join("bucket/log"));
+    fs::write(&path, old_content).unwrap();
+    let mut command = gateway.create_curl_command("/bucket/log?follow=1");
+    command.args(["--no-buffer", "--user", "owner:owner-secret"]).stdout(Stdio::piped());
+    let mut curl = command.spawn().unwrap();
+    curl.stdout.as_mut().unwrap().read_exact(&mut [0]).unwrap();
+    kill_process(Pid::from_child(&gateway.process), Signal::STOP).unwrap();
+    fs::write(&path, new_content).unwrap();
+    fs::remove_file(&path).unwrap();
+    kill_process(Pid::from_child(&gateway.process), Signal::CONT).unwrap();
+    let output = curl.wait_with_output().unwrap();
+    assert!(output.status.success(), "{output:?}");
+    String::from_utf8(output.stdout).unwrap()
+}
+
+#[test]
+fn follow_ends_when_a_log_is_rewritten_between_two_polls() {
+    assert_eq!(follow_rewritten_log(b"first run\n", b"next line\nof the second run\n"), "");
+}
+
+#[test]
+fn known_issue_sometimes_follow_misses_a_truncation_if_the_last_bytes_are_rewritten_identically() {
+    let build_log = |header: &str, footer: &str| [header, &"\n".repeat(64 << 10), footer].concat();
+    let (old_log, new_log) = (build_log("run 1", ""), build_log("run 2", "end"));
+    run_known_issue("the response continues", || {
+        let rest = follow_rewritten_log(old_log.as_bytes(), new_log.as_bytes());
+        assert_eq!(rest, "", "the response continues");
+    });
+}

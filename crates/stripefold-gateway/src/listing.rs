@@ -99,7 +99,7 @@ struct Walk<'a> {
 }
 
 /// A listing omits what has vanished or what its user cannot reach, as a symlink out of the root.
-fn skip_unreachable<T>(result: Result<T>) -> Result<Option<T>> {
+pub fn skip_unreachable<T>(result: Result<T>) -> Result<Option<T>> {
     match result {
         Err(error)
             if error.is_absent() || error.has_errno(&[Errno::AccessDenied, Errno::NameTooLong]) =>

@@ -8,8 +8,9 @@ use s3s::{S3Result, s3_error};
 use stripefold_protocol::Inode;
 
 use crate::http::PATH_ESCAPES;
-use crate::listing::{Item, ListRequest, Lister, MAX_PAGE_LENGTH};
+use crate::listing::{Item, ListRequest, Lister, MAX_PAGE_LENGTH, skip_unreachable};
 use crate::multipart::list_uploads;
+use crate::object_key::ObjectPath;
 use crate::record::to_system_time;
 use crate::s3::resolve_bucket;
 use crate::tree::Tree;
@@ -53,7 +54,9 @@ pub async fn list_buckets(
         for item in page.items {
             let Item::Prefix(key) = item else { continue };
             let name = key.trim_end_matches('/');
-            if let Ok(bucket) = resolve_bucket(tree, name).await {
+            if let Ok(path) = ObjectPath::from_key(name, "")
+                && let Some(bucket) = skip_unreachable(tree.resolve_directory(&path.names).await)?
+            {
                 let creation_date = get_modification_time(&bucket.inode);
                 buckets.push(Bucket {
                     name: Some(name.into()),

@@ -120,10 +120,13 @@ impl Tree {
             return Err(Errno::NotDirectory.into());
         }
         self.check_access(directory, EXECUTE_ACCESS)?;
-        Ok(match self.client.lookup(directory.id, name).await? {
-            LookupReply::Found(entry) => Some(entry.attributes.inode),
-            LookupReply::Absent(_) => None,
-        })
+        match self.client.lookup(directory.id, name).await.map_err(Error::from) {
+            Ok(LookupReply::Found(entry)) => Ok(Some(entry.attributes.inode)),
+            Ok(LookupReply::Absent(_)) => Ok(None),
+            // `directory` has been removed.
+            Err(error) if error.has_errno(&[Errno::NotFound]) => Ok(None),
+            Err(error) => Err(error),
+        }
     }
 
     /// Moves `location` to `name`, through symlinks that stay below the root. Returns false if `name`

@@ -43,13 +43,15 @@ async fn check_target(
         return Err(Errno::IsDirectory.into());
     }
     if conditions.restricts_writes() {
-        let record = Record::load(tree, &inode).await?;
-        if conditions.evaluate(record.get_etag(), to_system_time(inode.mtime)) != Evaluation::Passed
-        {
-            return Err(build_precondition_error());
-        }
+        check_present_target(conditions, &Record::load(tree, &inode).await?, &inode)?;
     }
     Ok(Some(inode))
+}
+
+fn check_present_target(conditions: &Conditions, record: &Record, inode: &Inode) -> Result<()> {
+    let evaluation = conditions.evaluate(record.get_etag(), to_system_time(inode.mtime));
+    let is_permitted = evaluation == Evaluation::Passed || !conditions.restricts_writes();
+    if is_permitted { Ok(()) } else { Err(build_precondition_error()) }
 }
 
 fn check_absent_target(conditions: &Conditions) -> Result<()> {
@@ -204,6 +206,27 @@ pub struct Published {
     pub has_replaced: bool,
 }
 
+/// Returns the directory `names`, which it creates if that is absent and `conditions` permit it.
+async fn put_directory(tree: &Tree, names: &[Name], conditions: &Conditions) -> Result<Arc<Inode>> {
+    let (location, absent_names) = tree.resolve_prefix(names).await?;
+    let Some((name, parent_names)) = names.split_last().filter(|_| !absent_names.is_empty()) else {
+        if location.inode.kind != FileKind::Directory {
+            return Err(Errno::NotDirectory.into());
+        }
+        check_present_target(conditions, &Record::for_directory(), &location.inode)?;
+        return Ok(location.inode);
+    };
+    check_absent_target(conditions)?;
+    let parent = tree.create_directories(parent_names).await?;
+    // This refuses the reserved name, which `resolve_prefix` does not reach below an absent parent.
+    tree.find_child(&parent, name).await?;
+    match tree.create_directory(&parent, name, 0o777).await {
+        // The next attempt evaluates `conditions` for the inode that has the name now.
+        Err(error) if error.has_errno(&[Errno::Exists]) => Err(Errno::Stale.into()),
+        result => result.map_err(Error::map_absent_to_stale),
+    }
+}
+
 /// A path that ends with `/` creates a directory.
 pub async fn put_object(
     tree: &Tree,
@@ -211,15 +234,15 @@ pub async fn put_object(
     mut content: Content<'_>,
     record: Record,
 ) -> Result<Published> {
+    let conditions = Conditions::from_headers(content.headers, "");
     if path.is_directory {
         if content.receive_chunk().await?.is_some_and(|data| !data.is_empty()) {
             let message = "a path that ends with `/` is a directory, which cannot have a body";
             return Err(Error::new(S3ErrorCode::InvalidArgument, message));
         }
-        let inode = retry_if_stale(|| tree.create_directories(&path.names)).await?;
+        let inode = retry_if_stale(|| put_directory(tree, &path.names, &conditions)).await?;
         return Ok(Published { record: Record::for_directory(), inode, has_replaced: false });
     }
-    let conditions = Conditions::from_headers(content.headers, "");
     let destination = check_upload(tree, path, &conditions).await?;
     let is_short = content.find_length().is_some_and(|length| length <= MAX_WHOLE_FILE_LENGTH);
     if !is_short || destination.previous.is_some() {

@@ -192,3 +192,30 @@ fn multipart_upload_continues_on_another_gateway() {
         .send_s3("owner", &format!("DELETE /bucket/a/file?uploadId={id}"), b"")
         .expect_error("NoSuchUpload");
 }
+
+#[test]
+fn list_of_buckets_is_complete_or_fails_while_a_shard_is_unavailable() {
+    let fixture =
+        Fixture::start_with(TestCluster::configure().with_setting("metadata_replica_count=1"));
+    let names = Vec::from_iter((0..8).map(|index| format!("bucket{index}")));
+    fs::remove_dir(fixture.root.join("bucket")).unwrap();
+    // The mount has created the root, so its new directories would stay in the root's shard.
+    let gateway = fixture.start_gateway(&[]);
+    for name in &names {
+        gateway.send_s3("owner", &format!("PUT /{name}"), b"").expect_status(200);
+    }
+    // Only the gateways read this, so the preceding calls have the default timeout.
+    let path = fixture.get_local_path("config/cluster.toml");
+    let text = fs::read_to_string(&path).unwrap();
+    fs::write(path, text.replace("[settings]", "[settings]\nrequest_timeout = '3s'")).unwrap();
+    for node in ["metadata-0", "metadata-1", "metadata-2"] {
+        // A new gateway has not cached the buckets.
+        let gateway = fixture.start_gateway(&[]);
+        fixture.cluster.pause_process(node);
+        let response = gateway.send_s3("owner", "GET /", b"");
+        fixture.cluster.resume_process(node);
+        if response.status != 503 {
+            assert_eq!(response.expect_status(200).list_elements("Name"), names, "{node}");
+        }
+    }
+}

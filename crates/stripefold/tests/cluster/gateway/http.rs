@@ -65,6 +65,17 @@ fn plain_http_and_a_mount_see_the_same_files() {
             "{request}"
         );
     }
+    for (request, status) in [
+        ("PUT /bucket/a/d/\nIf-Match: *", 412),
+        ("PUT /bucket/a/d/\nIf-None-Match: *", 201),
+        ("PUT /bucket/a/d/\nIf-None-Match: *", 412),
+        ("PUT /bucket/a/d/\nIf-Match: \"other\"", 412),
+        ("PUT /bucket/a/d/", 201),
+        ("PUT /bucket/a/b%20c/", 409),
+        ("PUT /bucket/a/e/.stripefold-uploads/", 403),
+    ] {
+        assert_eq!(send(request, b"").status, status, "{request}");
+    }
     assert_eq!(fs::read(&path).unwrap(), b"0123456789");
     assert_eq!(fixture.list_names("bucket"), ["a"]);
     send("DELETE /bucket/a/b%20c", b"").expect_status(204);

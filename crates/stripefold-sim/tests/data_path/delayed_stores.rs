@@ -100,9 +100,8 @@ fn stores_outlast_a_failed_append_and_save_none_of_it() {
                     client.write_back_pages(handle, 0, pages).await.unwrap();
                 }
                 close_file(client, appender).await.unwrap_err();
-                fixture.world.sleep(OUTAGE_DURATION).await;
                 outage.end_fault(fixture);
-                fixture.world.sleep(OUTAGE_DURATION).await;
+                fixture.world.sleep(fixture.cluster.get_settings().request_timeout).await;
                 if is_after_outage {
                     client.write_back_pages(handle, 0, pages).await.unwrap();
                 }
@@ -111,6 +110,29 @@ fn stores_outlast_a_failed_append_and_save_none_of_it() {
             },
         );
     }
+}
+
+#[test]
+fn delayed_stores_do_not_undo_a_later_rewrite_of_another_client() {
+    run_test(
+        1,
+        |_| {},
+        async |fixture| {
+            let (client, (inode, handle)) =
+                (&fixture.writer, map_and_close_file(fixture, MIB).await);
+            Outage::Storage.begin_fault(fixture);
+            client.write_back_pages(handle, 0, &fixture.generate_data(MIB)).await.unwrap();
+            client.release(handle).await.unwrap_err();
+            fixture.reader.set_attributes(inode, Some(0), Default::default()).await.unwrap();
+            let other_handle = open_file(&fixture.reader, inode).await;
+            fixture.reader.write(other_handle, 0, b"rewritten").await.unwrap();
+            close_file(&fixture.reader, other_handle).await.unwrap();
+            Outage::Storage.end_fault(fixture);
+            fixture.world.sleep(fixture.cluster.get_settings().request_timeout).await;
+            assert!(!client.is_open_for_writing(inode), "the stores are still delayed");
+            fixture.assert_content(inode, b"rewritten").await;
+        },
+    );
 }
 
 #[test]

@@ -50,6 +50,8 @@ the shard to keep the exact ranges of the commits that a data lease is revoked f
   its dirty page and deadlocked, in 2 of 60 seeds. The same miscount can explain those 27 reads.
 - **Lowering the size under the lock of a `ZERO_RANGE`.** The kernel ignores sizes during any call that can extend the file. An independent test found the stall.
 - **Assuming that a truncation sets its size before it waits for a page.** On 7.3 an extending one zeroes first. The same test found that stall.
+- **Failing the READ of a whole page after a raise without the lock.** A hidden `SEEK_END` drops pages while it holds the lock, so mappings of a log got `SIGBUS`.
+  Such a page is now doubtful, and a cached write whose gap can have discarded it fails the next `fsync`.
 - **Zeroing the padding in each write-back of the kernel model.** That lost cached writes in 1 of 24 seeds. Linux 7.3 lost none of 3,990 beside `sync_file_range`.
 
 ## What remains
@@ -59,7 +61,7 @@ the shard to keep the exact ranges of the commits that a data lease is revoked f
 | A direct read into a mapping loses its bytes if the mapped file's pages are dropped | `invalidate_inode_pages2` ignores pinned pages, and `fuse_do_setattr` calls it at each new size. A READ does not name its buffer, and can be another file system's |
 | `RWF_APPEND` of a hidden caller is a write at the kernel's size | `fuse_write_flags` sends only the descriptor's flags, and no total length. The request equals that of a `pwrite`, so only refusing those would refuse it |
 | A preempted `read` of a hidden caller can return padding | Nothing shows when it leaves `filemap_read`. Only direct I/O for all hidden callers would prevent it |
-| A hidden `read` can be short if a starved `chmod` or `truncate` applies its size just then | Its GETATTR equals that of `SEEK_END`, which holds the lock and must be answered. No mappable page is affected |
+| A hidden `read` can be short if a starved `chmod` or `truncate` applies its size just then | Its GETATTR equals that of `SEEK_END`, which holds the lock and must be answered. Stores to the new bytes fail |
 | A running `read` can see the old bytes of a cached write's last page if that page is dirty and its write-back takes 100 ms | The sleeping invalidation looks like one that waits for the writer's lock, and only `FUSE_NOTIFY_RETRIEVE` would tell. Later reads drop the page, and stores to it fail |
 | A reply from before the file's first open could zero a page later | Its thread would have to lose its CPU within `fuse_change_attributes` for a whole open, append and load. Known only by reading |
 

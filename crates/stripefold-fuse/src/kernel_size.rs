@@ -163,7 +163,7 @@ impl KernelSize {
         if !is_write {
             self.min_size = self.min_size.max(self.padding_start);
         }
-        (changes.hole, changes.refused_offset) = (None, None);
+        (changes.hole, changes.refused_offset, changes.unlocked_raise) = (None, None, 0);
     }
 
     /// A helper has read `size` from the kernel's inode, and `version` has not changed since it started.

@@ -117,6 +117,7 @@ impl Adapter {
                 .find_open_size(inode)
                 .is_some_and(|size| size.clamp(pages.start, pages.end) != end)
                 || self.access_size(inode, |kernel| kernel.changes.hole.is_some())
+                || self.client.has_doubtful_bytes(inode, &pages)
             {
                 data = self.client.load_pages(thread_id, handle, pages.start, length).await?;
             }
@@ -151,7 +152,7 @@ impl Adapter {
                     return Ok(data);
                 }
                 SizeConflict::Grown(offset) if is_blocked => {
-                    if let Some(data) = self.limit_load(inode, &pages, &data, offset, state) {
+                    if let Some(data) = self.limit_load(inode, &pages, &data, offset) {
                         return Ok(data);
                     }
                 }
@@ -210,26 +211,21 @@ impl Adapter {
     }
 
     /// Ends `data` at the kernel's size, which cannot rise now. The kernel can zero the bytes from `offset`
-    /// on. `None` if it can discard a whole page, whose stores no write-back would show.
+    /// on. `None` if a pending request is about to bring the size up to date.
     fn limit_load(
         &self,
         inode: InodeId,
         pages: &Range<u64>,
         data: &Bytes,
         offset: u64,
-        state: LockState,
     ) -> Option<Bytes> {
-        let page_size = rustix::param::page_size() as u64;
-        let offset = offset.min(self.access_size(inode, |kernel| kernel.min_size));
-        let end = self.access_size(inode, |kernel| {
-            let (end, changes) = (
-                kernel.max_size.clamp(pages.start, pages.start + data.len() as u64),
-                &kernel.changes,
-            );
-            let has_whole_page = end > offset.next_multiple_of(page_size).max(pages.start);
-            let is_refused = changes.holder.is_some() && changes.lowering_threads.is_empty()
-                || state == LockState::Blocked && has_whole_page;
-            (!is_refused).then(|| end_load_wait(kernel, pages)).and(Some(end))
+        let (offset, end) = self.access_size(inode, |kernel| {
+            let end = kernel.max_size.clamp(pages.start, pages.start + data.len() as u64);
+            let is_blocked =
+                kernel.changes.holder.is_none() || !kernel.changes.lowering_threads.is_empty();
+            is_blocked
+                .then(|| end_load_wait(kernel, pages))
+                .and(Some((offset.min(kernel.min_size), end)))
         })?;
         self.client.record_padded_page(inode);
         self.client.record_doubtful_range(inode, offset.max(pages.start)..pages.end);
@@ -285,6 +281,14 @@ impl Adapter {
 
     /// Fails if a helper can zero a part of `data`, a cached write at `offset`, or has done so.
     pub async fn check_cached_write(&self, inode: InodeId, offset: u64, data: &[u8]) -> Result<()> {
+        // The caller discards the pages between the size that it has read and `offset`, even dirty ones.
+        let (size, max_size) =
+            self.access_size(inode, |kernel| (kernel.padding_start, kernel.max_size));
+        let page_size = rustix::param::page_size() as u64;
+        let gap = size.next_multiple_of(page_size)..max_size.min(offset - offset % page_size);
+        if !gap.is_empty() && self.client.has_doubtful_bytes(inode, &gap) {
+            self.client.record_discarded_pages(inode);
+        }
         // No further helper lowers the size during this request.
         let end = offset + data.len() as u64;
         let is_affected =

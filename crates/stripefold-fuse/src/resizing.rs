@@ -18,6 +18,7 @@ use stripefold_protocol::{Errno, Error, InodeId, Result};
 use crate::adapter::Adapter;
 use crate::inode_lock::{LockHelper, LockSharing};
 use crate::kernel_size::KernelSize;
+use crate::slow_operations::Opcode;
 
 const MIN_POLL_INTERVAL: Tunable = Tunable::from_millis(1);
 /// The client's size changes without a signal.
@@ -214,7 +215,7 @@ impl Adapter {
             let count_failures =
                 || self.access_size(inode, |kernel| kernel.changes.failed_resize_count);
             let (mut wait, failure_count) = (SizeWait::new(self, inode), count_failures());
-            let mut has_skipped_lock = false;
+            let (mut should_skip_lock, mut has_skipped_lock) = (false, false);
             loop {
                 let change = signal.notified();
                 if !self
@@ -227,11 +228,13 @@ impl Adapter {
                 if count_failures() != failure_count {
                     return Err(Errno::Io.into());
                 }
-                let state = wait.advance_wait(change, |_| false).await?;
-                if state == LockState::Unavailable || state == LockState::Blocked && can_hold_lock {
+                if should_skip_lock {
                     self.start_resize(inode, true);
                     has_skipped_lock = true;
                 }
+                let state = wait.advance_wait(change, |_| false).await?;
+                should_skip_lock =
+                    state == LockState::Unavailable || state == LockState::Blocked && can_hold_lock;
             }
         })
         .await
@@ -263,7 +266,11 @@ impl Adapter {
             {
                 return None;
             }
-            (changes.is_resize_exclusive, changes.unlocked_raise) = (Some(is_exclusive), 0);
+            changes.is_resize_exclusive = Some(is_exclusive);
+            // Such a reply can have undone the last notification.
+            if changes.reply.is_some_and(|reply| reply.is_exact) {
+                changes.unlocked_raise = 0;
+            }
             let request_id = changes.holder.map(|holder| holder.request_id);
             Some((Resize { inode, request_id, locked_page }, can_lower))
         });
@@ -436,7 +443,12 @@ impl Adapter {
             }
             if offset < pages.end && (!range.is_empty() || self.client.can_have_padded_page(inode))
             {
-                self.drop_locked_page(inode, offset.max(range.start)..offset + page_size).await;
+                let has_load = |kernel: &mut KernelSize| {
+                    kernel.changes.waiting_loads.iter().any(|load| load.contains(&offset))
+                };
+                let invalidation =
+                    self.drop_locked_page(inode, offset.max(range.start)..offset + page_size);
+                select(pin!(self.wait_until_size(inode, has_load)), pin!(invalidation)).await;
             }
             Ok(())
         };
@@ -481,9 +493,13 @@ impl Adapter {
         let mut is_blocked = false;
         while runtime.run_with_timeout(MAX_NOTIFICATION_DELAY / 2, &mut invalidation).await.is_err()
         {
-            // A single sample can show the write-back of a page that is loaded.
+            // It also sleeps during the write-back of a page that is loaded.
+            let writes = self
+                .pending_requests
+                .list_requests(|request| matches!(request, (Opcode::Write, id) if id == inode));
             let was_blocked = is_blocked;
-            is_blocked = thread_path.get().is_some_and(|path| !self.processes.is_unblocked(path));
+            is_blocked = writes.len() <= 1
+                && thread_path.get().is_some_and(|path| !self.processes.is_unblocked(path));
             if was_blocked && is_blocked {
                 return self.client.record_doubtful_range(inode, range);
             }

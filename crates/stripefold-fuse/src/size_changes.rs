@@ -149,10 +149,10 @@ impl Adapter {
             .has_page_readers(inode)
             .then(|| self.client.find_open_size(inode))
             .flatten();
-        let has_doubtful_page = size.is_some()
-            && self
-                .client
-                .has_doubtful_byte(inode, self.access_size(inode, |kernel| kernel.padding_start));
+        let has_doubtful_page = size.is_some() && {
+            let start = self.access_size(inode, |kernel| kernel.padding_start);
+            self.client.has_doubtful_bytes(inode, &(start..start + 1))
+        };
         let is_done = self.update_size(inode, |kernel| {
             let is_ready = size.is_none_or(|size| {
                 size <= kernel.padding_start.max(end)

@@ -352,9 +352,15 @@ impl Client {
         self.0.metadata.page_cache.discard_version(id);
     }
 
-    pub fn has_doubtful_byte(&self, id: InodeId, offset: u64) -> bool {
+    /// The kernel can have discarded doubtful pages of `id` without a write-back.
+    pub fn record_discarded_pages(&self, id: InodeId) {
+        let file = self.0.files.reopen(id);
+        file.inspect(|file| file.record_doubtful_store("a write can have discarded its page"));
+    }
+
+    pub fn has_doubtful_bytes(&self, id: InodeId, range: &Range<u64>) -> bool {
         self.0.open_inodes.find(id).is_some_and(|inode| {
-            inode.mappings.doubtful_ranges.lock().iter().any(|range| range.contains(&offset))
+            inode.mappings.doubtful_ranges.lock().iter().any(|other| are_overlapping(other, range))
         })
     }
 

@@ -10,7 +10,7 @@ directory on the mount. Independent tests, run by models, then found three scrip
 in an overlay over the mount, and one that works elsewhere and uses absolute paths. The last holds nothing on the mount, so no scan can find it.
 
 **Fix.** A restart keeps the fence unless the operator passes `--end-fence`, which states that the jobs are stopped. It ends only a fence that had
-begun before the command. A held lock or another command's channel still keeps the fence, since each disproves that statement. The scan is deleted.
+begun before the command. A held lock, another command's channel or a working directory that the scan finds still keeps the fence, since each disproves that statement.
 
 **Rejected.** Refusing the processes that predate the restart would refuse the operator's shell and each daemon, and still admit the script's next
 command, which is a new process. Keeping only the lost names fenced misses a lost lock, which can protect any file.

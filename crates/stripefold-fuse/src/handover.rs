@@ -21,7 +21,7 @@ use crate::commands::{RestartRequest, SavedChannel};
 use crate::filesystem::{CAPABILITIES, MAX_REQUEST_BYTES, RequestHandler};
 use crate::mount::{Mount, MountOptions, create_handler, serve_session};
 use crate::permissions::PermissionRecords;
-use crate::root_binding::{BOUND_ROOT_NODE, RootBinding};
+use crate::root_binding::{BOUND_ROOT_NODE, RootBinding, read_device};
 use crate::snapshot_server::SavedConnection;
 use crate::syncfs::ReportedLoss;
 
@@ -245,13 +245,17 @@ impl Resumption {
         *adapter.kernel_permissions.0.lock() = saved.permissions;
         adapter.client.restore_state(saved.client);
         // A script holds nothing between its commands, so only the operator knows that none is left.
-        // One channel is that of the restart, and a job with another disproves the operator.
-        if saved.is_fenced && (!saved.should_end_fence || saved.channels.len() > 1) {
+        // A channel besides that of the restart, or a working directory, disproves the operator.
+        let device = saved.binding.as_ref().map(|(_, device)| *device).filter(|_| saved.is_fenced);
+        let process_ids = device.map(list_processes_on_device).unwrap_or_default();
+        let has_jobs = saved.channels.len() > 1 || !process_ids.is_empty();
+        if saved.is_fenced && (!saved.should_end_fence || has_jobs) {
             adapter.client.restore_fence();
         }
         let is_still_fenced = saved.is_fenced && adapter.client.find_fence().is_some();
-        let failure = failure
-            .or_else(|| is_still_fenced.then(|| describe_remaining_fence(saved.should_end_fence)));
+        let failure = failure.or_else(|| {
+            is_still_fenced.then(|| describe_remaining_fence(saved.should_end_fence, &process_ids))
+        });
         adapter.coherence.restore_state(saved.coherence);
         adapter.commands.restore_state(&adapter, saved.channels, failure);
         *adapter.opening_files.lock() = saved.opening_files;
@@ -272,10 +276,25 @@ impl Resumption {
     }
 }
 
-fn describe_remaining_fence(should_end_fence: bool) -> String {
-    let cause = match should_end_fence {
-        true => "a process holds a lock or a `stripefold` command runs on the mount",
-        false => "a running job would continue without its lost changes",
+/// The processes with a thread whose working directory is on the file system `device`. Sends no FUSE request.
+fn list_processes_on_device(device: (u32, u32)) -> Vec<u32> {
+    let find_process = |entry: std::fs::DirEntry| {
+        let id = entry.file_name().to_str()?.parse().ok()?;
+        // The process's own `cwd` is absent once its main thread has exited.
+        let mut threads = std::fs::read_dir(entry.path().join("task")).ok()?.flatten();
+        let is_on_device = |thread: std::fs::DirEntry| {
+            read_device(&thread.path().join("cwd")).is_ok_and(|found| found == device)
+        };
+        threads.any(is_on_device).then_some(id)
+    };
+    std::fs::read_dir("/proc").into_iter().flatten().flatten().filter_map(find_process).collect()
+}
+
+fn describe_remaining_fence(should_end_fence: bool, process_ids: &[u32]) -> String {
+    let cause = match (should_end_fence, process_ids) {
+        (false, _) => "a running job would continue without its lost changes".into(),
+        (true, []) => "a process holds a lock or a `stripefold` command runs on the mount".into(),
+        (true, ids) => format!("the processes {ids:?} have their working directory on the mount"),
     };
     format!(
         "the new process stays fenced, because {cause}; stop all jobs that use the mount and run \

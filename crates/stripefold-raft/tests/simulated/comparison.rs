@@ -255,11 +255,12 @@ fn values_from_before_version_4_get_checksums() {
     Simulation::new(6).run(|world| async move {
         let cluster = start_cluster(world, Settings::default(), LARGE_PAYLOAD_LENGTH).await;
         let (last_key, _) = read_state(&cluster, 0).pop_last().unwrap();
-        cluster.machines[0].kill();
-        cluster.machines[0].get_disk().edit_stores(|entries| {
-            let (_, value) = entries.iter_mut().find(|(key, _)| key.ends_with(&last_key)).unwrap();
-            value.truncate(value.len() - TRAILER_LENGTH);
-        });
+        for machine in &cluster.machines {
+            machine.kill();
+            machine.get_disk().edit_stores(|entries| {
+                entries.iter_mut().for_each(|(key, value)| *value = remove_trailer(key, value));
+            });
+        }
         restart_nodes(&cluster, &[0, 1, 2]).await;
         for _ in 0..20 {
             cluster.write_many(GROUP, 1, 8).await;

@@ -199,7 +199,7 @@ fn read_returns_a_cached_append_only_at_its_offset() {
         let (content, results) = (fs::read(&paths[1]).unwrap(), results.into_inner().unwrap());
         assert!(results.iter().all(|data| content.starts_with(data)), "misplaced record");
     };
-    (0..3).for_each(check_round);
+    (0..5).for_each(check_round);
 }
 
 /// Appends from each of `mount_indexes`, while the first mount stores to the page and writes it back.
@@ -387,7 +387,7 @@ fn change_of_attributes_keeps_the_appends_of_another_mount() {
             sleep(Duration::from_micros(200));
         };
         repeat_during(2, access_file, || (0..100).for_each(|_| append_and_close(&b, &[1])));
-        is_accepted(file.sync_all());
+        assert!(is_accepted(file.sync_all()) || index % 3 == 0, "`fchmod` has refused a store");
         assert_eq!(fs::read(&b).unwrap(), [1; 101], "round {index}");
     }
 }
@@ -603,7 +603,7 @@ fn extending_write_does_not_wait_for_a_read_that_raises_the_size() {
 fn mapping_reaches_the_size_that_fstat_shows_during_a_write() {
     let script = r#"python3 -c '
 import mmap, os, threading
-for index in range(30):
+for index in range(100):
     file = os.open(str(index), os.O_RDWR | os.O_CREAT)
     os.ftruncate(file, 1 << 20)
     mapping = memoryview(mmap.mmap(file, 0))

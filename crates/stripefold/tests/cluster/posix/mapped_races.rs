@@ -17,14 +17,14 @@ use crate::harness::TestCluster;
 /// its READ. It returns the size and the offset of the one zero that it leaves.
 fn check_change_beside_a_page_fault(change_file: impl Fn(&File) -> (usize, usize) + Sync) {
     let cluster = TestCluster::start();
-    for index in 0..20 {
+    for index in 0..40 {
         let [a, b] = cluster.get_mounts().map(|mount| mount.join(index.to_string()));
         save_file(&a, [1; 100]).unwrap();
         let file = open_read_write(&a);
         let mapping = SharedMapping::new(&file, 4096, true).unwrap();
         append_and_close(&b, &[2; 6000]);
         let change_after_delay = || {
-            sleep(Duration::from_micros(index * 100));
+            sleep(Duration::from_micros(index * 50));
             change_file(&file)
         };
         let store_bytes = || [0, 200].map(|offset| mapping.store_bytes(offset, &[3]));

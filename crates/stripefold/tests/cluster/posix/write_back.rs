@@ -8,7 +8,7 @@ use std::path::PathBuf;
 use std::process::Stdio;
 
 use super::support::*;
-use crate::harness::{TestCluster, run_command, run_failing_command, wait_until};
+use crate::harness::{TestCluster, create_directory, run_command, run_failing_command, wait_until};
 
 const METADATA_NODES: [&str; 3] = ["metadata-0", "metadata-1", "metadata-2"];
 
@@ -119,26 +119,77 @@ fn former_owner_replays_more_entries_than_a_split_needs() {
     assert_eq!(list_names(&b).len(), 1 + 24);
 }
 
-#[test]
-fn restart_ends_no_fence_under_a_script_outside_the_mount_needs_linux_6_9() {
-    let cluster = &TestCluster::configure().with_setting("session_timeout=10s").start();
+/// Restarts a fenced mount while a script waits after the command `prefix`. Returns the restart's error.
+fn restart_under_script(cluster: &TestCluster, prefix: &str, options: &[&str]) -> String {
     let mountpoint = cluster.get_mountpoint(0);
-    // The script holds nothing on the mount while it waits. The unlink below stands for its last command.
-    let script = "root=$PWD; cd /; echo; read || true; cp $root/job/stale $root/result";
-    let mut job = build_shell_command(&mountpoint, script);
+    // The script sends no request while it waits. The unlink below stands for its last command.
+    let script =
+        format!("root=$PWD; {prefix}; echo; read || true; cp $root/job/stale $root/result");
+    let mut job = build_shell_command(&mountpoint, &script);
     let mut job = job.stdin(Stdio::piped()).stdout(Stdio::piped()).spawn().unwrap();
     job.stdout.as_mut().unwrap().read_exact(&mut [0]).unwrap();
     let [_, b] = pause_with_unsent_changes(cluster, "job");
     fs::set_permissions(b.join("stale"), Permissions::from_mode(0o400)).unwrap();
     cluster.resume_process("mount-0");
     assert_errno(save_file(mountpoint.join("done"), ""), libc::EIO);
-    for _ in 0..2 {
-        let message =
-            run_failing_command(cluster.create_command(&["restart-mount"]).arg(&mountpoint));
-        assert!(message.contains("stays fenced") && message.contains("--end-fence"), "{message}");
-    }
-    assert!(!job.wait().unwrap().success());
+    let restart_mount = || {
+        run_failing_command(
+            cluster.create_command(&["restart-mount"]).args(options).arg(&mountpoint),
+        )
+    };
+    // The second restart starts from the state that the first has restored.
+    restart_mount();
+    let message = restart_mount();
+    assert!(message.contains("stays fenced") && message.contains("--end-fence"), "{message}");
+    job.wait().unwrap();
     assert!(!b.with_file_name("result").exists(), "the job has published without its unlink");
+    message
+}
+
+#[test]
+fn restart_ends_no_fence_under_a_plain_script_needs_linux_6_9() {
+    let cluster = &TestCluster::configure().with_setting("session_timeout=10s").start();
+    let message = restart_under_script(cluster, "true", &["--end-fence"]);
+    assert!(message.contains("have their working directory on the mount"), "{message}");
+    let mountpoint = cluster.get_mountpoint(0);
     run_stripefold(cluster, &["restart-mount", "--end-fence", mountpoint.to_str().unwrap()]);
     save_file(mountpoint.join("done"), "").unwrap();
+}
+
+#[test]
+fn restart_ends_no_fence_under_a_script_outside_the_mount_needs_linux_6_9() {
+    let cluster = &TestCluster::configure().with_setting("session_timeout=10s").start();
+    restart_under_script(cluster, "cd /", &[]);
+}
+
+#[test]
+fn restart_ends_no_fence_under_a_process_whose_main_thread_has_exited_needs_linux_6_9() {
+    let cluster = &TestCluster::configure().with_setting("session_timeout=10s").start();
+    let prefix = r#"exec python3 -c '
+import ctypes, os, threading, time
+def run_job():
+    while os.path.exists("/proc/self/cwd"): time.sleep(0.01)
+    print(flush=True)
+    os.read(0, 1)
+    os.system("cp job/stale result")
+    os._exit(0)
+threading.Thread(target=run_job).start()
+ctypes.CDLL(None).pthread_exit(0)'"#;
+    let message = restart_under_script(cluster, prefix, &["--end-fence"]);
+    assert!(message.contains("have their working directory on the mount"), "{message}");
+}
+
+#[test]
+fn restart_ends_no_fence_under_a_script_in_an_overlay_needs_root_needs_linux_6_9() {
+    require_root();
+    let cluster = &TestCluster::configure().with_setting("session_timeout=10s").start();
+    let layers = create_directory();
+    // The private namespace ends the overlay with the script.
+    let prefix = format!(
+        r#"mkdir lower; cd {:?}; mkdir upper work merged; export root; exec unshare --mount sh -ec '
+        mount -t overlay overlay -o lowerdir=$root/lower,upperdir=upper,workdir=work merged
+        cd merged; echo; read line || true; cp $root/job/stale $root/result'"#,
+        layers.path()
+    );
+    restart_under_script(cluster, &prefix, &[]);
 }

@@ -21,13 +21,14 @@ mod sessions;
 mod shard_table;
 mod space;
 mod striped;
+mod subscriptions;
 mod types;
 
 pub use abandonment::finish_abandoned_call;
 pub use client::{
-    Client, DirectChange, ImportRecord, MAX_IMPORT_PATH_LENGTH, Permissions, Remover,
-    RevalidationCause, RootAccess, SavedClient, TemporaryTreeHandle, TreeImport, UsageReport,
-    get_permissions, wait_for_removals,
+    Client, DirectChange, EntryState, ImportRecord, MAX_IMPORT_PATH_LENGTH, PathWaitResult,
+    Permissions, Remover, RevalidationCause, RootAccess, SavedClient, TemporaryTreeHandle,
+    TreeImport, TreeWatcher, UsageReport, WatchBatch, get_permissions, wait_for_removals,
 };
 pub use data::{ImageFile, ImageWriter, MIN_SHARED_LENGTH, MemoryReservation, WriteWatch};
 pub use inspector::{Inspector, PartialResult, describe_blocker, escape_text};

@@ -136,7 +136,7 @@ pub fn list_accesses(request: &impl Request) -> Option<Vec<Access>> {
         // Their handlers authorize each directory, so that one refusal does not fail the batch.
         AcquireLeases | ReadTree => vec![],
         Lookup => vec![Inode(request.directory, Search)],
-        LookupAndLease | GetInodesAndLease => list_accesses(&request.0)?,
+        LookupAndLease | GetInodesAndLease | ReadCommittedDirectory => list_accesses(&request.0)?,
         ReadDirectory | FindLazyDirectory | FindImageTree => vec![Inode(request.directory, Read)],
         FindSnapshot => vec![Inode(InodeId::ROOT, Search)],
         FindSnapshotTree => vec![Inode(request.0.root, Search)],
@@ -157,6 +157,12 @@ pub fn list_accesses(request: &impl Request) -> Option<Vec<Access>> {
         },
         RenewTemporaryTree => vec![Inode(request.root, Own)],
         ForgetTemporaryTree => vec![Inode(request.0.root, Own)],
+        LookupCommitted => list_accesses(&request.0)?,
+        GetCommittedInodes => request.0.inodes.iter().map(|id| Inode(*id, Inspect)).collect(),
+        PollChanges => request.keys.iter().map(|(key, _)| Inode(key.get_inode(), Inspect)).collect(),
+        GetPolicy => vec![Inode(request.directory, Read)],
+        ChangePolicy => list_policy_accesses(request.directory, Some(&request.policy)),
+        RunPolicy => list_policy_accesses(request.directory, request.dry_run.as_ref()),
         ClaimMappedRange => vec![Inode(request.inode, Write)],
         Mutate => list_operation_accesses(&request.operation)?,
         ApplyLog => {
@@ -181,6 +187,13 @@ pub fn list_accesses(request: &impl Request) -> Option<Vec<Access>> {
             vec![Access::from_stripe_range(&request.stripe, request.range.clone())]
         },
     } else return None))
+}
+
+/// A pass acts as the setter of `policy`.
+fn list_policy_accesses(directory: InodeId, policy: Option<&Policy>) -> Vec<Access> {
+    let superuser =
+        policy.filter(|policy| policy.setter.needs_superuser()).map(|_| Access::Superuser);
+    [Access::Inode(directory, Permission::Own)].into_iter().chain(superuser).collect()
 }
 
 /// Checksums and parity depend on all bytes of `stripe`.

@@ -27,6 +27,10 @@ pub const MAX_XATTR_BYTES: usize = 128 << 10;
 pub struct Timestamp(pub i128);
 
 impl Timestamp {
+    pub fn saturating_sub(self, duration: Duration) -> Self {
+        Self(self.0.saturating_sub(duration.as_nanos() as i128))
+    }
+
     pub fn saturating_add(self, duration: Duration) -> Self {
         Self(self.0.saturating_add(duration.as_nanos() as i128))
     }

@@ -18,6 +18,10 @@ pub enum Feature {
     SlotInventories,
     /// The packer of cold files, its requests to followers, and compressed stripes.
     Repacking,
+    /// The policies of directories, and the workflow that removes expired files.
+    Policies,
+    /// `PollChanges`, and the reads of committed state.
+    Watches,
 }
 
 impl Feature {

@@ -163,6 +163,7 @@ impl Applier<'_> {
         changes.iter().for_each(|ids| self.store.delete(build_change_key(ids.end - 1)));
         if changes.len() < max_count {
             self.store.delete(key);
+            self.delete_clone_time(root)?;
         }
         Ok(changes.len())
     }

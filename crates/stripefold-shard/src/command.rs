@@ -135,6 +135,13 @@ pub enum Command {
     DropLazyLinks(stripefold_protocol::image::PinId),
     PrepareEviction(stripefold_protocol::ClientId),
     MoveExtents(super::ExtentMove),
+    /// With the policy's [`super::PolicyRecord::top_directory`].
+    ChangePolicy(Box<stripefold_protocol::metadata::ChangePolicy>, InodeId),
+    /// Each with the policy's directory, and the log index at which it was set.
+    RecordPolicyClocks(Vec<(InodeId, u64, super::PolicyClock)>),
+    /// The roots of attachments.
+    RecordCloneTimes(Vec<InodeId>),
+    ExpireFiles(Box<super::ExpiryBatch>),
 }
 
 /// The settings that influence the state machine. They are logged so that replicas agree on them.
@@ -205,6 +212,9 @@ pub struct Events {
     /// What a change needs to be materialized.
     pub lazy_items: Vec<super::LazyItem>,
     pub has_unlocked_entry: bool,
+    pub watch_keys: Vec<stripefold_protocol::metadata::WatchKey>,
+    /// The id of a finished [`super::ExpiryBatch`], and the outcome of each of its files.
+    pub expiry_outcomes: Option<(u64, Vec<Result<()>>)>,
 }
 
 #[derive(Clone, Copy, Debug)]

@@ -2,7 +2,9 @@
 
 use serde::{Deserialize, Serialize};
 use stripefold_protocol::image::is_image_id;
-use stripefold_protocol::metadata::{EntryChange, LeaseKey, NewInode, PartitionAttributes};
+use stripefold_protocol::metadata::{
+    EntryChange, LeaseKey, NewInode, PartitionAttributes, WatchKey,
+};
 use stripefold_protocol::{
     Entry, Errno, Error, FileKind, InodeId, Name, Result, ShardId, Timestamp, encode,
     get_entry_shard,
@@ -276,6 +278,8 @@ impl Applier<'_> {
             partition.private_tree.take_if(|tree| tree.creator != self.cache);
             self.update_directory_attributes(directory, &mut partition)?;
             self.events.entry_changes.push((directory, self.cache));
+            let name_key = WatchKey::Name(directory, name.compute_hash(directory));
+            self.events.watch_keys.extend([name_key, WatchKey::Contents(directory)]);
             let (shard, time) = (self.state.id, self.entry_time);
             let was_directory = is_directory(previous.entry);
             let change = EntryChange { shard, index, time, directory, name, entry, was_directory };

@@ -52,5 +52,6 @@ stripefold_golden::define_golden_tests!(
     charged_stripe: usage::ChargedStripe,
     usage_batch: (ShardId, UsageBatch),
     owned_tree: (InodeId, ownership::Owner),
+    policy: (InodeId, PolicyRecord),
     temporary_tree: (InodeId, stripefold_protocol::metadata::TemporaryTree),
 );

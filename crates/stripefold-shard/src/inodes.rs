@@ -4,7 +4,9 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use stripefold_protocol::history::get_timeline;
 use stripefold_protocol::image::is_image_id;
-use stripefold_protocol::metadata::{AttributeChanges, LeaseKey, NewInode, XattrCondition};
+use stripefold_protocol::metadata::{
+    AttributeChanges, LeaseKey, NewInode, WatchKey, XattrCondition,
+};
 use stripefold_protocol::{
     Entry, Errno, FileKind, Inode, InodeId, MAX_LINK_COUNT, MAX_NAME_LENGTH, MAX_XATTR_BYTES,
     Result, SecurityXattr, Timestamp, encode,
@@ -148,6 +150,11 @@ impl Applier<'_> {
 
     /// Stores a change that the inode's own lease does not cover.
     pub(super) fn write_inode(&mut self, mut record: InodeRecord) {
+        let Inode { id, kind, parent, .. } = record.inode;
+        match kind {
+            FileKind::Directory => self.events.watch_keys.push(WatchKey::Contents(id)),
+            _ => self.events.watch_keys.extend([WatchKey::File(id), WatchKey::Contents(parent)]),
+        }
         record.inode.version = self.index;
         self.store_inode(&mut record);
         self.effects.inodes.push(record.inode);

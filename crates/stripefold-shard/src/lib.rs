@@ -15,6 +15,7 @@ mod cycle_checks;
 mod diagnostics;
 mod directories;
 mod exclusive;
+mod expiry;
 mod extent_generations;
 mod extent_moves;
 mod extents;
@@ -32,6 +33,7 @@ mod ownership;
 mod packs;
 mod pins;
 mod placement;
+mod policies;
 mod prefetch;
 mod queries;
 mod reference_scan;
@@ -95,6 +97,7 @@ pub use self::cold_scan::{ColdStripe, RepackCriteria, ScanPosition};
 pub use self::command::*;
 pub use self::cycle_checks::MAX_DIRECTORY_DEPTH;
 pub use self::exclusive::find_covering_directory;
+pub use self::expiry::{ExpiredFile, ExpiryBatch};
 pub use self::extent_generations::ExtentRange;
 pub use self::extent_moves::{ExtentMove, FileDigest, FileRecords};
 pub use self::garbage::{GarbageItem, GarbageQueue};
@@ -106,6 +109,7 @@ pub use self::locks::{LockChange, LockConflict};
 pub use self::materialization::{DirectoryRecords, ImageSource};
 pub use self::mutations::needs_space;
 pub use self::packs::{FileRanges, PackCommit, PackSource};
+pub use self::policies::{PolicyClock, PolicyRecord};
 pub use self::prefetch::Prefetch;
 pub use self::queries::{Exposure, Reader};
 pub use self::removal::{MAX_FENCE_COUNT, RemovalCheck, WalkItem, WalkPage};
@@ -159,6 +163,7 @@ pub struct ShardState {
     images: images::Images,
     pub snapshots: snapshots::Snapshots,
     pub temporary_trees: temporary_trees::TemporaryTrees,
+    pub policies: policies::Policies,
     removals: removal::Removals,
     pub usage: usage::UsageTables,
     backups: backups::Backups,
@@ -223,6 +228,7 @@ impl ShardState {
             images,
             snapshots,
             temporary_trees,
+            policies,
             removals,
             usage,
             backups,
@@ -248,6 +254,7 @@ impl ShardState {
         images.observe_change(key, value)?;
         snapshots.observe_change(key, value)?;
         temporary_trees.observe_change(key, value)?;
+        policies.observe_change(key, value)?;
         removals.observe_change(key, value)?;
         usage.observe_change(key, value)?;
         backups.observe_change(key, value)?;
@@ -313,6 +320,7 @@ impl StateMachine for ShardState {
             images: images::Images::load(store)?,
             snapshots: snapshots::Snapshots::load(store)?,
             temporary_trees: temporary_trees::TemporaryTrees::load(store)?,
+            policies: policies::Policies::load(store)?,
             removals: removal::Removals::load(store)?,
             usage: usage::UsageTables::load(store)?,
             backups: backups::Backups::load(store)?,
@@ -426,6 +434,10 @@ impl<'a> Applier<'a> {
             Command::ChargeHolds(charge) => self.charge_holds(charge)?,
             Command::ClearVolatile(inodes) => self.clear_volatile(inodes)?,
             Command::ForgetTemporaryTree(root) => self.forget_temporary_tree(root),
+            Command::ChangePolicy(request, top) => self.change_policy(*request, top)?,
+            Command::RecordPolicyClocks(clocks) => self.record_policy_clocks(clocks)?,
+            Command::RecordCloneTimes(roots) => self.record_clone_times(roots)?,
+            Command::ExpireFiles(batch) => self.start_expiry(batch)?,
             Command::RecordAccesses(accesses) => self.record_accesses(accesses)?,
             Command::DeleteDetachedNames { end } => self.delete_detached_names(end)?,
             Command::PurgeInodes(items) => self.purge_inodes(items)?,

@@ -98,6 +98,7 @@ impl Prefetch {
             | Step::ReplaceEntry { directory, name, .. } => {
                 vec![Self::Name(*directory, name.clone())]
             }
+            Step::Expiry(step) => step.list_prefetch_items(),
             Step::AddLink(entry) => vec![Self::Inode(entry.inode)],
             Step::ReadParent(inode) | Step::DropLink(inode) | Step::TouchInode { inode, .. } => {
                 vec![Self::Inode(*inode)]

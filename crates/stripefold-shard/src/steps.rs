@@ -3,7 +3,7 @@
 use std::mem::take;
 
 use serde::{Deserialize, Serialize};
-use stripefold_protocol::metadata::{AttributeChanges, Effects, NewInode};
+use stripefold_protocol::metadata::{AttributeChanges, Effects, NewInode, WatchKey};
 use stripefold_protocol::{
     CacheId, Entry, Errno, Error, InodeId, Name, Result, Role, ShardId, Timestamp, UserCredentials,
     define_request,
@@ -131,6 +131,8 @@ pub enum Step {
         entry: Entry,
         must_exist: Option<bool>,
     },
+    /// Reports the failures of its items in its value.
+    Expiry(Box<super::expiry::ExpiryStep>),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -141,6 +143,7 @@ pub enum StepValue {
     Shards(Vec<ShardId>),
     Summary(PartitionSummary),
     RemovalChecks(Vec<(ShardId, RemovalCheck)>),
+    Expiry(super::expiry::ExpiryOutput),
 }
 
 impl StepValue {
@@ -195,6 +198,7 @@ impl Applier<'_> {
             Step::Image(step @ ImageStep::HoldStripes { .. }) => {
                 separate_fatal_error(self.execute_image_step(step))?
             }
+            Step::Expiry(step) => Ok(self.execute_expiry_step(*step)?),
             step => self.run_atomically(|applier| applier.dispatch_step(step))?,
         };
         Ok(result.map(|value| StepOutput { value, effects: take(&mut self.effects) }))
@@ -225,6 +229,7 @@ impl Applier<'_> {
                 return Ok(StepValue::Entry(self.create_inode(parent, inode)));
             }
             Step::Image(step) => return self.execute_image_step(step),
+            Step::Expiry(step) => return self.execute_expiry_step(*step),
             Step::ResolveWithNewInode { directory, name, inode } => {
                 let state = self.get_reader().read_name(directory, name)?;
                 let entry = self.create_inode(directory, inode);
@@ -255,6 +260,7 @@ impl Applier<'_> {
                 self.install_partition(directory, shard_count, &entries);
             }
             Step::FinishSplit { directory, shard_count, is_counted } => {
+                self.events.watch_keys.push(WatchKey::Split(directory));
                 self.finish_split(directory, shard_count, is_counted)?
             }
             Step::ReadSummary(directory) => {

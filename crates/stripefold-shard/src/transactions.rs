@@ -134,6 +134,10 @@ impl Execution<'_, '_> {
         self.applier.state.id
     }
 
+    pub fn get_events(&mut self) -> &mut super::Events {
+        &mut self.applier.events
+    }
+
     pub fn is_format_1(&self) -> bool {
         self.applier.is_format_1
     }
@@ -156,8 +160,9 @@ impl Execution<'_, '_> {
             let mut results = Vec::new();
             for (shard, step) in build_steps(self.applier.get_reader()).map_err(Stop::Fatal)? {
                 // The leader walks a frozen tree, and waits for the revocations of a dropped link.
-                let needs_leader =
-                    matches!(step, Step::FreezeTrees { .. }) || self.transaction.is_link_drop();
+                // Each step of an expiry batch gets its own log entry.
+                let needs_leader = matches!(step, Step::FreezeTrees { .. } | Step::Expiry(_))
+                    || self.transaction.is_link_drop();
                 if shard == self.get_local_shard() && !needs_leader {
                     results.push(self.applier.execute_step(step).map_err(Stop::Fatal)?);
                 } else {

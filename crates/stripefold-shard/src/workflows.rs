@@ -77,6 +77,7 @@ pub enum Workflow {
         rename: Rename,
         target: InodeId,
     },
+    ExpireFiles(Box<super::ExpiryBatch>),
 }
 
 /// A name and the shard that holds it.
@@ -127,6 +128,11 @@ impl Workflow {
                 execution.finish(vec![location.build_resolve_step(entry)])
             }
             Self::CreateTemporaryTree(creation) => creation.to_workflow().run(execution),
+            Self::ExpireFiles(batch) => {
+                let outcomes = execution.expire_files(&batch)?;
+                execution.get_events().expiry_outcomes = Some((batch.id, outcomes));
+                Ok(())
+            }
             Self::Snapshot(workflow) => execution.run_snapshot_workflow(workflow),
             Self::Image(workflow) => execution.run_image_workflow(workflow),
             Self::Link { directory, name, target } => {

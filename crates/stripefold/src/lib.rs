@@ -37,10 +37,12 @@ mod mount;
 mod mount_helper;
 mod mount_restart;
 mod node;
+mod policy;
 mod refusals;
 mod submounts;
 mod usage;
 mod wait;
+mod watch;
 mod workspace;
 
 use anyhow::Result;
@@ -82,10 +84,17 @@ pub enum Command {
     /// Limit the bytes and inodes of a directory tree on a mount
     #[command(subcommand)]
     Quota(usage::QuotaCommand),
+    /// Make the cluster remove old or unused files below a directory on a mount
+    #[command(subcommand)]
+    Policy(policy::PolicyCommand),
     /// Show health, capacity and rebuild progress
     Status(status::StatusArguments),
     /// Wait until the health is ok
     Wait(wait::WaitArguments),
+    /// Wait until a path on a mount exists, whichever machine creates it
+    WaitFor(watch::WaitForArguments),
+    /// Print the changes that any machine makes below a directory on a mount
+    Watch(watch::WatchArguments),
     /// Change, check or inspect a cluster
     Admin(admin::AdminArguments),
     /// Measure this or any other file system with verified workloads
@@ -116,7 +125,10 @@ impl Command {
             Self::Gateway(arguments) => arguments.run(),
             Self::Status(arguments) => arguments.run(),
             Self::Quota(command) => command.run(),
+            Self::Policy(command) => command.run(),
             Self::Wait(arguments) => arguments.run(),
+            Self::WaitFor(arguments) => arguments.run(),
+            Self::Watch(arguments) => arguments.run(),
             Self::Generate(command) => command.run(),
             Self::Admin(arguments) => arguments.run(),
             Self::Bench(command) => command.run(),

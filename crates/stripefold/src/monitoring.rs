@@ -23,6 +23,8 @@ pub fn list_event_counters(role: &str) -> &'static [&'static str] {
             "stripefold_dropped_log_lines_total",
             "stripefold_metadata_cold_repacked_bytes_total",
             "stripefold_metadata_compression_saved_bytes_total",
+            "stripefold_metadata_expired_files_total",
+            "stripefold_metadata_expiry_failures_total",
             "stripefold_metadata_file_lease_waits_total",
             "stripefold_metadata_materialized_records_total",
             "stripefold_metadata_pack_failures_total",

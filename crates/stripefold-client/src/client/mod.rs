@@ -12,8 +12,10 @@ mod mappings;
 mod names;
 mod page_bases;
 mod page_readers;
+mod path_waits;
 mod paths;
 mod pins;
+mod policies;
 mod quotas;
 mod removal;
 mod rename;
@@ -24,6 +26,7 @@ mod squashed_root;
 mod statistics;
 mod sticky_directories;
 mod temporary_trees;
+mod tree_watches;
 mod tree_writes;
 mod usage;
 mod whole_files;
@@ -46,12 +49,14 @@ pub use self::handover::SavedClient;
 pub use self::import::{ImportRecord, MAX_IMPORT_PATH_LENGTH, TreeImport};
 pub use self::mappings::{DirectChange, Permissions, get_permissions};
 use self::page_bases::PageBases;
+pub use self::path_waits::PathWaitResult;
 pub use self::removal::wait_for_removals;
 pub use self::revalidation::RevalidationCause;
 pub use self::squashed_root::RootAccess;
 use self::statistics::RecentStatistics;
 pub use self::sticky_directories::Remover;
 pub use self::temporary_trees::TemporaryTreeHandle;
+pub use self::tree_watches::{EntryState, TreeWatcher, WatchBatch};
 pub use self::usage::UsageReport;
 use crate::KernelCache;
 use crate::data::Files;
@@ -59,6 +64,7 @@ use crate::locks::Locks;
 use crate::metadata::Metadata;
 use crate::quota::Quotas;
 use crate::striped::Striped;
+use crate::subscriptions::Subscriptions;
 
 /// A file system client. The caller checks permissions. Every future can be dropped at any time; a
 /// mutation that has started then continues in the background.
@@ -74,6 +80,7 @@ struct ClientState {
     directory_handles: HandleTable<OpenDirectory>,
     open_inodes: Arc<OpenInodes>,
     page_bases: PageBases,
+    subscriptions: Arc<Subscriptions>,
     statistics: tokio::sync::Mutex<Option<RecentStatistics>>,
 }
 
@@ -105,6 +112,7 @@ impl Client {
         let quotas = Quotas::new(metadata.clone());
         let files = Files::new(metadata.clone(), quotas.clone());
         let client = Self(Arc::new(ClientState {
+            subscriptions: Subscriptions::new(metadata.context.clone()),
             locks: Locks::new(metadata.clone(), files.clone()),
             files,
             metadata,

@@ -11,6 +11,7 @@ mod inspection;
 mod job_guards;
 mod messages;
 mod ownership;
+mod policies;
 mod publication;
 mod refusal;
 mod removal;
@@ -19,6 +20,7 @@ mod server;
 mod snapshots;
 mod temporary_trees;
 mod usage;
+mod watches;
 mod write_watches;
 
 use serde::Serialize;
@@ -34,6 +36,7 @@ pub use self::inspection::{InspectLayer, ReleaseLayer};
 pub use self::job_guards::{EndJobGuard, StartJobGuard};
 pub use self::messages::{DirectoryToken, Progress};
 pub use self::ownership::{ChangeOwnership, EndSilentOwnership};
+pub use self::policies::{RunPolicy, SetPolicy, ShowPolicy, SimulatePolicy};
 pub use self::publication::{LocateDirectory, RenameOwnDirectory};
 pub use self::refusal::Refusal;
 pub use self::removal::RemoveTree;
@@ -45,6 +48,7 @@ pub use self::snapshots::{
 };
 pub use self::temporary_trees::{CreateTemporaryTree, RemoveTemporaryTree};
 pub use self::usage::{ReportQuotaUsage, ReportUsage, SetQuota};
+pub use self::watches::{ReadWatchBatch, WaitForPath};
 pub use self::write_watches::{CommitWatchedTree, WatchWrites};
 
 /// The mount trusts no field of a command: any local process can send any value.
@@ -55,6 +59,9 @@ pub trait MountCommand: Serialize + DeserializeOwned + Send + 'static {
     /// Such a command is refused through a read-only mount. When it ends, the kernel drops the names
     /// and attributes that it has cached for the command's directory.
     const IS_MUTATING: bool;
+    /// Such a command can run for any time, and its channel accepts another one afterwards. Its reply is
+    /// an `Option`: a restart of the mount ends it with `None`, and the caller repeats it on a new channel.
+    const IS_WAITING: bool = false;
 
     /// Must check the caller's permissions: the kernel has checked only that the caller could open
     /// the directory. It runs to its end, except within [`CommandContext::run_until_cancelled`].
@@ -96,5 +103,11 @@ fn register_commands(server: &mut CommandServer) {
     server.register_command::<ReportUsage>();
     server.register_command::<ReportQuotaUsage>();
     server.register_command::<SetQuota>();
+    server.register_command::<WaitForPath>();
+    server.register_command::<ReadWatchBatch>();
+    server.register_command::<ShowPolicy>();
+    server.register_command::<SetPolicy>();
+    server.register_command::<SimulatePolicy>();
+    server.register_command::<RunPolicy>();
     server.register_command::<ImportTree>();
 }

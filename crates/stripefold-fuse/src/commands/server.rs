@@ -10,7 +10,7 @@ use futures::channel::oneshot;
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
-use stripefold_client::{AbandonedChange, DirectoryHandle, WriteWatch};
+use stripefold_client::{AbandonedChange, DirectoryHandle, TreeWatcher, WriteWatch};
 use stripefold_coherence::KernelId;
 use stripefold_platform::{BoxFuture, Instant};
 use stripefold_protocol::{
@@ -27,17 +27,19 @@ use crate::job_guards::{GuardRegistration, JobGuard};
 
 const POLL_TIMEOUT: Duration = Duration::from_millis(100);
 const MAX_RUNNING_COMMANDS: usize = 256;
+const MAX_WAITING_COMMANDS: usize = 16_384;
 const MAX_QUEUED_INPUT_CHUNKS: usize = 64;
 
 /// Returns the encoding of `Ok(reply)`.
 type Handler = for<'a> fn(Bytes, &'a CommandContext) -> BoxFuture<'a, anyhow::Result<Vec<u8>>>;
 
 pub struct CommandServer {
-    /// With [`MountCommand::IS_MUTATING`].
-    handlers: FxHashMap<&'static str, (Handler, bool)>,
+    /// With [`MountCommand::IS_MUTATING`] and [`MountCommand::IS_WAITING`].
+    handlers: FxHashMap<&'static str, (Handler, bool, bool)>,
     /// By directory handle.
     channels: Mutex<FxHashMap<u64, Arc<Channel>>>,
     command_permits: Semaphore,
+    waiter_permits: Semaphore,
     callers: Mutex<Vec<CommandCaller>>,
     pub(super) temporary_trees: TemporaryTrees,
     pub restarts: RestartRequests,
@@ -79,6 +81,8 @@ struct SavedWatch {
 struct SavedCommand {
     /// Only a running restart has none.
     unsent_output: Option<Bytes>,
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    is_waiting: bool,
 }
 
 struct Channel {
@@ -89,12 +93,13 @@ struct Channel {
     command: tokio::sync::Mutex<Option<RunningCommand>>,
     job_guard: OnceLock<GuardRegistration>,
     write_watch: OnceLock<Arc<WriteWatch>>,
+    watcher: Arc<Mutex<Option<TreeWatcher>>>,
 }
 
 impl Channel {
     fn new(directory: InodeId, token: DirectoryToken) -> Self {
-        let (is_writable, is_admin, command, job_guard, write_watch) = Default::default();
-        Self { directory, token, is_writable, is_admin, command, job_guard, write_watch }
+        let (is_writable, is_admin, command, job_guard, write_watch, watcher) = Default::default();
+        Self { directory, token, is_writable, is_admin, command, job_guard, write_watch, watcher }
     }
 }
 
@@ -105,9 +110,14 @@ struct RunningCommand {
     refusal: Arc<OnceLock<Refusal>>,
     unsent_output: Option<Bytes>,
     is_restart: bool,
+    is_waiting: bool,
 }
 
 impl RunningCommand {
+    fn can_be_replaced(&self) -> bool {
+        self.is_waiting && self.unsent_output.as_ref().is_some_and(Bytes::is_empty)
+    }
+
     /// `None` while the command runs.
     fn find_output(&mut self) -> Option<Bytes> {
         if self.unsent_output.is_none() {
@@ -131,6 +141,7 @@ impl CommandServer {
             callers,
             temporary_trees,
             command_permits,
+            waiter_permits: Semaphore::new(MAX_WAITING_COMMANDS),
             restarts,
             pause_started,
         };
@@ -145,7 +156,7 @@ impl CommandServer {
                 Ok(encode(&Ok::<_, String>(reply)))
             })
         };
-        self.handlers.insert(C::NAME, (handler, C::IS_MUTATING));
+        self.handlers.insert(C::NAME, (handler, C::IS_MUTATING, C::IS_WAITING));
     }
 
     fn find_channel(&self, token: &[u8]) -> Option<Arc<Channel>> {
@@ -168,6 +179,13 @@ impl CommandServer {
         self.find_channel(&token.0)?.write_watch.get().cloned()
     }
 
+    pub(super) fn find_watcher_slot(
+        &self,
+        token: DirectoryToken,
+    ) -> Option<Arc<Mutex<Option<TreeWatcher>>>> {
+        Some(self.find_channel(&token.0)?.watcher.clone())
+    }
+
     /// The kernel has let the holder of `token` set an attribute of `directory`.
     pub fn record_write_proof(&self, directory: InodeId, token: &[u8]) -> Result<()> {
         let channel = self.find_channel(token).filter(|channel| channel.directory == directory);
@@ -187,8 +205,9 @@ impl CommandServer {
 
     /// True if no command but one restart is running. Exact only while no ioctl is.
     pub fn is_only_restarting(&self) -> bool {
-        let is_running =
-            |command: &mut RunningCommand| !command.is_restart && command.find_output().is_none();
+        let is_running = |command: &mut RunningCommand| {
+            !command.is_restart && !command.is_waiting && command.find_output().is_none()
+        };
         let is_busy = |channel: &Arc<Channel>| {
             channel
                 .command
@@ -210,7 +229,11 @@ impl CommandServer {
             write_watch: (channel.write_watch.get())
                 .map(|watch| SavedWatch { first_loss: watch.find_possible_loss() }),
             command: channel.command.try_lock().ok().and_then(|mut command| {
-                Some(SavedCommand { unsent_output: command.as_mut()?.find_output() })
+                let command = command.as_mut()?;
+                let interruption = encode(&Ok::<Option<()>, String>(None)).into();
+                let interruption = command.is_waiting.then_some(interruption);
+                let unsent_output = command.find_output().or(interruption);
+                Some(SavedCommand { unsent_output, is_waiting: command.is_waiting })
             }),
         };
         self.channels.lock().iter().map(save_channel).collect()
@@ -234,6 +257,7 @@ impl CommandServer {
                 refusal: Arc::default(),
                 unsent_output: command.unsent_output.or(Some(restart_output.clone())),
                 is_restart: false,
+                is_waiting: command.is_waiting,
             });
             let (is_writable, command) = (is_writable.into(), command.into());
             let channel = Channel { is_writable, command, ..Channel::new(directory, token) };
@@ -289,7 +313,9 @@ impl Adapter {
         let status = match (message, &mut *command) {
             (Message::Open, _) => Status::Opened(channel.token),
             (Message::GetRefusal, Some(command)) => Status::Refused(command.refusal.get().copied()),
-            (Message::Start { name, arguments }, None) => {
+            (Message::Start { name, arguments }, previous)
+                if previous.as_ref().is_none_or(RunningCommand::can_be_replaced) =>
+            {
                 let credentials = self.processes.read_credentials(thread_id, uid, gid);
                 *command = Some(self.start_command(
                     &channel,
@@ -347,18 +373,23 @@ impl Adapter {
         let is_writable = channel.is_writable.load(Relaxed);
         let ((sender, abandonment), start_time) =
             (oneshot::channel(), self.client.get_runtime().now());
-        if let Some((_, true)) = self.commands.handlers.get(&*name) {
+        let is_waiting = matches!(self.commands.handlers.get(&*name), Some((_, _, true)));
+        if let Some((_, true, _)) = self.commands.handlers.get(&*name) {
             let mut callers = self.commands.callers.lock();
             callers.retain(|caller| !caller.abandonment.is_canceled());
             callers.push(CommandCaller { thread_id, handle, start_time, abandonment: sender });
         }
         let execution = async move {
             let Self { commands, coherence, .. } = &*context.adapter;
-            let (handler, is_mutating) = *(commands.handlers.get(&*name))
+            let (handler, is_mutating, _) = *(commands.handlers.get(&*name))
                 .ok_or(Refusal::UnknownCommand)
                 .with_context(|| format!("the mount has no command {name:?}"))?;
             ensure!(is_writable || !is_mutating, "command {name:?} needs a writable mount");
-            let _permit = context.run_until_cancelled(commands.command_permits.acquire()).await?;
+            let _permit = match is_waiting {
+                true => (commands.waiter_permits.try_acquire().ok())
+                    .with_context(|| format!("the mount has {MAX_WAITING_COMMANDS} waiters"))?,
+                false => context.run_until_cancelled(commands.command_permits.acquire()).await??,
+            };
             // These two concern the process, and not the directory.
             if !is_restart && name != ListArguments::NAME {
                 context.check_openable(context.directory).await?;
@@ -387,6 +418,7 @@ impl Adapter {
             refusal,
             unsent_output: None,
             is_restart,
+            is_waiting,
         }
     }
 

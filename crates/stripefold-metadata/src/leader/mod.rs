@@ -9,6 +9,7 @@ mod leases;
 mod locks;
 mod maintenance;
 mod packs;
+mod policies;
 mod proposals;
 mod reads;
 mod recovery;
@@ -16,6 +17,7 @@ mod resources;
 mod sessions;
 mod trees;
 mod usage;
+mod watches;
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -36,6 +38,7 @@ pub use self::garbage::send_deletion;
 use self::leases::Leases;
 use self::locks::Locks;
 use self::packs::Packs;
+use self::policies::Policies;
 pub use self::reads::AccessQueue;
 use self::reads::Reads;
 pub use self::recovery::{hash_page, read_page};
@@ -44,6 +47,7 @@ use self::sessions::Sessions;
 pub use self::trees::fall_back_to_image;
 use self::trees::{NodeContext, Trees};
 use self::usage::Usage;
+use self::watches::Watches;
 
 use crate::stripe_states::confirm_stripe_states;
 
@@ -75,6 +79,8 @@ pub struct Leader {
     packs: Packs,
     usage: Usage,
     trees: Trees,
+    policies: Policies,
+    watches: Watches,
 }
 
 impl Leader {
@@ -110,6 +116,8 @@ impl Leader {
             packs: Packs::new(resources.pack_store.clone(), resources.staging_budget.clone(), now),
             usage: Usage::new(now),
             trees: Trees::default(),
+            policies: Policies::default(),
+            watches: Watches::default(),
         });
         leader.runtime.spawn(leader.clone().detect_term_end());
         leader.spawn(leader.propose(Command::SkipInodeNumbers).map(drop));
@@ -120,6 +128,7 @@ impl Leader {
         leader.spawn(leader.clone().collect_garbage());
         leader.spawn(leader.clone().delete_detached_trees());
         leader.spawn(leader.clone().remove_expired_trees(NodeContext::new(&leader)));
+        leader.spawn(leader.clone().enforce_policies());
         leader.spawn(leader.clone().monitor_followers());
         leader.start_packers();
         leader.spawn(leader.clone().run_repacking());

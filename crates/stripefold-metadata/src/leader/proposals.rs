@@ -84,7 +84,9 @@ impl Leader {
     }
 
     fn handle_events(self: &Arc<Self>, output: &mut Output) {
-        let events = std::mem::take(&mut output.events);
+        let mut events = std::mem::take(&mut output.events);
+        self.policies.handle_events(&mut events);
+        self.watches.record_changes(&events.watch_keys);
         self.sessions.handle_events(&events, output.index);
         self.leases.handle_events(&events, &self.runtime);
         for (directory, _) in events.entry_changes {

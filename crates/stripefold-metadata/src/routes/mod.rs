@@ -5,6 +5,7 @@ mod combining;
 mod images;
 mod locks;
 mod mutations;
+mod policies;
 mod queries;
 mod recovery;
 mod registry;
@@ -14,6 +15,7 @@ mod sessions;
 mod snapshots;
 mod space;
 mod usage;
+mod watches;
 
 use std::sync::Arc;
 
@@ -32,6 +34,8 @@ pub fn add_routes(shards: &Arc<Shards>, router: &mut Router) {
     queries::add_query_routes(&mut routes);
     snapshots::add_snapshot_routes(&mut routes);
     mutations::add_mutation_routes(&mut routes);
+    policies::add_policy_routes(&mut routes);
+    watches::add_watch_routes(&mut routes);
     usage::add_usage_routes(&mut routes);
     locks::add_lock_routes(&mut routes);
     space::add_space_routes(&mut routes);

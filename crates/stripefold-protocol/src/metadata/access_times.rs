@@ -9,7 +9,7 @@ use super::{SessionHandle, Versioned};
 use crate::{FileKind, Inode, InodeId, Role, ShardId, Timestamp, define_request};
 
 /// As for Linux's `relatime`.
-const MAX_ATIME_AGE: Duration = Duration::from_hours(24);
+pub(super) const MAX_ATIME_AGE: Duration = Duration::from_hours(24);
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct FileAccess {

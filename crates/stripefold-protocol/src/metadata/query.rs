@@ -160,6 +160,11 @@ pub struct ReadDirectory {
 }
 define_request!(113, ReadDirectory => Versioned<DirectoryPage>, Role::ANY);
 
+/// Like [`ReadDirectory`], but recalls no write lease, and so can lack logged changes.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ReadCommittedDirectory(pub ReadDirectory);
+define_request!(5803, ReadCommittedDirectory => Versioned<DirectoryPage>, Role::ANY);
+
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum DirectoryPosition {
     /// Starts with the first name whose hash is at least this.

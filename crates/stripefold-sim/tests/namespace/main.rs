@@ -8,6 +8,7 @@ mod early_replies;
 mod evictions;
 mod exclusive;
 mod expired_owners;
+mod expiry;
 mod failover;
 mod file_leases;
 mod idle_mounts;
@@ -37,6 +38,7 @@ mod tail_latency;
 mod temporary_trees;
 mod times;
 mod tree_removal;
+mod watches;
 mod write_back;
 
 use std::time::Duration;

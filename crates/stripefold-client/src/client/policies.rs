@@ -1,0 +1,80 @@
+//! Policies of directories, which the leader of the directory's shard enforces.
+
+use stripefold_platform::Backoff;
+use stripefold_protocol::metadata::{
+    ChangePolicy, ExpiryReport, GetPolicy, Policy, PolicyRule, PolicyStatus, RunPolicy, Versioned,
+};
+use stripefold_protocol::{Error, Feature, InodeId, Request, Result, UserCredentials};
+
+use super::Client;
+
+impl Client {
+    async fn query_policy<T>(
+        &self,
+        directory: InodeId,
+        request: &impl Request<Response = Versioned<T>>,
+    ) -> Result<Versioned<T>> {
+        if !self.get_cluster().get_map().supports(Feature::Policies) {
+            return Err(Error::Unavailable("policies need an upgrade of all nodes".into()));
+        }
+        self.0.metadata.sessions.query_shard(directory.get_shard(), request).await
+    }
+
+    pub async fn get_policy(&self, directory: InodeId) -> Result<Option<PolicyStatus>> {
+        Ok(self.query_policy(directory, &GetPolicy { directory }).await?.value)
+    }
+
+    /// The policy of `directory` with `rules` in place of those of the same kinds.
+    pub async fn merge_policy(
+        &self,
+        directory: InodeId,
+        setter: &UserCredentials,
+        rules: &[PolicyRule],
+    ) -> Result<Versioned<Policy>> {
+        let Versioned { index, value } =
+            self.query_policy(directory, &GetPolicy { directory }).await?;
+        let previous_rules = value.map(|status| status.policy.rules).unwrap_or_default();
+        let mut policy = Policy { setter: setter.clone(), rules: previous_rules };
+        rules.iter().for_each(|rule| policy.insert_rule(*rule));
+        Ok(Versioned { index, value: policy })
+    }
+
+    /// Stores the result of [`Self::merge_policy`] and returns it. Empty `rules` remove the policy.
+    pub async fn change_policy(
+        &self,
+        directory: InodeId,
+        setter: &UserCredentials,
+        rules: &[PolicyRule],
+    ) -> Result<Policy> {
+        let (deadline, mut backoff) =
+            (self.0.metadata.context.create_deadline(), Backoff::FOREGROUND);
+        loop {
+            let Versioned { index: read_index, value: mut policy } =
+                self.merge_policy(directory, setter, rules).await?;
+            policy.rules.retain(|_| !rules.is_empty());
+            let request = ChangePolicy { directory, policy, read_index };
+            match self.query_policy(directory, &request).await {
+                Err(Error::Conflict) if self.get_runtime().now() < deadline => {
+                    backoff.wait(self.get_runtime()).await
+                }
+                result => return result.map(|_| request.policy),
+            }
+        }
+    }
+
+    /// Runs one pass, or counts what `dry_run` would remove. A failover restarts the pass and its report.
+    pub async fn run_policy(
+        &self,
+        directory: InodeId,
+        dry_run: Option<Policy>,
+        report_progress: impl Fn(&ExpiryReport),
+    ) -> Result<ExpiryReport> {
+        let request = RunPolicy { directory, id: self.get_runtime().generate_u64(), dry_run };
+        loop {
+            match self.query_policy(directory, &request).await?.value {
+                (report, true) => return Ok(report),
+                (report, false) => report_progress(&report),
+            }
+        }
+    }
+}

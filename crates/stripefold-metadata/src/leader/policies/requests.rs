@@ -1,0 +1,182 @@
+//! Answers the requests about policies.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::FutureExt;
+use futures::future::{BoxFuture, Shared};
+use stripefold_platform::Instant;
+use stripefold_protocol::metadata::{
+    ChangePolicy, ExpiryReport, InodeDescription, Policy, PolicyStatus, RunPolicy, Versioned,
+};
+use stripefold_protocol::timing::Tunable;
+use stripefold_protocol::{Error, Feature, InodeId, Result, Scope};
+use stripefold_shard::{Command, Reader, collect_reads};
+
+use super::pass::{Pass, SharedReport};
+use crate::leader::{Leader, RETRY_DELAY};
+
+const MAX_REQUESTED_PASS_COUNT: usize = 16;
+/// How long a request waits before its sender has to repeat it.
+const POLL_TIMEOUT: Tunable = Tunable::from_secs(1);
+/// A requested pass that is not polled for this long is dropped.
+const ABANDONMENT_TIMEOUT: Duration = Duration::from_secs(10);
+
+#[derive(Clone)]
+pub struct RequestedPass {
+    report: SharedReport,
+    /// Dropping it cancels the pass.
+    result: Shared<BoxFuture<'static, Result<()>>>,
+    poll_time: Instant,
+}
+
+impl Leader {
+    pub async fn get_policy(
+        self: &Arc<Self>,
+        directory: InodeId,
+    ) -> Result<Versioned<Option<PolicyStatus>>> {
+        let Versioned { index, value } = self
+            .query(move |reader| Ok(reader.state.policies.get_records().get(&directory).cloned()))
+            .await?;
+        Ok(Versioned { index, value: value.map(|record| self.describe_policy(directory, record)) })
+    }
+
+    pub async fn change_policy(
+        self: &Arc<Self>,
+        scope: Scope,
+        request: ChangePolicy,
+    ) -> Result<Versioned<()>> {
+        self.check_policies_supported()?;
+        let directory = request.directory;
+        let top = self.find_top_directory(directory, scope.root, &request.policy.setter).await?;
+        let index = self.propose(Command::ChangePolicy(Box::new(request), top)).await?.index;
+        while self.read(|reader| reader.state.has_expiry_batch(directory, index)) {
+            self.run_while_leading(self.runtime.sleep(RETRY_DELAY.get_value())).await?;
+        }
+        self.query(|_| Ok(())).await
+    }
+
+    fn check_policies_supported(&self) -> Result<()> {
+        let error = || Error::Unavailable("some nodes do not support policies yet".into());
+        self.cluster.get_map().supports(Feature::Policies).then_some(()).ok_or_else(error)
+    }
+
+    pub async fn poll_requested_pass(
+        self: &Arc<Self>,
+        scope: Scope,
+        request: RunPolicy,
+    ) -> Result<Versioned<(ExpiryReport, bool)>> {
+        self.check_policies_supported()?;
+        let (id, index) = (request.id, self.query(|_| Ok(())).await?.index);
+        let pass = {
+            let mut passes = self.policies.requested_passes.lock();
+            let running_count = passes.values().filter(|pass| pass.result.peek().is_none()).count();
+            if running_count >= MAX_REQUESTED_PASS_COUNT && !passes.contains_key(&id) {
+                return Err(Error::Busy);
+            }
+            let pass = passes.entry(id).or_insert_with(|| self.start_pass(scope, request));
+            pass.poll_time = self.runtime.now();
+            pass.clone()
+        };
+        let waiting = self.runtime.run_with_timeout(POLL_TIMEOUT.get_value(), pass.result);
+        let result = self.run_while_leading(waiting).await?.ok();
+        if !self.is_current() {
+            return Err(self.create_not_leader_error());
+        }
+        // The sender would repeat its request after a transient error, and get the same one.
+        let has_ended = result.transpose().map_err(|error| match error.is_transient() {
+            true => Error::Unavailable(error.to_string()),
+            false => error,
+        })?;
+        Ok(Versioned { index, value: (pass.report.lock().clone(), has_ended.is_some()) })
+    }
+
+    fn start_pass(
+        self: &Arc<Self>,
+        scope: Scope,
+        RunPolicy { directory, id, dry_run }: RunPolicy,
+    ) -> RequestedPass {
+        let (leader, report) = (self.clone(), SharedReport::default());
+        let task_report = report.clone();
+        let task = self.runtime.spawn_scoped(async move {
+            let pass = async {
+                match dry_run {
+                    Some(policy) => {
+                        leader.simulate_pass(directory, scope, policy, task_report).await
+                    }
+                    None => leader.run_policy(directory, task_report, true).await,
+                }
+            };
+            leader.run_while_leading(pass).await?
+        });
+        let leader = self.clone();
+        self.runtime.spawn(async move {
+            drop(leader.run_while_leading(leader.wait_until_abandoned(id)).await);
+            leader.policies.requested_passes.lock().remove(&id);
+        });
+        RequestedPass { report, result: task.boxed().shared(), poll_time: self.runtime.now() }
+    }
+
+    async fn wait_until_abandoned(&self, id: u64) {
+        let find_deadline = || {
+            let poll_time = self.policies.requested_passes.lock().get(&id)?.poll_time;
+            Some(poll_time + ABANDONMENT_TIMEOUT).filter(|time| *time > self.runtime.now())
+        };
+        while let Some(deadline) = find_deadline() {
+            self.runtime.sleep_until(deadline).await;
+        }
+    }
+
+    async fn simulate_pass(
+        self: &Arc<Self>,
+        root: InodeId,
+        scope: Scope,
+        policy: Policy,
+        report: SharedReport,
+    ) -> Result<()> {
+        policy.validate_rules()?;
+        let pass = Pass {
+            leader: self,
+            root,
+            top_directory: self.find_top_directory(root, scope.root, &policy.setter).await?,
+            policy: &policy,
+            policy_index: None,
+            is_requested: true,
+            report: &report,
+        };
+        pass.run_pass(self.read_cluster_time()).await
+    }
+
+    /// Also records the time of each clone that a pass meets for the first time.
+    pub async fn describe_inodes(
+        self: &Arc<Self>,
+        inodes: Vec<InodeId>,
+    ) -> Result<Vec<InodeDescription>> {
+        self.check_repaired()?;
+        let describe_inodes = move |reader: Reader<'_>| {
+            let descriptions = collect_reads(inodes.iter().map(|id| reader.describe_inode(*id)))?;
+            let clones = collect_reads(inodes.iter().map(|id| reader.find_clone_time(*id)))?;
+            let undated_clones = clones.into_iter().flatten().filter(|(_, time)| time.is_none());
+            Ok((descriptions, BTreeSet::from_iter(undated_clones.map(|(root, _)| root))))
+        };
+        let (descriptions, roots) = self.query_in_pool(describe_inodes).await?.value;
+        if !roots.is_empty() {
+            self.propose(Command::RecordCloneTimes(roots.into_iter().collect())).await?;
+        }
+        Ok(descriptions)
+    }
+
+    /// See [`stripefold_protocol::metadata::PinOpenFiles`].
+    pub async fn pin_open_files(self: &Arc<Self>) -> Result<()> {
+        // An open adds no log entry, so only a new index proves that the evidence is new.
+        let index = self.propose(Command::ForgetRevocations(Vec::new())).await?.index;
+        let deadline = self.runtime.now() + self.cluster.get_settings().get_mutation_timeout();
+        while self.update_pinned_index() < index {
+            self.request_pins(index, true);
+            self.check_change_deadline(deadline)?;
+            self.run_while_leading(self.runtime.sleep(RETRY_DELAY.get_value())).await?;
+        }
+        Ok(())
+    }
+}

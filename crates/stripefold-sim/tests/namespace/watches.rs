@@ -1,0 +1,85 @@
+//! Waiters wake at once, cost nothing while they are idle, and delay no writer.
+
+use stripefold_client::PathWaitResult;
+use stripefold_protocol::metadata::{RenameMode, WATCH_POLL_DURATION};
+use stripefold_protocol::{Errno, Scope, UserCredentials};
+
+use stripefold_sim::counters::CounterTotals;
+
+use crate::*;
+
+const USER: &UserCredentials = &UserCredentials::ROOT;
+
+#[test]
+fn idle_waiters_share_their_polls_and_wake_within_50_ms_of_the_rename() {
+    let counters = CounterTotals::default();
+    let _recorder = metrics::set_default_local_recorder(&counters);
+    run_default_scenario(async |scenario @ Scenario { a, b, .. }| {
+        let directory = a.make_directory(ROOT, "out").await.unwrap();
+        let source = create_location(ROOT, "temporary");
+        a.write_file(&source, b"data").await.unwrap();
+        let count_requests = || -> u64 {
+            let get_count = |method| {
+                counters.get_total(&format!("stripefold_rpc_client_requests_total {method}"))
+            };
+            ["PollChanges", "LookupCommitted", "GetCommittedInodes"].map(get_count).iter().sum()
+        };
+        let paths = Vec::from_iter((0..1000).map(|index| format!("out/{index}")));
+        let waiters = paths.iter().map(|path| b.client.wait_for_path(ROOT, path.as_bytes(), USER));
+        let publish_file = async {
+            scenario.sleep(Duration::from_secs(5)).await;
+            let start_count = count_requests();
+            scenario.sleep(WATCH_POLL_DURATION).await;
+            // The path has names in up to two shards.
+            let count = count_requests() - start_count;
+            assert!((1..=2).contains(&count), "{count} requests");
+            let target = create_location(directory, "7");
+            a.rename(&source, &target, RenameMode::Replace).await.unwrap();
+            scenario.now()
+        };
+        let wake_waiter = async {
+            let mut waiters = futures::stream::FuturesUnordered::from_iter(waiters);
+            let result = futures::StreamExt::next(&mut waiters).await;
+            assert_eq!(result, Some(Ok(PathWaitResult::Exists)));
+            scenario.now()
+        };
+        let (rename_time, wake_time) = futures::join!(publish_file, wake_waiter);
+        let delay = wake_time.abs_diff(rename_time);
+        assert!(delay < Duration::from_millis(50), "{delay:?}");
+    });
+}
+
+#[test]
+fn unreachable_watcher_delays_no_writer_and_catches_up_after_a_silent_failover() {
+    run_default_scenario(async |scenario @ Scenario { a, cluster, .. }| {
+        let root = a.make_directory(ROOT, "tenant").await.unwrap();
+        let (machine, network) = (cluster.add_machine("tenant"), cluster.get_world().get_network());
+        let scope = Scope { root, ..Scope::UNRESTRICTED };
+        let client = cluster.start_restricted_mount(&machine, scope).await.unwrap().client;
+        let result = client.wait_for_path(ROOT, b"absent", USER).await;
+        assert_eq!(result, Err(Errno::AccessDenied.into()));
+        let mut watcher = client.watch_tree(root).unwrap();
+        let watch_files = async {
+            let mut file_count = 0;
+            while file_count < 4 {
+                file_count = watcher.read_batch(USER).await.unwrap().listings[0].1.len();
+            }
+        };
+        let write_files = async {
+            create_files(a, root, "first", 1).await;
+            scenario.sleep(Duration::from_secs(1)).await;
+            network.isolate_machine(&machine);
+            let (_, duration) = scenario.measure_duration(create_files(a, root, "second", 2)).await;
+            assert!(duration < Duration::from_millis(100), "{duration:?}");
+            network.heal_partitions();
+            scenario.sleep(Duration::from_secs(5)).await;
+            network.isolate_machine(&cluster.find_leader(root.get_shard()).unwrap().machine);
+            create_files(a, root, "third", 1).await;
+            scenario.now()
+        };
+        let waiter = client.wait_for_path(root, b"third-0", USER);
+        let ((), write_time, result) = futures::join!(watch_files, write_files, waiter);
+        assert_eq!(result, Ok(PathWaitResult::Exists));
+        assert!(scenario.now() - write_time < Duration::from_secs(3));
+    });
+}

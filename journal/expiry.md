@@ -1,0 +1,18 @@
+# Expiry
+
+**Problem.** Logs and caches only grew. `find -delete` from cron needs a mount, costs a round trip per file, and can remove a file that was rewritten
+after `find` read its times. The alternatives below were rejected from the code, and not built.
+
+| Question | Chosen | Rejected |
+|---|---|---|
+| How a removal knows that the file is still in the tree | One workflow per batch locks the parent fields on the paths, as a move does | A check of the path before the batch: a directory that is moved out in between loses files. The fences of `tree remove`: they block every create in the tree |
+| A file whose inode is in another shard than its name, as after most renames between directories | Lock the name, and check the times in the entry that drops the link | Remove the name first, as `unlink` does: a failed check could not be undone |
+| Waiting for revocations | Once, after the locks are released | In each step: one dead mount would block moves and lookups for a lease term |
+| The order of eviction | A histogram of at most 65,536 buckets, and a second walk | A heap of the oldest files: a walk per heap size. An index by atime: a write for each recorded read |
+| Wrong clocks | A clock per policy that is bounded by monotonic time | The median of the nodes' clocks alone: it follows a wrong NTP server. A limit on the share of files per pass: it only delays the loss, and blocks a wanted cleanup |
+| Clones | The first pass that sees a clone records a time | The ctime of its files: a clone keeps those of its source, which was a wrong guess at first. The ctime of its root: each removal there would renew all other files |
+
+The policy's clock also follows a jump back. Otherwise the files that are written while the clocks are a year behind would be due as soon as they are corrected.
+
+`relatime` hides the reads of up to a day, so `--expire-unused` counts from the last moment at which a read could be hidden. Counting from the atime would remove a file that is read every
+second, for any age below a day.

@@ -119,8 +119,8 @@ impl Applier<'_> {
 
     /// Its holder reads the inode after the grant, so a change without a holder needs no record.
     fn revoke_data_lease(&mut self, file: InodeId) {
-        let (key, leases) = (LeaseKey::Contents(file), &self.state.leases);
-        if leases.list_holders(key).next().is_some() || leases.has_revocations(key) {
+        let key = LeaseKey::Contents(file);
+        if self.state.leases.is_in_use(key) {
             self.revoke_lease(key);
         }
     }

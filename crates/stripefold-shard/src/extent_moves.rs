@@ -3,6 +3,7 @@
 use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
+use stripefold_protocol::metadata::LeaseKey;
 use stripefold_protocol::{Extent, ExtentData, Inode, InodeId, Result, Stripe, encode};
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -56,6 +57,10 @@ impl Reader<'_> {
     /// The version of the row that contains `source`. Stripes are immutable (I1), so an equal extent has
     /// equal bytes. A move out of a held stripe would free nothing, and charge a snapshot for it.
     fn find_movable_version(&self, record: &InodeRecord, source: &Extent) -> Result<Option<u64>> {
+        // A mount that maps the file reads the bases of its pages from these extents.
+        if self.state.leases.is_in_use(LeaseKey::Contents(record.inode.id)) {
+            return Ok(None);
+        }
         let (start, end, mut version) = (source.offset, source.get_end(), None);
         self.scan_extents(record, start, end, |row| {
             let is_equal = row.extent.intersect(start, end).as_ref() == Some(source);

@@ -191,6 +191,11 @@ impl Leases {
         self.list_key_revocations(key, Default::default()).next().is_some()
     }
 
+    /// True if a client holds `key`, or has not acknowledged its revocation.
+    pub(super) fn is_in_use(&self, key: LeaseKey) -> bool {
+        self.list_holders(key).next().is_some() || self.has_revocations(key)
+    }
+
     pub fn get_revoked_cache(&self, session: SessionId, revocation: Revocation) -> Option<CacheId> {
         self.revocations.get(&(session, revocation)).copied()
     }

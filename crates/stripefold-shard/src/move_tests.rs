@@ -8,7 +8,7 @@ use stripefold_protocol::metadata::*;
 use stripefold_protocol::*;
 
 use super::file_tests::{SHARD, build_data, commit, create_file};
-use super::test_cluster::TestCluster;
+use super::test_cluster::{SESSIONS, TestCluster};
 use super::{Command, ExtentMove, FileRanges, PackSource};
 
 /// A stripe and an offset in it.
@@ -89,4 +89,30 @@ fn move_keeps_the_bytes_their_versions_and_the_attributes() {
         }
     }
     assert!(moved_count > 10_000 && skipped_count > 1000, "{moved_count} and {skipped_count}");
+}
+
+/// A mount that maps the file needs the previous stripe to merge a store.
+#[test]
+fn file_moves_only_after_the_release_of_its_data_lease() {
+    let (mut cluster, inode) = create_file();
+    let extent = Extent { offset: 0, data: build_data(0, 10) };
+    commit(&mut cluster, inode, FileChange::Write { offset: 0, data: extent.data.clone() })
+        .unwrap();
+    let previous_bytes = read_bytes(&cluster, inode);
+    let move_file = |cluster: &mut TestCluster| {
+        let index = cluster.apply(SHARD, Command::BeginPacking(PackSource::ColdFiles)).index;
+        let stripe = extent.find_stripe().unwrap();
+        let stripe = Stripe { id: StripeId { session: SessionId(index), ..stripe.id }, ..stripe };
+        let file = FileRanges { extents: vec![extent.clone()], ..FileRanges::new(inode, index) };
+        cluster.apply(SHARD, Command::MoveExtents(ExtentMove { stripe, files: vec![file] }));
+    };
+    let (session, key) = (SESSIONS[1], LeaseKey::Contents(inode));
+    let grant = Command::GrantLeases { session, cache: CacheId(2), keys: vec![key] };
+    let index = cluster.apply(SHARD, grant).index;
+    move_file(&mut cluster);
+    assert_eq!(read_bytes(&cluster, inode), previous_bytes);
+
+    cluster.apply(SHARD, Command::ReleaseLeases { session, leases: vec![(key, index)] });
+    move_file(&mut cluster);
+    assert_ne!(read_bytes(&cluster, inode), previous_bytes);
 }

@@ -19,8 +19,7 @@ use rustix::io::Errno;
 use super::MARKER_FILE_NAME;
 use super::attributes::Caller;
 use super::files::{
-    build_temporary_name, create_copy, has_equal_content, is_temporary_name, remove_entry,
-    replace_entry,
+    create_copy, has_equal_content, is_temporary_name, remove_entry, replace_entry,
 };
 use super::reading::{OpenInode, get_descriptor_path, list_entries};
 use crate::import::{STACK_BYTES, check_not_removed};
@@ -122,21 +121,20 @@ impl<'a> Copier<'a> {
         let mut entries = BTreeMap::new();
         if let Some(Selection(selected)) = selection {
             for (name, selection) in selected {
-                remove_entry(&self.caller, &target.file, &build_temporary_name(name))?;
                 entries.insert(name.clone(), Some(selection));
             }
         } else {
             let source_entries = list_entries(&source.open_for_reading()?)?.into_iter();
             entries.extend(source_entries.map(|(_, _, name)| (name, None)));
-            for (_, _, name) in list_entries(&target.open_for_reading()?)? {
-                if is_temporary_name(&name) {
-                    remove_entry(&self.caller, &target.file, &name)?;
-                } else if self.options.should_delete {
-                    entries.insert(name, None);
-                }
+        }
+        for (_, _, name) in list_entries(&target.open_for_reading()?)? {
+            if is_temporary_name(&name) {
+                remove_entry(&self.caller, &target.file, &name)?;
+            } else if self.options.should_delete && selection.is_none() {
+                entries.insert(name, None);
             }
         }
-        // The source can be the target of another copy. Such an entry would collide with this one's.
+        // The source can be the target of another copy. Its temporary files are incomplete.
         entries.retain(|name, _| !is_temporary_name(name));
         if path.as_os_str().is_empty() {
             entries.remove(MARKER_FILE_NAME);

@@ -14,7 +14,7 @@ use stripefold_fuse::commands::{CommandChannel, DiffEntry, IdentifySnapshot};
 use super::attributes::Caller;
 use super::copier::{Copier, CopyOptions, Selection};
 use super::diff::{check_diff_complete, fetch_diff};
-use super::files::{build_temporary_name, is_temporary_name, remove_entry, replace_entry};
+use super::files::{is_temporary_name, replace_entry};
 use super::reading::{OpenInode, list_entries};
 use super::{MARKER_FILE_NAME, MARKER_XATTR_NAME, open_directory, open_target, resolve_target};
 
@@ -52,7 +52,6 @@ fn read_marker(root: &File) -> Result<Option<Marker>> {
 }
 
 fn write_marker_file(root: &File, bytes: &[u8]) -> Result<()> {
-    remove_entry(&Caller::read_credentials()?, root, &build_temporary_name(MARKER_FILE_NAME))?;
     replace_entry(root, MARKER_FILE_NAME, |name| {
         let flags = OFlags::WRONLY | OFlags::CREATE | OFlags::EXCL | OFlags::CLOEXEC;
         let mut file = File::from(rustix::fs::openat(root, name, flags, Mode::from(0o644))?);

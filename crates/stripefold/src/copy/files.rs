@@ -9,7 +9,6 @@ use indicatif::ProgressBar;
 use itertools::Itertools;
 use rustix::fs::{AtFlags, FileType, Mode, OFlags};
 use rustix::io::Errno;
-use xxhash_rust::xxh3::xxh3_64;
 
 use super::attributes::Caller;
 use super::reading::{
@@ -23,19 +22,19 @@ pub fn is_temporary_name(name: &CStr) -> bool {
     digits.is_some_and(|digits| digits.len() == 16 && digits.iter().all(u8::is_ascii_hexdigit))
 }
 
-/// It is the same in each run, so a resumed run can remove what a killed one has left.
-pub fn build_temporary_name(name: &CStr) -> CString {
-    CString::new(format!("{TEMPORARY_PREFIX}{:016x}", xxh3_64(name.to_bytes())))
+/// It is random, so a run never renames the temporary file of a concurrent run on another mount.
+fn generate_temporary_name() -> CString {
+    CString::new(format!("{TEMPORARY_PREFIX}{:016x}", rand::random::<u64>()))
         .expect("it has no NUL")
 }
 
-/// Replaces the entry `name` at once with what `create` makes under its temporary name.
+/// Replaces the entry `name` at once with what `create` makes under a temporary name.
 pub fn replace_entry(
     directory: &File,
     name: &CStr,
     create: impl FnOnce(&CStr) -> Result<()>,
 ) -> Result<()> {
-    let temporary_name = build_temporary_name(name);
+    let temporary_name = generate_temporary_name();
     (create(&temporary_name))
         .and_then(|()| Ok(rustix::fs::renameat(directory, &temporary_name, directory, name)?))
         .inspect_err(|_| _ = rustix::fs::unlinkat(directory, &temporary_name, AtFlags::empty()))

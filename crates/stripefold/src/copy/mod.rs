@@ -15,7 +15,7 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, bail, ensure};
 use rustix::fs::OFlags;
-use stripefold_fuse::commands::CommandChannel;
+use stripefold_fuse::commands::{CommandChannel, LocateDirectory};
 
 use self::copier::{Copier, CopyOptions};
 pub use self::diff::print_diff;
@@ -26,6 +26,8 @@ use self::reading::OpenInode;
 const MARKER_XATTR_NAME: &str = "user.stripefold.export";
 /// Replaces that attribute on a file system without extended attributes.
 pub const MARKER_FILE_NAME: &CStr = c".stripefold-export";
+
+const OVERLAP_MESSAGE: &str = "the source and the target overlap";
 
 fn open_directory(path: &Path) -> Result<OpenInode> {
     let file = File::options().read(true).custom_flags(OFlags::DIRECTORY.bits() as i32).open(path);
@@ -47,10 +49,7 @@ fn resolve_target(target: &Path) -> Result<PathBuf> {
 /// Creates the canonical `target` if it is absent, and locks it against other copies.
 fn open_target(source: &Path, target: &Path) -> Result<OpenInode> {
     let source = source.canonicalize()?;
-    ensure!(
-        !source.starts_with(target) && !target.starts_with(&source),
-        "the source and the target overlap"
-    );
+    ensure!(!source.starts_with(target) && !target.starts_with(&source), OVERLAP_MESSAGE);
     match DirBuilder::new().mode(0o700).create(target) {
         Err(error) if error.kind() == ErrorKind::AlreadyExists => {}
         result => result.with_context(|| format!("cannot create {target:?}"))?,
@@ -63,6 +62,24 @@ fn open_target(source: &Path, target: &Path) -> Result<OpenInode> {
     }
 }
 
+/// Compares inode ids, since two mounts of one cluster give a directory unrelated paths.
+/// Unless `target_exists`, `target_channel` is that of the target's parent.
+fn check_no_overlap(
+    source: &Path,
+    target_channel: &CommandChannel,
+    target_exists: bool,
+) -> Result<()> {
+    // Only a source on a mount can share inodes with the target.
+    let Ok(source_channel) = CommandChannel::open_directory(source) else { return Ok(()) };
+    let source = source_channel.run_command(&LocateDirectory, drop)?;
+    let target = target_channel.run_command(&LocateDirectory, drop)?;
+    let is_ancestor = |outer: &[_], inner: &[_]| outer.first().is_some_and(|id| inner.contains(id));
+    let has_overlap = is_ancestor(&source.ancestors, &target.ancestors)
+        || target_exists && is_ancestor(&target.ancestors, &source.ancestors);
+    ensure!(source.cluster_id != target.cluster_id || !has_overlap, OVERLAP_MESSAGE);
+    Ok(())
+}
+
 /// `tree import --update`.
 pub fn update_tree(
     source_path: &Path,
@@ -72,12 +89,14 @@ pub fn update_tree(
 ) -> Result<()> {
     let source = open_directory(source_path).context("--update needs a directory as its source")?;
     let target = resolve_target(target)?;
+    let target_exists = target.exists();
     // This fails unless the target is on a mount.
-    CommandChannel::open_directory(if target.exists() {
+    let target_channel = CommandChannel::open_directory(if target_exists {
         &target
     } else {
         target.parent().unwrap_or(&target)
     })?;
+    check_no_overlap(source_path, &target_channel, target_exists)?;
     let target = open_target(source_path, &target)?;
     let options = CopyOptions { should_delete, should_compare_bytes, should_sync_inodes: true };
     let copier = Copier::new((source_path, &source), &target, options)?;

@@ -222,3 +222,39 @@ fn user_sees_no_hidden_name_and_copies_read_only_trees_needs_root() {
         user.a=\"2\"\nuser:77:r--\nfile\nnew\n.stripefold-export\nsub\nsub";
     assert_eq!(run_copy_script(&cluster, local.path(), script), expected);
 }
+
+#[test]
+fn runs_do_not_share_a_temporary_name() {
+    let (cluster, local) = (TestCluster::start(), create_directory());
+    let script = r#"
+        mkdir source; head -c 2M /dev/urandom > source/large
+        # SIGXFSZ kills the command before its rename. With equal names, a concurrent run on the
+        # other mount would rename this truncated file.
+        kill_update() (ulimit -c 0 -f 1024; stripefold tree import source $1/tree --update || kill -l $?)
+        kill_update $a; first_name=$(ls -A $a/tree)
+        kill_update $b; second_name=$(ls -A $b/tree)
+        printf '%s\n' $first_name $second_name | sort -u | grep -c '^.stripefold-partial-'
+        stripefold tree import source $a/tree --update; assert_same_trees source $b/tree"#;
+    assert_eq!(run_copy_script(&cluster, local.path(), script), "XFSZ\nXFSZ\n2");
+}
+
+#[test]
+fn update_refuses_an_overlap_through_two_mounts() {
+    let (cluster, local) = (TestCluster::start(), create_directory());
+    let script = r#"
+        mkdir -p $a/tree/incoming; echo text > $a/tree/incoming/file
+        assert_failure overlap stripefold tree import $b/tree/incoming $a/tree --update --delete
+        assert_failure overlap stripefold tree import $b/tree $a/tree --update --delete
+        assert_failure overlap stripefold tree import $b/tree $a/tree/incoming --update --delete
+        assert_failure overlap stripefold tree import $b/tree $a/tree/absent --update
+        ls -A $a/tree
+        # Neither a sibling nor a snapshot of the target overlaps it.
+        stripefold tree import $b/tree $a/sibling --update --delete
+        snapshot=$(stripefold snapshot create $b/tree saved); rm $a/tree/incoming/file
+        stripefold tree import $snapshot $a/tree --update --delete
+        stripefold tree import $snapshot/incoming $a/subtree --update
+        mkdir -p source/incoming; touch source/incoming/file; stripefold tree import source $a/imported
+        assert_failure overlap stripefold tree import $b/imported/incoming $a/imported --update --delete
+        cat $a/{tree,sibling}/incoming/file"#;
+    assert_eq!(run_copy_script(&cluster, local.path(), script), "incoming\ntext\ntext");
+}

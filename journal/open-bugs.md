@@ -6,16 +6,15 @@ The [manual](../docs/known-issues.md) lists the open bugs with their tests. This
 
 | Bug | Next attempt |
 |---|---|
-| An [extending `ftruncate`](bugs/extending-write-zeroed-remote-append.md), a `ZERO_RANGE` or an overwrite saves zeros over another mount's append | Keep the loaded bytes, and restore them if a SETATTR precedes the helper |
-| [`fstat` shows the size of a running write](bugs/fstat-shows-the-size-of-a-running-write.md) | Report the previous size until that call's reply is applied |
-| [Two seeds](bugs/untraced-seeds.md) with wrong reads | Trace them |
+| [Seed 466](bugs/untraced-seeds.md) gave a wrong read | Write it as a scenario, since seeds have changed |
 | A [lock wait](bugs/lock-wait-fails-during-repeated-failovers.md) fails during repeated failovers | Restart its deadline whenever the shard has answered |
-| A [cached write](bugs/page-fault-fails-beside-extending-write.md) at the end stalls beside a first read and a remote truncation; a read shows a cached append at a wrong offset | Fetch the extents after each extending commit, at one query per commit. Direct I/O for `O_RDWR` loses data |
-| Two mounts mix the bytes of one mapped page | Let the other mount win the bytes that its extents show. Analysed, not built |
-| A [blocked READ](bugs/blocked-read-mixed-two-versions.md) mixes two versions | Return the whole earlier page if the mount has no own changes, and drop it afterwards |
+| A store replaces bytes that another mount has [rewritten with their old values](write-back-rule.md) | The shard keeps the exact ranges of the commits for which it revokes a data lease |
+| Two mounts that extend a file get `EIO` for stores to their own bytes | Find why `limit_load` and `drop_locked_page` give up; their timeouts mark the page as doubtful |
+| One page that cannot be merged fails the stores of its whole commit | Drop only that page |
+| A former owner's `chmod` [commits after a `chown`](names-and-owners.md), and a deferred one after a later `chmod` | The commit carries the checked owners and mode, and the shard compares them |
+| A [conditional upload](gateway.md) replaces a file that was just written or changed | A rename that is conditional on the target's version |
+| Stores to a closed mapping [wait uninterruptibly](stores-after-close.md) beyond the write buffer, against promise 4 | Spill them to a local file, or refuse the page faults that would add more |
 | A [cached read returns zeros](bugs/read-during-remote-truncation-returns-zeros.md) while another mount truncates and appends | Let the kernel model preempt a thread before it zeroes the page, and repeat the second attempt there |
-| A mount that only reads can see [half of a rename](bugs/reply-overtook-revocation.md) until it returns | Neither name in 1 of 600 rounds; two fixes stalled calls. Both names between shards: only in the simulator, no fix tried |
-| A restricted mount [loses a store](bugs/restricted-mount-lost-a-store.md) to an unlinked file | Send the file's capability with the request for its lease |
 | A [capture](bugs/capture-of-a-collected-import.md) loses a removed import in each attempt | Hold a lazy directory's image when its record arrives |
 | A restore lists a released backup again | It needs a record of the release outside the metadata disks. Inferring it from missing fragments deleted retained backups twice |
 | A [needless fence](bugs/needless-lock-fences.md) for an unused range of a widened grant | Split expired grants, under a new protocol version |
@@ -32,7 +31,6 @@ The [manual](../docs/known-issues.md) lists the open bugs with their tests. This
 | A [receiver without links](bugs/receiver-without-links-keeps-slots.md) keeps its slots | Report the sources that are up and silent, and then move the slot |
 | A [late `ENOSPC`](bugs/unreachable-node-delayed-enospc.md) with an unreachable storage node | Wait for that node in `wait_for_space`, and not in the placement |
 | A [rename into a former child](bugs/rename-into-a-former-child.md) | Let a helper walk the child's new path, and repeat the call |
-| A [moved directory](bugs/moved-directory-appeared-empty.md) appears empty after a removal that a hidden caller's lookup overtook | Record a displacement for the aliases of `check_sources`. Without thread ids, mark each dentry that was unhashed at that name |
 | A [sticky removal](bugs/sticky-removal-in-a-user-namespace.md) by root in another PID namespace gets `ESTALE` | Assume its capabilities as `find_credentials` does, which would skip the repeated check for user 0 without them |
 | `status` says [`unavailable`](bugs/status-unavailable-during-a-leadership-transfer.md) during transfers | Count a group as leaderless only after 1 s without a report |
 | The rebuild's rate on 400 nodes | The [unlanded](unlanded-work.md) rate control reached 7.8 of 8.4 MB/s |
@@ -50,18 +48,24 @@ The [manual](../docs/known-issues.md) lists the open bugs with their tests. This
 |---|---|
 | The healthy test of the kernel model does not require a repeated change, which only 1 of 12 seeds has | [Two other tests](bugs/weakened-checks.md) require one |
 | `scripts/check-mutants` and the deliberate bugs of the kernel model run without `unowned_write_back`, unless a seed or test sets it | Run them with `STRIPEFOLD_UNOWNED_WRITE_BACK=1` too |
+| The tests of appends beside remote truncations accept `EIO` from any read, and `kernel-files` gives half of its steps to shared files | Require success for direct appenders; run both per step |
+| No test makes `workspace run` fail on stores that are lost after `close` | Provoke that with a full cluster |
+| The mutant `store-last-byte` patches the kernel model, and no product code | Patch `Invalidator::raise_size` |
 | No test checks the cleanup after `SIGTERM` with callers in another PID namespace | A test beside the one with `SIGKILL` |
 
 ## Without a known fix
 
 Locks on directories, flags of hidden callers, `syncfs` on ordinary FUSE mounts, errors of stores after the last `close`, and replies
 that a starved thread applies late are [limits of FUSE](fuse-limits.md). A rollback that no reachable process has witnessed equals a
-history without those commits. The kernel sends no request before it zeroes a page for an [extending write](bugs/extending-write-zeroed-remote-append.md).
+history without those commits. [The write-back rule](write-back-rule.md#what-remains) lists the races of pages.
 
 ## Suspected, and not reproduced
 
 | Report | Attempt |
 |---|---|
+| With `rotating_disks`, a slow transfer delays compaction and checkpoints by a multiple of its time, without a limit | Compaction once stopped for 6 s after a pause of 2.5 s |
+| A storage node that restarts more often than `scrub_interval` never compares its whole inventory | Known only by reading |
+| A partial write-back of a page without a copy records zeros as its base; `resolve_load` keeps a base that differs from its reply | Known only by reading |
 | A lookup that fails in an outage detaches the mounts below it | Linux 7.3 keeps them. By their source, older kernels do not |
 | A slow receiver holds all snapshot permits of a sender | Two empty nodes of five, one at 0.6 or 2 Mbit/s: the other had its snapshots within about 15 s |
 | A leader that reaches only some storage nodes fails reads of images | With three of six cut off, changes took at most 4.1 s |
@@ -69,14 +73,12 @@ history without those commits. The kernel sends no request before it zeroes a pa
 | A timeout in the clones workload with scaled constants | None in 6,869 operations of a model on real processes |
 | After a restart with one metadata node down, the median can be a clock that is behind | Known only by reading |
 | A killed process's `write` or `fchmod` takes effect after a silent owner's session has ended | Seen once; the manual allows it |
-| A cached write is zeroed within microseconds of a reply that lowers the size | Known only by reading; it needs an inode lock that is busy for 250 ms, `SEEK_END` or a direct write |
 | A write within the round trip of a refused `O_TRUNC` open or hole is discarded | Known only by reading; `close` reports it |
 | A pause of a mount [still fails a call](bugs/pause-failed-locks-changes-and-clone-reads.md) with `EIO` | One `chmod` in 60 pauses; not traced. By reading, the deadlines of waits for space, for an image's memory and for the creation of `/.snapshots` still count a pause |
 | A killed caller that is hidden in `/proc` changes a file after its lock has passed on | Known only by reading, for a [child](bugs/killed-child-outlasted-parents-lock.md) and a [command](bugs/killed-command-outlasted-posix-lock.md) |
 | The kernel's [link count](bugs/kernel-link-count-reached-zero.md) reaches 0 if no helper can run, or the remover is starved for 1 s | Known only by reading |
 | `restart-mount` fails with `EIO` after a restore; nodes log a negative usage during downgrades | Each seen once, and not traced. The manual requires a new mount, and `fsck` was clean |
 | A rollback trusts outdated storage nodes that are a quorum of their own map | It [does](bugs/rollback-counted-empty-storage-disks.md), and lost no file with six outdated nodes of eight |
-| The reply to a `truncate` or `chmod` carries the size of a notification that has not run yet, and the kernel zeroes the page from its old size | Known only by reading; a [helper's SETATTR](bugs/truncation-zeroed-concurrent-append.md) did that |
 | `files get` omits entries of a tree or snapshot that is being removed | Three attempts failed with `ENOENT`, and one was complete |
 | `lstat` gets `ESTALE` beside two remote exchanges | Seen once, and not in 5,986 further tries |
 | A [false `ENOSPC`](bugs/broken-link-kept-deleted-space.md) for one library call that rewrites half of the capacity | None on a mount, in 20 rewrites of 50% and 80% |
@@ -84,5 +86,3 @@ history without those commits. The kernel sends no request before it zeroes a pa
 | A restricted mount [loses a store](bugs/restricted-mount-lost-a-store.md) to a file that has just entered its subtree | Known only by reading |
 | The founders of a [new shard](bugs/shards-were-added-on-dead-nodes.md) are lost before its first election; `detect_rollback` counts empty replicas; a repeated `accept-rollback` reuses a timeline that no witness has seen | Known only by reading |
 | A slot that returns to its previous holder keeps deleted fragments until the scrub; each failover restarts `garbage_retention` | Known only by reading |
-| The zeros of an [extending write](bugs/extending-write-zeroed-remote-append.md) are saved if it fails before its WRITE, or if a write-back overtakes it | Known only by reading |
-| A `stat` [lowers the size without the lease](bugs/store-through-append-descriptor-was-lost.md) after 250 ms, or during `SEEK_END` or a direct write | Known only by reading |

@@ -2,7 +2,7 @@
 
 use super::support::*;
 use super::tree_import::CREATE_SOURCE;
-use crate::harness::{TestCluster, create_directory};
+use crate::harness::{TestCluster, create_directory, run_known_issue};
 
 const PRELUDE: &str = r#"
     umask 022
@@ -257,4 +257,45 @@ fn update_refuses_an_overlap_through_two_mounts() {
         assert_failure overlap stripefold tree import $b/imported/incoming $a/imported --update --delete
         cat $a/{tree,sibling}/incoming/file"#;
     assert_eq!(run_copy_script(&cluster, local.path(), script), "incoming\ntext\ntext");
+}
+
+#[test]
+#[should_panic(expected = "the diff is not empty")]
+fn known_issue_diff_lists_a_file_whose_acl_was_set_to_the_same_value() {
+    let (cluster, local) = (TestCluster::start(), create_directory());
+    let script = r#"
+        mkdir $a/tree; cd $a/tree; touch file; setfacl -m u:1002:r file; chmod 660 file
+        stripefold snapshot create . old > /dev/null
+        getfattr -n system.posix_acl_access -e hex file | setfattr --restore -
+        stripefold snapshot create . new > /dev/null
+        stripefold snapshot diff $a/tree@old $a/tree@new"#;
+    let diff = run_copy_script(&cluster, local.path(), script);
+    assert_eq!(diff, "", "the diff is not empty");
+}
+
+#[test]
+#[should_panic(expected = "the hole is allocated")]
+fn known_issue_incremental_export_keeps_zeros_that_became_a_hole() {
+    let (cluster, local) = (TestCluster::start(), create_directory());
+    let script = r#"
+        mkdir $a/tree; head -c 1M /dev/zero > $a/tree/file
+        stripefold snapshot export $(stripefold snapshot create $a/tree old) export
+        truncate -s 0 $a/tree/file; truncate -s 1M $a/tree/file
+        stripefold snapshot export $(stripefold snapshot create $a/tree new) export --since $a/tree@old
+        stat -c %b export/file"#;
+    let block_count: u64 = run_copy_script(&cluster, local.path(), script).parse().unwrap();
+    assert!(block_count < 1000, "the hole is allocated");
+}
+
+/// It passes if the local file system can store the mtime.
+#[test]
+fn known_issue_sometimes_export_does_not_report_a_clamped_mtime() {
+    let (cluster, local) = (TestCluster::start(), create_directory());
+    let script = r#"
+        mkdir $a/tree; touch -d @34359738368 $a/tree/file; stripefold snapshot create $a/tree v1 > /dev/null
+        if stripefold snapshot export $a/tree@v1 export; then stat -c %Y export/file; else echo failed; fi"#;
+    let output = run_copy_script(&cluster, local.path(), script);
+    run_known_issue("the mtime is clamped", || {
+        assert!(matches!(&*output, "failed" | "34359738368"), "the mtime is clamped to {output}");
+    });
 }

@@ -75,6 +75,9 @@ impl InlineNotifications {
         while let Some(notification) = COLLECTED.with_borrow_mut(|list| list.as_mut()?.pop()) {
             match self.0.try_lock().filter(|_| can_block()).as_deref_mut() {
                 Some(penalty @ 0) => {
+                    // This one can wait for a page whose holder waits for one of the others.
+                    let others = COLLECTED.replace(Some(Vec::new())).into_iter().flatten();
+                    others.for_each(|other| spawn_notification(runtime, other));
                     let start = Instant::now();
                     notification();
                     has_notified = true;
@@ -111,6 +114,19 @@ mod tests {
         }
         schedule_notification(&runtime, Box::new(move || _ = sender.send(())));
         receiver.recv_timeout(Duration::from_secs(60)).unwrap();
+    }
+
+    #[test]
+    fn blocked_inline_notification_does_not_delay_another_of_its_handler() {
+        let tokio = tokio::runtime::Runtime::new().unwrap();
+        let runtime = Runtime::from_tokio(tokio.handle().clone());
+        let (sender, receiver) = mpsc::channel();
+        let handler = || {
+            schedule_notification(&runtime, Box::new(move || _ = sender.send(())));
+            let wait = move || receiver.recv_timeout(Duration::from_secs(60)).unwrap();
+            schedule_notification(&runtime, Box::new(wait));
+        };
+        assert!(InlineNotifications::default().run_handler(&runtime, || true, handler));
     }
 
     #[test]

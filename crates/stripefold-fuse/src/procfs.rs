@@ -228,8 +228,17 @@ impl ProcessTable {
 
     /// True if the own thread at `path` is known not to wait for a page.
     pub fn is_unblocked(&self, path: &str) -> bool {
+        self.find_blocked_state(path) == Some(false)
+    }
+
+    /// True only if the thread at `path` is known to be in an uninterruptible sleep.
+    pub fn is_blocked(&self, path: &str) -> bool {
+        self.find_blocked_state(path) == Some(true)
+    }
+
+    fn find_blocked_state(&self, path: &str) -> Option<bool> {
         let status = self.host.read_proc_file(&format!("{path}/status")).unwrap_or_default();
-        find_field(&status, "State:").is_some_and(|state| !state.starts_with('D'))
+        find_field(&status, "State:").map(|state| state.starts_with('D'))
     }
 
     /// Returns when each thread has been asleep or has used a CPU, so that none is still preempted at the

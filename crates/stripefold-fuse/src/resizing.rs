@@ -403,9 +403,11 @@ impl Adapter {
                 }
             }
         };
-        let end_notification = record_end.clone();
+        let (end_notification, thread_path) =
+            (record_end.clone(), Arc::<OnceLock<String>>::default());
+        let sender_path = thread_path.clone();
         let notification = async move {
-            let result = adapter.invalidator.raise_size(inode, size).await;
+            let result = adapter.invalidator.raise_size(inode, size, sender_path).await;
             end_notification();
             result
         };
@@ -422,11 +424,38 @@ impl Adapter {
             if self.observe_size(inode).await >= Some(size) {
                 if is_unique {
                     record_end();
+                } else {
+                    let adapter = self.clone();
+                    runtime.spawn(async move {
+                        if adapter.wait_for_page_lock(inode, size, &thread_path).await {
+                            record_end();
+                        }
+                    });
                 }
                 return Ok(());
             }
         }
         Err(Error::Timeout)
+    }
+
+    /// Returns true once the notification of `size` sleeps on the last page, and false once it has ended. It has
+    /// then set the size, and a truncation that waited any longer would keep that page locked.
+    async fn wait_for_page_lock(
+        &self,
+        inode: InodeId,
+        size: u64,
+        thread_path: &OnceLock<String>,
+    ) -> bool {
+        let mut was_blocked = false;
+        while self.access_size(inode, |kernel| kernel.changes.raised_sizes.contains(&size)) {
+            let is_blocked = thread_path.get().is_some_and(|path| self.processes.is_blocked(path));
+            if was_blocked && is_blocked {
+                return true;
+            }
+            was_blocked = is_blocked;
+            self.client.get_runtime().sleep(MAX_NOTIFICATION_DELAY / 2).await;
+        }
+        false
     }
 
     /// Returns when no page is padded from an offset in `range`, which includes its end, and when no

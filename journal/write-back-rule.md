@@ -52,6 +52,10 @@ the shard to keep the exact ranges of the commits that a data lease is revoked f
 - **Assuming that a truncation sets its size before it waits for a page.** On 7.3 an extending one zeroes first. The same test found that stall.
 - **Failing the READ of a whole page after a raise without the lock.** A hidden `SEEK_END` drops pages while it holds the lock, so mappings of a log got `SIGBUS`.
   Such a page is now doubtful, and a cached write whose gap can have discarded it fails the next `fsync`.
+- **Letting a truncation wait for the end of each notification of a size.** One that had set the size slept on a page, which the truncation or a READ behind it kept locked:
+  `EIO` in 4 of 9 runs of a test under load. A notification whose thread sleeps in two samples now counts as applied. That rests on `/proc`; without it the truncation waits and fails.
+- **Sending a handler's notifications one after another on its thread.** A cached append stalled for `request_timeout` in 2 of 9 runs under load, and in none of 563 once the others
+  went to the pool first. The cause is inferred from the code, since no stack of the stall was captured.
 - **Zeroing the padding in each write-back of the kernel model.** That lost cached writes in 1 of 24 seeds. Linux 7.3 lost none of 3,990 beside `sync_file_range`.
 
 ## What remains

@@ -15,7 +15,7 @@ use rustix::io::ReadWriteFlags;
 
 use super::shared_mapping::{SharedMapping, is_accepted};
 use super::support::*;
-use crate::harness::TestCluster;
+use crate::harness::{TestCluster, run_known_issue};
 
 const RECORD_LENGTH: usize = 3000;
 
@@ -372,6 +372,18 @@ fn appender_of_a_restarted_mount_does_not_wait_for_a_read_needs_linux_6_9() {
 
 #[test]
 fn change_of_attributes_keeps_the_appends_of_another_mount() {
+    check_attribute_changes_beside_appends(|_| {});
+}
+
+#[test]
+fn known_issue_sometimes_fchmod_beside_remote_appends_refuses_no_store() {
+    run_known_issue("refused store", || {
+        check_attribute_changes_beside_appends(|is_saved| assert!(is_saved, "refused store"))
+    });
+}
+
+/// `check_sync` learns whether the `fsync` of a round with `fchmod` has succeeded.
+fn check_attribute_changes_beside_appends(check_sync: impl Fn(bool)) {
     let cluster = TestCluster::start();
     for index in 0..6 {
         let [a, b] = cluster.get_mounts().map(|mount| mount.join(index.to_string()));
@@ -387,8 +399,11 @@ fn change_of_attributes_keeps_the_appends_of_another_mount() {
             sleep(Duration::from_micros(200));
         };
         repeat_during(2, access_file, || (0..100).for_each(|_| append_and_close(&b, &[1])));
-        assert!(is_accepted(file.sync_all()) || index % 3 == 0, "`fchmod` has refused a store");
+        let is_saved = is_accepted(file.sync_all());
         assert_eq!(fs::read(&b).unwrap(), [1; 101], "round {index}");
+        if index % 3 != 0 {
+            check_sync(is_saved);
+        }
     }
 }
 

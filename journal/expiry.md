@@ -16,3 +16,6 @@ The policy's clock also follows a jump back. Otherwise the files that are writte
 
 `relatime` hides the reads of up to a day, so `--expire-unused` counts from the last moment at which a read could be hidden. Counting from the atime would remove a file that is read every
 second, for any age below a day.
+
+The wait between passes was first four times a pass's whole duration. A pass that waited 20 to 30 s for the session of a dead mount then postponed the next
+by two minutes, which failed a test once. Now only rounds of requests count, each for at most 1 s.

@@ -197,3 +197,19 @@ fn restricted_client_cannot_reach_beyond_its_subtree_and_workspaces_stay() {
         assert_eq!(list_files(a, logs).await.len(), 3);
     });
 }
+
+#[test]
+fn wait_for_a_dead_mount_does_not_postpone_the_next_pass() {
+    run_default_scenario(async |scenario @ Scenario { a, b, cluster, .. }| {
+        let root = a.make_directory(ROOT, "logs").await.unwrap();
+        create_files(a, root, "file", 2).await;
+        let rules = [PolicyRule::ExpireAfter(Duration::from_secs(5))];
+        a.client.change_policy(root, USER, &rules).await.unwrap();
+        a.machine.cut_power();
+        let leader = cluster.find_leader(root.get_shard()).unwrap();
+        leader.machine.cut_power();
+        leader.start();
+        scenario.sleep(2 * cluster.get_settings().session_timeout).await;
+        assert_eq!(list_files(b, root).await, BTreeSet::new(), "[expiry] no pass has ended");
+    });
+}

@@ -1,6 +1,7 @@
 //! One pass of expiry over a tree.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use parking_lot::Mutex;
 use stripefold_protocol::metadata::{
@@ -16,6 +17,8 @@ use crate::leader::Leader;
 
 /// A requested pass pauses for this fraction of the time that it works. Any other pauses equally long.
 const REQUESTED_PAUSE_DIVISOR: u32 = 8;
+/// A longer round of requests has waited for a failed node or mount, which is no load on the shards.
+const MAX_ROUND_WORK_TIME: Duration = Duration::from_secs(1);
 /// Keeps a report within the size of a message.
 const MAX_REPORTED_PATH_LENGTH: usize = 1024;
 
@@ -31,6 +34,8 @@ pub struct Pass<'a> {
     /// A user waits for it.
     pub is_requested: bool,
     pub report: &'a SharedReport,
+    /// The sum over its rounds of requests, each up to `MAX_ROUND_WORK_TIME`.
+    pub work_time: Mutex<Duration>,
 }
 
 impl Pass<'_> {
@@ -132,7 +137,9 @@ impl Pass<'_> {
         let (runtime, start) = (&self.leader.runtime, self.leader.runtime.now());
         let value = work.await?;
         let divisor = if self.is_requested { REQUESTED_PAUSE_DIVISOR } else { 1 };
-        runtime.sleep((runtime.now() - start) / divisor).await;
+        let work_time = (runtime.now() - start).min(MAX_ROUND_WORK_TIME);
+        *self.work_time.lock() += work_time;
+        runtime.sleep(work_time / divisor).await;
         Ok(value)
     }
 

@@ -144,6 +144,7 @@ impl Leader {
             policy_index: None,
             is_requested: true,
             report: &report,
+            work_time: Default::default(),
         };
         pass.run_pass(self.read_cluster_time()).await
     }

@@ -23,8 +23,8 @@ const PASSES_PER_AGE: u32 = 10;
 const MIN_PASS_INTERVAL: Duration = Duration::from_secs(2);
 const MAX_PASS_INTERVAL: Duration = Duration::from_hours(1);
 const SIZE_CHECK_INTERVAL: Duration = Duration::from_secs(10);
-/// After a pass, the next one waits this many times as long as it took, up to `MAX_PASS_INTERVAL`.
-const IDLE_FACTOR: u32 = 4;
+/// After a pass, the next one waits this many times its `work_time`, up to `MAX_PASS_INTERVAL`.
+const IDLE_FACTOR: u32 = 8;
 
 pub struct PolicyState {
     policy_index: u64,
@@ -152,8 +152,7 @@ impl Leader {
         let lock = self.update_policy_state(directory, &record, |state, _| state.pass_lock.clone());
         let _guard = lock.lock().await;
         let record = self.find_policy_record(directory).ok_or(Errno::NoData)?;
-        let (time, start) =
-            (self.update_policy_state(directory, &record, |_, time| time), self.runtime.now());
+        let time = self.update_policy_state(directory, &record, |_, time| time);
         let pass = Pass {
             leader: self,
             root: directory,
@@ -162,14 +161,14 @@ impl Leader {
             policy_index: Some(record.index),
             is_requested,
             report: &report,
+            work_time: Default::default(),
         };
         let result = pass.run_pass(time).await;
-        let now = self.runtime.now();
+        let idle_time = (*pass.work_time.lock() * IDLE_FACTOR).min(MAX_PASS_INTERVAL);
         self.update_policy_state(directory, &record, |state, _| {
             if state.policy_index == record.index {
                 state.clock.pass_time = Some(state.clock.time);
-                state.earliest_pass_time =
-                    now + ((now - start) * IDLE_FACTOR).min(MAX_PASS_INTERVAL);
+                state.earliest_pass_time = self.runtime.now() + idle_time;
                 let result = result.clone().map(|()| report.lock().clone());
                 state.last_pass = Some((self.read_cluster_time(), result));
             }

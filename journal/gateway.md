@@ -36,14 +36,11 @@ Gateways take no write leases. Each request ends with a commit anyway, and reade
 An independent test of the first version found four wrong results, and reading found a fifth.
 
 - **Mode.** It was taken before the body, so a `chmod 600` during the upload was undone. It is now restricted again at the last check, which costs a commit only if it has changed.
-- **`If-Match` and a delete.** `RenameExpected` accepts an absent target. With `Exchange` it does not, so such an upload exchanges the two names and
-  then removes the old file from the staging directory, which costs one more mutation. After a crash between them, the sweep removes it.
-- **Still open:** no operation makes a rename depend on the target's `version`, so a write in place or a `chmod` after the last check is lost.
-  Exchanging back after a comparison was rejected, because readers would see an upload that then fails.
+- **`If-Match` and a delete, a write in place or a `chmod`.** The rename is [conditional](conditional-changes.md#renames) on the target's state.
 - **Removed directory.** Each step that resolves the path repeats on `Stale`. A link locks its name before it counts, so a failed one leaves the unnamed file usable.
 - **`If-Range` with a date.** Accepting dates older than 1 s does not help: the client can have read the earlier version within that second. Only ETags match now.
 - **`?follow`.** Sizes miss a truncation if the file regrows between two polls, and `data_version` also changes with each append. Each read now includes
-  the previous 64 KiB and compares them. Comparing all bytes would be quadratic. An exact answer needs a count of truncations in the inode.
+  the previous 64 KiB and compares them. Comparing all bytes would be quadratic. That missed a log that regrew with the same last bytes, so each read after a change also asks the shard for the version of the last truncation.
 
 ## ETags
 

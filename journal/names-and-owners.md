@@ -55,11 +55,8 @@ the simulated test fails in its 21st round.
 **Setid bits.** The check precedes the commit, so a `chmod` can commit after another mount's `chown`. For most modes that equals the opposite order,
 but a `chown` clears the setid bits. A loop of `fchmod(04755)` left a setuid file of root in 13 of 20 rounds, and uncommitted data widened the race to a second.
 
-Such a `chmod` now waits for the file's data, and drops the bits if that commit shows new owners. If only its own commit shows them, a second one clears the bits
-before the call returns. A logged `chmod` needs neither: a `chown` waits for its lease, and a replay checks the ctime.
-
-**Open.** The file is setuid for the new owner between those two commits, and stays so if the mount dies or an outage begins then. The commit has to carry
-the checked owners, so that the shard can drop the change.
+The first fix cleared the bits in a second commit, so the file was setuid for the new owner in between. The change now
+[carries the checked owners](conditional-changes.md).
 
 ## Not changed
 

@@ -24,5 +24,7 @@ change, the rest fails like a background write, together with the writes behind 
 **Cost.** A `chmod +x` or `chown` is lost with its data. The check and the commit are two requests,
 so a `chmod` between them is still replaced, as by any `chmod` that joins uncommitted data.
 
-**Tests.** `chmod_of_a_failed_commit_replaces_no_later_one`, `…_that_its_mount_has_seen`, `permissions_of_a_failed_commit_only_restrict_a_file_that_has_changed`,
+**Later.** A `chmod` is [no longer deferred](../conditional-changes.md), which has replaced this rule and its tests.
+
+**Former tests.** `chmod_of_a_failed_commit_replaces_no_later_one`, `…_that_its_mount_has_seen`, `permissions_of_a_failed_commit_only_restrict_a_file_that_has_changed`,
 `chmod_of_unsaved_data_fences_no_mount_in_a_storage_outage`.

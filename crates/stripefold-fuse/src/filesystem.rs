@@ -239,12 +239,20 @@ impl RequestHandler {
             let change = OwnerChange::Acl {
                 sets_mode: acl == Some(SecurityXattr::AccessAcl) && value.is_some(),
             };
-            let is_outside_group = acl.is_some() && adapter.check_owner(caller, id, change).await?;
-            if should_clear_setgid || is_outside_group {
-                adapter.clear_setgid_bit(inode).await?;
-            }
             let (name, value) = (name.as_bytes(), value.as_deref());
-            let result = adapter.client.set_xattr(inode, name, value, condition).await;
+            let set_xattr = async |condition, is_outside_group| {
+                if should_clear_setgid || is_outside_group {
+                    adapter.clear_setgid_bit(inode).await?;
+                }
+                adapter.client.set_xattr(inode, name, value, condition).await
+            };
+            let set_acl = |owners, is_outside_group| {
+                set_xattr(XattrCondition::OwnedBy(owners), is_outside_group)
+            };
+            let result = match acl {
+                Some(_) => adapter.change_as_owner(caller, id, change, set_acl).await,
+                None => set_xattr(condition, false).await,
+            };
             adapter.record_xattr_change(inode, name, value);
             result
         });
@@ -355,14 +363,19 @@ impl Filesystem for RequestHandler {
         let is_ftruncate = fields.size.is_some() && handle.is_some();
         let call = call.with_accesses(|_| (!is_ftruncate).then_some((id, RootAccess::Attributes(changes))));
         respond!(call.with_accesses(|_| size_access), reply, |adapter| {
-            let mut changes = AttributeChanges { should_clear_setid, ..changes };
+            let changes = AttributeChanges { should_clear_setid, ..changes };
             let has_owner_check = fields.size.is_none() && to_attribute_changes(&fields) != Default::default();
-            let setid_owners = adapter.find_setid_owners(id, changes).await?;
-            if has_owner_check && adapter.check_owner(caller, kernel_id, OwnerChange::Attributes(changes)).await? {
-                changes.mode = changes.mode.map(|mode| mode & !SETGID_BIT);
-            }
-            let attributes = adapter.set_attributes(caller, id, fields.size, changes, handle.is_some()).await?;
-            let attributes = adapter.clear_setid_bits_of_new_owners(attributes, setid_owners).await?;
+            let apply = |owners, is_outside_group| {
+                let mode = changes.mode.map(|mode| if is_outside_group { mode & !SETGID_BIT } else { mode });
+                adapter.set_attributes(caller, id, fields.size, AttributeChanges { mode, ..changes }, handle.is_some(), owners)
+            };
+            let attributes = match has_owner_check {
+                true => {
+                    let apply_as_owner = |owners, is_outside_group| apply(Some(owners), is_outside_group);
+                    adapter.change_as_owner(caller, kernel_id, OwnerChange::Attributes(changes), apply_as_owner).await?
+                }
+                false => apply(None, false).await?,
+            };
             if changes.mode.is_some() || changes.uid.or(changes.gid).is_some() {
                 adapter.kernel_permissions.record_own_change(kernel_id, &attributes.inode);
             }

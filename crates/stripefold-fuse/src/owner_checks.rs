@@ -5,15 +5,16 @@
 //! the mount repeats the check. If that needs credentials that `/proc` does not show, the kernel gets the
 //! current owners, and the call fails with `ESTALE`.
 
-use stripefold_client::AttributeReply;
 use stripefold_coherence::KernelId;
-use stripefold_protocol::metadata::{AttributeChanges, TimeChange};
+use stripefold_protocol::metadata::{AttributeChanges, Owners, TimeChange};
 use stripefold_protocol::{
-    Capability, Errno, FileKind, Inode, InodeId, Result, SETGID_BIT, SETUID_BIT, UserCredentials,
-    WRITE_ACCESS,
+    Capability, Errno, Error, Inode, Result, SETGID_BIT, UserCredentials, WRITE_ACCESS,
 };
 
 use crate::adapter::{Adapter, CallerIds};
+
+/// Each repetition follows a further `chown` of another mount.
+const MAX_CHECK_COUNT: usize = 64;
 
 /// A change for which the kernel checks the owner.
 #[derive(Clone, Copy)]
@@ -64,19 +65,40 @@ impl OwnerChange {
 }
 
 impl Adapter {
-    /// Fails unless `caller` may make `change`. Returns true if that must clear the setgid bit, which the
-    /// kernel can have kept for the former group.
-    pub async fn check_owner(
+    /// Runs `apply` if `caller` may make `change`. It gets the owners that were checked, and true if it must
+    /// clear the setgid bit, which the kernel can have kept for the former group. If it fails with `Stale`
+    /// because a `chown` has committed first, the check is repeated.
+    pub async fn change_as_owner<T, F: Future<Output = Result<T>>>(
         &self,
         caller: CallerIds,
         id: KernelId,
         change: OwnerChange,
+        apply: impl Fn(Owners, bool) -> F,
+    ) -> Result<T> {
+        let mut inode = self.client.get_owners(self.coherence.get_inode_id(id)).await?;
+        for _ in 0..MAX_CHECK_COUNT {
+            let is_outside_group = self.check_owner(caller, id, &inode, change).await?;
+            match apply(Owners::from_inode(&inode), is_outside_group).await {
+                Err(Error::Posix(Errno::Stale)) => {}
+                result => return result,
+            }
+            inode = Box::pin(self.client.probe_inode(inode.id)).await?;
+        }
+        Err(Errno::Stale.into())
+    }
+
+    /// Fails unless `caller` may make `change`. Returns true if that must clear the setgid bit.
+    async fn check_owner(
+        &self,
+        caller: CallerIds,
+        id: KernelId,
+        inode: &Inode,
+        change: OwnerChange,
     ) -> Result<bool> {
-        let inode = self.client.get_owners(self.coherence.get_inode_id(id)).await?;
-        let Some(version) = self.kernel_permissions.find_unconfirmed_owners(id, &inode) else {
+        let Some(version) = self.kernel_permissions.find_unconfirmed_owners(id, inode) else {
             return Ok(false);
         };
-        if let Some(result) = Box::pin(self.repeat_owner_check(caller, &inode, change)).await {
+        if let Some(result) = Box::pin(self.repeat_owner_check(caller, inode, change)).await {
             return result;
         }
         // This request holds the inode lock, so every later check follows the refresh.
@@ -84,35 +106,6 @@ impl Adapter {
             self.kernel_permissions.confirm_owners(id, version);
         }
         Err(Errno::Stale.into())
-    }
-
-    /// The owner and group whose rights a `chmod` with `changes` grants, if any. Call it before
-    /// [`Self::check_owner`].
-    pub async fn find_setid_owners(
-        &self,
-        id: InodeId,
-        changes: AttributeChanges,
-    ) -> Result<Option<(u32, u32)>> {
-        if changes.mode.is_none_or(|mode| mode & (SETUID_BIT | SETGID_BIT) == 0) {
-            return Ok(None);
-        }
-        let inode = self.client.get_owners(id).await?;
-        let owners = (changes.uid.unwrap_or(inode.uid), changes.gid.unwrap_or(inode.gid));
-        Ok((inode.kind != FileKind::Directory).then_some(owners))
-    }
-
-    /// The shard checks no owner, so a concurrent `chown` can have committed before the `chmod` whose
-    /// result is `reply`. This makes that `chown` the later call.
-    pub async fn clear_setid_bits_of_new_owners(
-        &self,
-        reply: AttributeReply,
-        setid_owners: Option<(u32, u32)>,
-    ) -> Result<AttributeReply> {
-        if setid_owners.is_none_or(|owners| owners == (reply.inode.uid, reply.inode.gid)) {
-            return Ok(reply);
-        }
-        let changes = AttributeChanges { should_clear_setid: true, ..Default::default() };
-        Box::pin(self.client.set_attributes(reply.inode.id, None, changes)).await
     }
 
     /// The result of [`Self::check_owner`], or `None` if it depends on unknown credentials.

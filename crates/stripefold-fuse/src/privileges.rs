@@ -6,7 +6,7 @@
 use std::sync::Arc;
 
 use stripefold_client::{AttributeReply, FileHandle};
-use stripefold_protocol::metadata::{AttributeChanges, XattrCondition};
+use stripefold_protocol::metadata::{AttributeChanges, Owners, XattrCondition};
 use stripefold_protocol::{
     Capability, Errno, Error, FileKind, InodeId, Result, SETGID_BIT, SETUID_BIT, UserCredentials,
 };
@@ -71,7 +71,8 @@ impl Adapter {
         if should_clear { self.clear_setgid_bit(inode).await } else { Ok(()) }
     }
 
-    /// `has_handle` is true for `ftruncate`.
+    /// `has_handle` is true for `ftruncate`. A change of permissions fails with `Stale` unless `inode` has
+    /// the `owners`.
     pub async fn set_attributes(
         self: &Arc<Self>,
         caller: CallerIds,
@@ -79,6 +80,7 @@ impl Adapter {
         size: Option<u64>,
         mut changes: AttributeChanges,
         has_handle: bool,
+        owners: Option<Owners>,
     ) -> Result<AttributeReply> {
         if size.is_none() && changes == AttributeChanges::default() {
             changes.should_clear_setid = self.check_empty_change(caller, inode).await?;
@@ -95,6 +97,9 @@ impl Adapter {
         if size.is_none() && changes.mtime.is_some() {
             // A later write-back would replace the mtime.
             self.write_back_mappings(inode).await?;
+        }
+        if size.is_none() && changes.has_permissions() {
+            return self.client.set_permissions(inode, changes, owners).await;
         }
         let mut reply = self.client.set_attributes(inode, size, changes).await?;
         // After a truncation the kernel waits for READs, and takes no smaller size until they end.

@@ -181,13 +181,15 @@ struct Follower {
     tree: Tree,
     file: OpenFile,
     offset: u64,
+    /// The file's `data_version` at the start of the response.
+    first_version: u64,
     /// The bytes that preceded `offset` when they were read.
     overlap: Bytes,
     is_stopping: watch::Receiver<bool>,
 }
 
 impl Follower {
-    /// Returns `None` if the file has been removed, or no longer has `overlap` before `offset`.
+    /// Returns `None` if the file has been removed or truncated, or no longer has `overlap` before `offset`.
     async fn read_appended_bytes(&mut self) -> Result<Option<Bytes>> {
         loop {
             let version = self.file.inode.data_version;
@@ -208,6 +210,11 @@ impl Follower {
             let mut range = self.offset - self.overlap.len() as u64..self.file.inode.size;
             let data = self.file.read_chunk(&mut range).await?;
             let Some(appended) = data.strip_prefix(&*self.overlap) else { return Ok(None) };
+            if self.file.inode.data_version != self.first_version
+                && self.tree.client.has_erased_bytes(self.file.inode.id, self.first_version).await?
+            {
+                return Ok(None);
+            }
             self.offset = range.start;
             self.overlap = data.slice(data.len().saturating_sub(FOLLOW_OVERLAP_LENGTH)..);
             if !appended.is_empty() {
@@ -227,7 +234,14 @@ pub async fn follow_file(
 ) -> Result<Body> {
     let mut range = offset.saturating_sub(FOLLOW_OVERLAP_LENGTH as u64)..offset;
     let overlap = file.read_chunk(&mut range).await?;
-    let follower = Follower { tree, file, offset, overlap, is_stopping };
+    let follower = Follower {
+        first_version: file.inode.data_version,
+        tree,
+        file,
+        offset,
+        overlap,
+        is_stopping,
+    };
     Ok(build_body(futures::stream::try_unfold(follower, async |mut follower| {
         let data = allow_absent(follower.read_appended_bytes().await)?.flatten();
         Ok(data.map(|data| (data, follower)))

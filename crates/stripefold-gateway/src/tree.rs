@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use s3s::S3ErrorCode;
 use stripefold_client::{Client, DirectoryEntry, LookupReply, Remover};
-use stripefold_protocol::metadata::{NewInode, RenameMode};
+use stripefold_protocol::metadata::{ExpectedState, NewInode, RenameMode};
 use stripefold_protocol::{
     Capability, EXECUTE_ACCESS, Errno, FileKind, Inode, InodeId, Name, READ_ACCESS,
     UserCredentials, WRITE_ACCESS,
@@ -90,7 +90,7 @@ impl Tree {
 
     /// Fails unless the root's shard answers.
     pub async fn probe_root(&self) -> Result<()> {
-        Ok(self.client.probe_inode(self.root).await?)
+        Ok(self.client.probe_inode(self.root).await.map(drop)?)
     }
 
     pub async fn get_root(&self) -> Result<Location> {
@@ -260,10 +260,18 @@ impl Tree {
         &self,
         source: (InodeId, &Name),
         (directory, name): (&Inode, &Name),
-        mode: RenameMode,
+        state: ExpectedState,
         expected: Option<InodeId>,
     ) -> Result<()> {
         self.check_writable(directory)?;
+        let mode = match (self.client.can_send_conditions(), state.data_version) {
+            (true, _) => RenameMode::ReplaceUnchanged(state),
+            (false, None) => RenameMode::Replace,
+            (false, Some(_)) => {
+                let message = "a conditional replacement needs an upgrade of all nodes";
+                return Err(Error::new(S3ErrorCode::ServiceUnavailable, message));
+            }
+        };
         let has_privilege = &|_: (_, &_), _: &_| self.user.has_capability(Capability::Fowner);
         let remover =
             Remover { uid: Some(self.user.uid), has_privilege, expected_directory: expected };

@@ -4,8 +4,8 @@ use std::sync::Arc;
 
 use hyper::HeaderMap;
 use s3s::S3ErrorCode;
-use stripefold_protocol::metadata::RenameMode;
-use stripefold_protocol::{Errno, FileKind, Inode, Name};
+use stripefold_protocol::metadata::ExpectedState;
+use stripefold_protocol::{Errno, FileKind, Inode, InodeId, Name};
 
 use crate::conditions::{Conditions, Evaluation, build_precondition_error};
 use crate::content::Content;
@@ -96,26 +96,22 @@ pub async fn publish_file(
         let staging = Staging::find_or_create(tree).await?;
         let staged_name = Name::new(generate_staged_name().as_bytes())?;
         staging.tree.link_file(file.inode.id, &staging.directory, &staged_name).await?;
-        let expected = conditions.restricts_writes().then_some(previous.id);
-        let source = (staging.directory.id, &staged_name);
-        // Only an exchange fails if the name has been removed since the check.
-        let must_exist = conditions.if_match.is_some();
-        let rename_mode = if must_exist { RenameMode::Exchange } else { RenameMode::Replace };
-        let Err(error) = tree.replace_file(source, (directory, name), rename_mode, expected).await
+        let (source, target) = ((staging.directory.id, &staged_name), (directory, name));
+        let Err(error) =
+            replace_target(tree, (file, mode), source, target, previous, conditions).await
         else {
-            if must_exist && let Err(error) = staging.remove_entry(&staged_name).await {
-                tracing::warn!(?error, "cannot remove a replaced file from the staging directory");
-            }
             return Ok(true);
         };
         // The file cannot be linked again after that, so the client has to repeat the request.
         staging.remove_entry(&staged_name).await?;
         return Err(match error {
-            error if error.has_errno(&[Errno::Stale]) && expected.is_some() => {
+            error if error.has_errno(&[Errno::Stale]) && conditions.restricts_writes() => {
                 build_precondition_error()
             }
-            error if error.is_absent() && must_exist => build_precondition_error(),
-            error if error.is_absent() => break,
+            error if error.is_absent() && conditions.if_match.is_some() => {
+                build_precondition_error()
+            }
+            error if error.is_absent() || error.has_errno(&[Errno::WouldBlock]) => break,
             error => error,
         });
     }
@@ -123,6 +119,35 @@ pub async fn publish_file(
         S3ErrorCode::SlowDown,
         "the name is being changed concurrently; repeat the request",
     ))
+}
+
+/// Renames `source`, the name of `file`, over `previous`. Checks the target again whenever its mode has
+/// changed, or with `conditions` its bytes. Fails with `WouldBlock` if that does not end.
+async fn replace_target(
+    tree: &Tree,
+    (file, mut mode): (&OpenFile, u16),
+    source: (InodeId, &Name),
+    target @ (directory, name): (&Inode, &Name),
+    mut previous: Arc<Inode>,
+    conditions: &Conditions,
+) -> Result<()> {
+    for _ in 0..MAX_PUBLISH_ATTEMPTS {
+        let expected = conditions.restricts_writes().then_some(&previous);
+        let data_version = expected.map(|inode| inode.data_version);
+        let state = ExpectedState { mode: previous.mode, data_version };
+        match tree.replace_file(source, target, state, expected.map(|inode| inode.id)).await {
+            Err(error) if error.has_errno(&[Errno::WouldBlock]) => {}
+            result => return result,
+        }
+        // A file lease can outlast the change that the shard has just refused.
+        tree.client.lookup_uncached(directory.id, name).await?;
+        previous = check_target(tree, directory, name, conditions).await?.unwrap_or(previous);
+        if mode != restrict_mode(mode, &previous) {
+            mode = restrict_mode(mode, &previous);
+            file.set_mode(mode).await?;
+        }
+    }
+    Err(Errno::WouldBlock.into())
 }
 
 /// An object that has no name yet.

@@ -304,7 +304,9 @@ fn can_free_space(operation: &Operation) -> bool {
         | Operation::RemoveTree { .. }
         | Operation::RemoveDirectory { .. }
         | Operation::SetXattr { .. } => true,
-        Operation::Commit { changes, .. } => !changes.is_empty(),
+        Operation::Commit { changes, .. } => {
+            !matches!(changes[..], [] | [FileChange::RequireOwners(_)])
+        }
         _ => false,
     }
 }

@@ -142,7 +142,7 @@ pub fn list_accesses(request: &impl Request) -> Option<Vec<Access>> {
         FindSnapshotTree => vec![Inode(request.0.root, Search)],
         WaitForRevocations | GetPartitionReport => vec![Inode(request.directory, Inspect)],
         GetInodes => request.inodes.iter().map(|inode| Inode(*inode, FindQuota)).collect(),
-        GetExtents | GetXattrs => vec![Inode(request.inode, Read)],
+        GetExtents | GetXattrs | GetErasureVersion => vec![Inode(request.inode, Read)],
         RequestLock => vec![Inode(request.inode, ReadOrWrite)],
         ReturnLocks | ReclaimLocks => vec![Inode(request.inode, Hold)],
         GetUsage => request.inodes.iter().map(|inode| Inode(*inode, ReadUsage)).collect(),
@@ -258,7 +258,8 @@ fn list_operation_accesses(operation: &Operation) -> Option<Vec<Access>> {
         }
         Operation::Commit { inode, changes, attributes } => {
             let mut accesses = list_attribute_accesses(*inode, attributes);
-            accesses.extend((!changes.is_empty()).then_some(Inode(*inode, Write)));
+            let is_write = !matches!(changes[..], [] | [FileChange::RequireOwners(_)]);
+            accesses.extend(is_write.then_some(Inode(*inode, Write)));
             changes.iter().all(is_own_data).then_some(accesses)?
         }
         Operation::Compact { inode, changes, .. } => {
@@ -319,6 +320,7 @@ fn is_own_data(change: &FileChange) -> bool {
         | FileChange::SetSize { .. }
         | FileChange::RemoveCapability
         | FileChange::RequireUnchanged { .. }
+        | FileChange::RequireOwners(_)
         | FileChange::Extend { .. }
         | FileChange::PunchHole { .. } => true,
     }

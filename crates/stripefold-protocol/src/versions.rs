@@ -22,6 +22,9 @@ pub enum Feature {
     Policies,
     /// `PollChanges`, and the reads of committed state.
     Watches,
+    /// `FileChange::RequireOwners`, `XattrCondition::OwnedBy`, `RenameMode::ReplaceUnchanged` and
+    /// `GetErasureVersion`.
+    ConditionalChanges,
 }
 
 impl Feature {

@@ -260,7 +260,9 @@ impl Applier<'_> {
                 }
                 FileChange::SetSize { size } => (size, u64::MAX, None),
                 FileChange::Extend { .. } => (u64::MAX, u64::MAX, None),
-                FileChange::RemoveCapability | FileChange::RequireUnchanged { .. } => continue,
+                FileChange::RemoveCapability
+                | FileChange::RequireUnchanged { .. }
+                | FileChange::RequireOwners(_) => continue,
                 FileChange::PunchHole { offset, length } => {
                     (offset, offset.saturating_add(length), None)
                 }
@@ -296,6 +298,7 @@ fn compute_new_size(size: u64, change: &FileChange) -> u64 {
         FileChange::Extend { size: min_size } => size.max(*min_size),
         FileChange::PunchHole { .. }
         | FileChange::RemoveCapability
-        | FileChange::RequireUnchanged { .. } => size,
+        | FileChange::RequireUnchanged { .. }
+        | FileChange::RequireOwners(_) => size,
     }
 }

@@ -5,7 +5,7 @@ use serde::{Deserialize, Serialize};
 use stripefold_protocol::history::get_timeline;
 use stripefold_protocol::image::is_image_id;
 use stripefold_protocol::metadata::{
-    AttributeChanges, LeaseKey, NewInode, WatchKey, XattrCondition,
+    AttributeChanges, ExpectedState, LeaseKey, NewInode, WatchKey, XattrCondition,
 };
 use stripefold_protocol::{
     Entry, Errno, FileKind, Inode, InodeId, MAX_LINK_COUNT, MAX_NAME_LENGTH, MAX_XATTR_BYTES,
@@ -69,6 +69,10 @@ impl Reader<'_> {
             None => self.check_inode_absent(id).map(|()| None),
             Some(record) => self.check_extents_stored(&record).map(|()| Some(record)),
         }
+    }
+
+    pub fn get_erasure_version(&self, id: InodeId) -> Result<u64> {
+        Ok(self.get_inode(id)?.hole_version)
     }
 
     pub fn get_xattrs(&self, id: InodeId) -> Result<Vec<(Bytes, Bytes)>> {
@@ -282,6 +286,15 @@ impl Applier<'_> {
         Ok(())
     }
 
+    pub(super) fn check_inode_state(&mut self, id: InodeId, expected: ExpectedState) -> Result<()> {
+        let inode = self.get_reader().get_inode(id)?.inode;
+        // The holder of a write lease can have logged a `chmod`.
+        self.check_no_other_writer(&inode)?;
+        let is_expected = inode.mode == expected.mode
+            && expected.data_version.is_none_or(|version| version == inode.data_version);
+        if is_expected { Ok(()) } else { Err(Errno::WouldBlock.into()) }
+    }
+
     /// Records a rename. The inode can be gone, because its new name is already visible.
     pub(super) fn touch_inode(&mut self, id: InodeId, new_parent: Option<InodeId>) -> Result<()> {
         if new_parent.is_some() {
@@ -311,6 +324,9 @@ impl Applier<'_> {
         }
         let mut record = self.get_reader().get_inode(id)?;
         self.check_no_other_writer(&record.inode)?;
+        if let XattrCondition::OwnedBy(owners) = condition {
+            owners.check_inode(&record.inode)?;
+        }
         if let Some(xattr) = SecurityXattr::from_name(&name) {
             let Inode { security, kind, mode, .. } = &mut record.inode;
             // Linux ignores the condition for ACLs.

@@ -102,9 +102,13 @@ impl Applier<'_> {
             Operation::RenameExpected(rename, expected) => {
                 return self.start_rename(rename, expected).map(Some);
             }
-            Operation::Commit { inode, changes, attributes } => {
+            Operation::Commit { inode, mut changes, attributes } => {
                 let record = self.get_reader().get_inode(inode)?;
                 self.check_no_other_writer(&record.inode)?;
+                if let Some(&FileChange::RequireOwners(owners)) = changes.last() {
+                    owners.check_inode(&record.inode)?;
+                    changes.pop();
+                }
                 if !record.inode.partitions.is_empty()
                     && changes.is_empty()
                     && attributes.mtime.is_some()

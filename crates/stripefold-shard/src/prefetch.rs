@@ -100,7 +100,10 @@ impl Prefetch {
             }
             Step::Expiry(step) => step.list_prefetch_items(),
             Step::AddLink(entry) => vec![Self::Inode(entry.inode)],
-            Step::ReadParent(inode) | Step::DropLink(inode) | Step::TouchInode { inode, .. } => {
+            Step::ReadParent(inode)
+            | Step::DropLink(inode)
+            | Step::CheckState(inode, _)
+            | Step::TouchInode { inode, .. } => {
                 vec![Self::Inode(*inode)]
             }
             _ => Vec::new(),

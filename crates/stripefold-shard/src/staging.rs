@@ -96,6 +96,7 @@ impl Reader<'_> {
                 FileChange::Append { .. }
                 | FileChange::Extend { .. }
                 | FileChange::RemoveCapability
+                | FileChange::RequireOwners(_)
                 | FileChange::RequireUnchanged { .. } => continue,
             };
             for offset in boundaries {

@@ -3,7 +3,7 @@
 use std::mem::take;
 
 use serde::{Deserialize, Serialize};
-use stripefold_protocol::metadata::{AttributeChanges, Effects, NewInode, WatchKey};
+use stripefold_protocol::metadata::{AttributeChanges, Effects, ExpectedState, NewInode, WatchKey};
 use stripefold_protocol::{
     CacheId, Entry, Errno, Error, InodeId, Name, Result, Role, ShardId, Timestamp, UserCredentials,
     define_request,
@@ -133,6 +133,8 @@ pub enum Step {
     },
     /// Reports the failures of its items in its value.
     Expiry(Box<super::expiry::ExpiryStep>),
+    /// Changes nothing. Fails with `WouldBlock` if the inode has another state.
+    CheckState(InodeId, ExpectedState),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -236,6 +238,7 @@ impl Applier<'_> {
                 self.write_name(state, Some(entry), false)?;
             }
             Step::CommitCopy(copy) => self.commit_copy(*copy)?,
+            Step::CheckState(inode, expected) => self.check_inode_state(inode, expected)?,
             Step::AddLink(target) => self.add_link(target)?,
             Step::DropLink(inode) => self.drop_link(inode)?,
             Step::TouchInode { inode, new_parent } => self.touch_inode(inode, new_parent)?,

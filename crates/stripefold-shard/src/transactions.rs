@@ -49,12 +49,16 @@ impl Transaction {
         matches!(self.workflow, Workflow::DropLinks(_))
     }
 
-    /// True if `step` is the first one of a rename that a reader of the target name can notice.
+    /// True if `step` is the first one of a rename that a reader of the target name can notice, or
+    /// decides its outcome.
     pub fn is_rename_target_step(&self, step: &Step) -> bool {
         matches!(self.workflow, Workflow::Rename { .. } | Workflow::RenameOverInode { .. })
             && matches!(
                 step,
-                Step::LockEntry { .. } | Step::ReplaceEntry { .. } | Step::ReceiveEntry { .. }
+                Step::LockEntry { .. }
+                    | Step::ReplaceEntry { .. }
+                    | Step::ReceiveEntry { .. }
+                    | Step::CheckState(..)
             )
     }
 

@@ -261,7 +261,9 @@ impl Execution<'_, '_> {
         let must_exist = match mode {
             RenameMode::Replace | RenameMode::Whiteout { can_replace: true, .. } => None,
             RenameMode::NoReplace | RenameMode::Whiteout { can_replace: false, .. } => Some(false),
-            RenameMode::Exchange => Some(true),
+            RenameMode::Exchange | RenameMode::ReplaceUnchanged(_) => {
+                mode.needs_target().then_some(true)
+            }
         };
         if (source.directory, &source.name) == (target.directory, &target.name) {
             return if must_exist == Some(false) {
@@ -271,7 +273,7 @@ impl Execution<'_, '_> {
             };
         }
         if entry.kind == FileKind::Directory
-            || mode == RenameMode::Exchange
+            || matches!(mode, RenameMode::Exchange | RenameMode::ReplaceUnchanged(_))
             || expected_target.is_some()
         {
             let target_entry = self.lock_entry(target, must_exist)?;
@@ -279,6 +281,12 @@ impl Execution<'_, '_> {
             // The caller's kernel would take the expected directory for removed.
             if entry.kind == FileKind::Directory && expected_target.is_some() {
                 target_entry.ok_or(Errno::Stale)?;
+            }
+            // Reads of both names wait, so the rename takes effect at this step.
+            if let (RenameMode::ReplaceUnchanged(state), Some(Entry { inode, .. })) =
+                (mode, target_entry)
+            {
+                self.run_step(inode.get_shard(), Step::CheckState(inode, state))?;
             }
             return self.rename_with_two_locks(
                 source,

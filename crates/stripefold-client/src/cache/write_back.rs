@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use stripefold_protocol::metadata::{
-    AttributeChanges, LeaseKey, LoggedChange, LoggedOperation, NewInode, RenameMode,
+    AttributeChanges, LeaseKey, LoggedChange, LoggedOperation, NewInode, Owners, RenameMode,
 };
 use stripefold_protocol::{Entry, FileKind, Inode, InodeId, Name, Timestamp};
 
@@ -180,6 +180,7 @@ impl ShardCache {
         &mut self,
         id: InodeId,
         changes: AttributeChanges,
+        owners: Option<Owners>,
         time: Timestamp,
     ) -> Option<Arc<Inode>> {
         // Other clients read the root's mode and owner even while this one is silent.
@@ -187,6 +188,7 @@ impl ShardCache {
             return None;
         }
         let (mut inode, covering_directory) = self.find_changeable_inode(id)?;
+        owners.map(|owners| owners.check_inode(&inode)).transpose().ok()?;
         // A file stays under the lease of its first directory after its name has left the owned tree.
         let is_moved_file = inode.is_relinked && inode.kind != FileKind::Directory;
         if is_moved_file && !self.context.has_unowned_write_back {

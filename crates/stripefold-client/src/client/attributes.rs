@@ -3,8 +3,12 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use stripefold_protocol::metadata::{AttributeChanges, Effects, FileChange, Operation};
-use stripefold_protocol::{Errno, Error, FileKind, Inode, InodeId, MAX_FILE_SIZE, Result};
+use stripefold_protocol::metadata::{
+    AttributeChanges, Effects, FileChange, GetErasureVersion, Operation, Owners,
+};
+use stripefold_protocol::{
+    Errno, Error, Feature, FileKind, Inode, InodeId, MAX_FILE_SIZE, Result, SecurityXattr,
+};
 
 use super::Client;
 use crate::abandonment::is_call_abandoned;
@@ -15,9 +19,9 @@ impl Client {
         self.get_needed_attributes(inode, std::future::ready(true)).await
     }
 
-    /// Returns once the shard of `inode` has answered a request, whatever is cached.
-    pub async fn probe_inode(&self, inode: InodeId) -> Result<()> {
-        self.0.metadata.fetch_inode(inode).await.map(drop)
+    /// Returns the committed state of `inode` from its shard, whatever is cached.
+    pub async fn probe_inode(&self, inode: InodeId) -> Result<Arc<Inode>> {
+        self.0.metadata.fetch_inode(inode).await
     }
 
     /// Like [`Self::get_attributes`], but the times and link count of a directory can be outdated
@@ -49,6 +53,14 @@ impl Client {
         let inode = self.0.metadata.get_inode(inode).await?;
         // The overlay updates an open file, and a `chown` keeps each capability that the file knows.
         Ok(if self.0.files.is_dirty(inode.id) { self.0.files.overlay(inode).0 } else { inode })
+    }
+
+    /// True if a truncation or a hole after `data_version` has removed bytes of `inode`. False during an
+    /// upgrade from 0.4.0.
+    pub async fn has_erased_bytes(&self, inode: InodeId, data_version: u64) -> Result<bool> {
+        let (sessions, request) = (&self.0.metadata.sessions, GetErasureVersion { inode });
+        Ok(self.can_send_conditions()
+            && sessions.query_shard(inode.get_shard(), &request).await?.value > data_version)
     }
 
     /// The kind of `inode`, if it is cached.
@@ -84,8 +96,71 @@ impl Client {
         let attempt = || self.try_set_attributes(inode, size, changes);
         match size {
             Some(_) => Box::pin(self.0.metadata.context.wait_for_silent_owner(attempt)).await,
+            None if changes.has_permissions() => self.set_permissions(inode, changes, None).await,
             None => attempt().await,
         }
+    }
+
+    /// Changes the mode, the owners or the ACL. Fails with `Stale` if `inode` has other `owners` then.
+    pub async fn set_permissions(
+        &self,
+        inode: InodeId,
+        changes: AttributeChanges,
+        owners: Option<Owners>,
+    ) -> Result<AttributeReply> {
+        self.prepare_attribute_change(inode, false, &changes).await?;
+        let (metadata, file) = (&self.0.metadata, self.0.files.reopen(inode));
+        let owners = owners.filter(|_| self.can_send_conditions());
+        if let Some(file) = &file {
+            file.get_overlaid_inode().0.check_writable()?;
+            if self.0.files.commit_with_permissions(inode, changes, owners).await? {
+                let (inode, is_dirty) = file.get_overlaid_inode();
+                return Ok(self.complete_attribute_reply(inode, is_dirty));
+            }
+        }
+        if !self.0.files.is_dirty(inode)
+            && let Some(inode) = metadata.log.log_attributes(inode, changes, owners).await
+        {
+            return Ok(self.create_attribute_reply(inode));
+        }
+        // The kernel has decided about the capabilities that an open file knows: a copy-up of overlayfs
+        // keeps them. Another client can have set others.
+        let should_remove_capability = changes.uid.or(changes.gid).is_some()
+            && file.is_some_and(|file| {
+                !file.get_overlaid_inode().0.security.has_value(SecurityXattr::Capability)
+            });
+        let removal = should_remove_capability.then_some(FileChange::RemoveCapability);
+        let file_changes = removal.into_iter().chain(owners.map(FileChange::RequireOwners));
+        let attributes = metadata.context.clock.date_changes(changes, false);
+        self.commit_attributes(inode, file_changes.collect(), attributes).await
+    }
+
+    pub fn can_send_conditions(&self) -> bool {
+        self.get_cluster().get_map().supports(Feature::ConditionalChanges)
+    }
+
+    async fn prepare_attribute_change(
+        &self,
+        inode: InodeId,
+        is_resized: bool,
+        changes: &AttributeChanges,
+    ) -> Result<()> {
+        self.check_attribute_scope(inode, is_resized, changes).await?;
+        if let Some(atime) = changes.atime {
+            self.0.metadata.access_times.discard_access(inode, atime).await;
+        }
+        Ok(())
+    }
+
+    async fn commit_attributes(
+        &self,
+        inode: InodeId,
+        changes: Vec<FileChange>,
+        attributes: AttributeChanges,
+    ) -> Result<AttributeReply> {
+        let operation = Operation::Commit { inode, changes, attributes };
+        let effects = self.0.metadata.mutations.mutate(inode.get_shard(), operation).await?;
+        Ok(self.create_attribute_reply(take_changed_inode(effects, inode)?))
     }
 
     async fn try_set_attributes(
@@ -97,13 +172,10 @@ impl Client {
         if size > Some(MAX_FILE_SIZE) {
             return Err(Errno::FileTooLarge.into());
         }
-        self.check_attribute_scope(inode, size.is_some(), &changes).await?;
-        if let Some(atime) = changes.atime {
-            self.0.metadata.access_times.discard_access(inode, atime).await;
-        }
+        self.prepare_attribute_change(inode, size.is_some(), &changes).await?;
         if size.is_none()
             && !self.0.files.is_dirty(inode)
-            && let Some(inode) = self.0.metadata.log.log_attributes(inode, changes).await
+            && let Some(inode) = self.0.metadata.log.log_attributes(inode, changes, None).await
         {
             return Ok(self.create_attribute_reply(inode));
         }
@@ -125,9 +197,7 @@ impl Client {
         size.inspect(|_| self.0.quotas.record_usage_release());
         let size_changes = size.map(|size| FileChange::SetSize { size }).into_iter().collect();
         let attributes = self.0.metadata.context.clock.date_changes(changes, size.is_some());
-        let operation = Operation::Commit { inode, changes: size_changes, attributes };
-        let effects = self.0.metadata.mutations.mutate(inode.get_shard(), operation).await?;
-        Ok(self.create_attribute_reply(take_changed_inode(effects, inode)?))
+        self.commit_attributes(inode, size_changes, attributes).await
     }
 
     /// Call before a truncation or a hole. A silent owner makes the shard refuse that commit, and each

@@ -128,7 +128,7 @@ impl Client {
         let (further_quotas, can_replace) = match mode {
             RenameMode::Exchange => (source_quotas, true),
             RenameMode::Whiteout { can_replace, .. } => (common_quotas, can_replace),
-            _ => (QuotaList::default(), mode == RenameMode::Replace),
+            _ => (QuotaList::default(), mode != RenameMode::NoReplace),
         };
         if target_quotas.is_empty() && further_quotas.is_empty() {
             return Ok((QuotaCharge::default(), moves));

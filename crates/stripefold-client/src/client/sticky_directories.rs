@@ -96,7 +96,7 @@ impl Client {
                 false => self.check_sticky_rule(names[1], remover, is_retry).await?,
             };
             let is_target_absent = target == Expectation::Absent;
-            if source == Expectation::Absent || is_target_absent && mode == RenameMode::Exchange {
+            if source == Expectation::Absent || is_target_absent && mode.needs_target() {
                 return Err(Errno::NotFound.into());
             }
             let mut expected = [source, target].map(|expectation| match expectation {

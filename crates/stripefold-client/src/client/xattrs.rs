@@ -82,12 +82,19 @@ impl Client {
         if name.len() + value.map_or(0, <[u8]>::len) > MAX_XATTR_BYTES {
             return Err(Errno::ArgumentTooLong.into());
         }
+        let (condition, owners) = match condition {
+            XattrCondition::OwnedBy(_) if !self.can_send_conditions() => {
+                (XattrCondition::None, None)
+            }
+            XattrCondition::OwnedBy(owners) => (condition, Some(owners)),
+            _ => (condition, None),
+        };
         // `cp -p` and `install` make the first two calls instead of `chmod`.
         match (SecurityXattr::from_name(name), value.map(Acl::parse)) {
             (Some(SecurityXattr::AccessAcl), Some(Ok(acl))) if acl.is_minimal() => {
                 let minimal_acl = Some(acl.get_permission_bits());
                 let changes = AttributeChanges { minimal_acl, ..Default::default() };
-                return self.set_attributes(inode, None, changes).await.map(drop);
+                return self.set_permissions(inode, changes, owners).await.map(drop);
             }
             (Some(SecurityXattr::AccessAcl | SecurityXattr::DefaultAcl), None)
                 if !self.0.metadata.get_inode(inode).await?.security.has_acl() =>

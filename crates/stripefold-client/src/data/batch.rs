@@ -11,6 +11,7 @@ use stripefold_stripes::{BufferPool, PooledBuffer};
 use tokio::sync::oneshot;
 
 use super::budget::Charge;
+use super::permissions::PermissionChange;
 use super::stored_data::StoredData;
 use super::{BaseContent, WriteBase};
 use crate::QuotaCharge;
@@ -76,8 +77,7 @@ pub(super) struct Batch {
     pub charge: Charge,
     pub reservation: Reservation,
     pub quota_charge: QuotaCharge,
-    /// Set for the permissions of a failed commit, which must not replace a later change.
-    pub is_requeued: bool,
+    pub permissions: Option<PermissionChange>,
     /// The data version from whose size the `expected_end` of the appends was computed.
     pub append_base_version: Option<u64>,
     pub start_time: Instant,
@@ -101,7 +101,7 @@ impl Batch {
             charge: Charge::default(),
             reservation: Reservation::default(),
             quota_charge: QuotaCharge::default(),
-            is_requeued: false,
+            permissions: None,
             append_base_version: None,
             start_time,
             is_acknowledged: false,

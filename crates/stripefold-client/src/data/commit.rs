@@ -1,13 +1,14 @@
 //! Commits a file's batches in order, so that other clients see a prefix of its changes.
 
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 use std::task::Poll;
 
 use bytes::Bytes;
 use futures::future::{join_all, try_join_all};
 use stripefold_platform::Instant;
 use stripefold_protocol::metadata::{
-    AttributeChanges, Effects, MAX_COMMIT_INLINE_BYTES, Operation,
+    AttributeChanges, Effects, FileChange, MAX_COMMIT_INLINE_BYTES, Operation,
 };
 use stripefold_protocol::timing::{MAX_BATCH_AGE, Tunable};
 use stripefold_protocol::{Errno, Error, Result};
@@ -16,6 +17,7 @@ use stripefold_stripes::RewriteDeadline;
 use super::batch::{Change, convert_changes};
 use super::file::{File, FileState};
 use super::page_merge::MergeLease;
+use super::permissions::PermissionChange;
 use super::stored_data::{StoredData, is_committable};
 use crate::sessions::Session;
 
@@ -35,8 +37,8 @@ pub(super) struct Part {
 struct Commit {
     parts: Vec<Part>,
     attributes: AttributeChanges,
-    /// See [`Batch::is_requeued`].
-    is_requeued: bool,
+    /// Of the last part.
+    permissions: Option<PermissionChange>,
 }
 
 impl File {
@@ -94,9 +96,6 @@ impl File {
                 }
             };
             has_failed = result.is_err();
-            if let Err(error) = &result {
-                self.requeue_permissions(&mut state, &batches, error);
-            }
             let is_done = state.batches.is_empty();
             drop(state);
             if batches.iter().any(|batch| !batch.quota_charge.is_empty()) {
@@ -138,14 +137,14 @@ impl File {
         let mut state = self.state.lock();
         self.crop_write_backs(&mut state);
         let (mut size, data_version) = (state.inode.size, state.inode.data_version);
-        let mut commit = Commit { is_requeued: state.batches[0].is_requeued, ..Commit::default() };
+        let mut commit = Commit::default();
         let (mut change_count, mut inline_length) = (0, 0);
         for batch in state.batches.iter_mut().take_while(|batch| !batch.is_open()) {
             change_count += batch.changes.len();
             inline_length += if batch.upload.is_none() { batch.get_bytes().len() } else { 0 };
             if change_count > MAX_COMMIT_CHANGE_COUNT
                 || inline_length as u64 > MAX_COMMIT_INLINE_BYTES
-                || batch.is_requeued != commit.is_requeued
+                || commit.permissions.is_some()
             {
                 break;
             }
@@ -163,6 +162,7 @@ impl File {
                 }
             }
             commit.attributes.merge_later(batch.attributes);
+            commit.permissions = batch.permissions.take();
             commit.parts.push(Part { changes: batch.changes.clone(), data: batch.seal(), stored });
         }
         if commit.parts.is_empty() { Poll::Pending } else { Poll::Ready(Ok(commit)) }
@@ -171,15 +171,17 @@ impl File {
     /// Merges the write-backs that the shard refuses. A busy neighbor can outdate each merge, so from the
     /// second refusal on, a lease delays its commits.
     async fn send_commit(&self, commit: &mut Commit) -> Result<Effects> {
-        if commit.is_requeued {
-            Box::pin(self.check_only_restricts(commit.attributes)).await?;
-        }
         let changes = commit.parts.iter().flat_map(|part| &part.changes);
         try_join_all(Vec::from_iter(changes.filter_map(Change::find_claim))).await?;
         let (deadline, mut refusal_count, mut lease) = (self.context.compute_deadline(), 0, None);
         loop {
             match self.send_parts(commit, lease.take()).await {
                 Err(Error::Posix(Errno::WouldBlock)) => refusal_count += 1,
+                Err(Error::Posix(Errno::Stale | Errno::NotPermitted | Errno::AccessDenied))
+                    if commit.permissions.take().is_some() =>
+                {
+                    continue;
+                }
                 result => return result,
             }
             if refusal_count > 1 {
@@ -231,8 +233,12 @@ impl File {
                     .iter_mut()
                     .for_each(|stored| reservations.append(&mut stored.reservations));
             }
-            let operation =
-                Operation::Commit { inode: self.id, changes, attributes: commit.attributes };
+            let mut attributes = commit.attributes;
+            if let Some(permissions) = &commit.permissions {
+                attributes.merge_later(permissions.attributes);
+                changes.extend(permissions.owners.map(FileChange::RequireOwners));
+            }
+            let operation = Operation::Commit { inode: self.id, changes, attributes };
             // The reply waits until this client has acknowledged its revocations.
             drop(lease.take());
             match context
@@ -248,6 +254,7 @@ impl File {
     }
 
     fn apply_effects(&self, state: &mut FileState, commit: &Commit, effects: Effects) {
+        commit.permissions.iter().for_each(|change| change.is_saved.store(true, Ordering::Release));
         let previous_extent_count = state.inode.extent_count;
         let committed = effects.inodes.iter().rfind(|inode| inode.id == self.id);
         if let Some(inode) = committed {

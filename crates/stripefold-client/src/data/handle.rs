@@ -5,9 +5,7 @@ use std::sync::{Arc, OnceLock};
 
 use bytes::Bytes;
 use stripefold_protocol::metadata::AttributeChanges;
-use stripefold_protocol::{
-    Errno, Error, Inode, MAX_FILE_SIZE, Result, SETGID_BIT, SETUID_BIT, SecurityXattr,
-};
+use stripefold_protocol::{Errno, Error, Inode, MAX_FILE_SIZE, Result, SecurityXattr};
 
 use super::WriteBase;
 use super::batch::Change;
@@ -122,31 +120,19 @@ impl OpenFile {
     pub async fn set_attributes(
         &self,
         size: Option<u64>,
-        mut attributes: AttributeChanges,
+        attributes: AttributeChanges,
     ) -> Result<()> {
         let size = size.map(|size| compute_end(0, size)).transpose()?;
-        // Behind another client's `chown`, these bits would grant the rights of the new owners.
-        let has_setid_bits =
-            attributes.mode.is_some_and(|mode| mode & (SETUID_BIT | SETGID_BIT) != 0);
-        if has_setid_bits {
-            let get_owners = |(_, uid, gid): Permissions| (uid, gid);
-            let owners = get_owners(self.get_permissions());
-            self.file.commit().await?;
-            // A `chown` during that commit counts as the later call.
-            let should_clear_setid = get_owners(self.get_permissions()) != owners;
-            attributes.merge_later(AttributeChanges { should_clear_setid, ..Default::default() });
-        }
         let commit = {
             let mut state = self.file.state.lock();
-            let is_deferred = size.is_none() && !has_setid_bits && state.has_open_batch(false);
+            let is_deferred = size.is_none() && state.has_open_batch(false);
             if size.is_some_and(|size| size < state.inode.size) {
                 self.file.context.quotas.record_usage_release();
             }
-            // The kernel has decided about the capabilities that this client knows: a copy-up of
-            // overlayfs keeps them. Another client can have set others.
-            let should_remove_capability = (size.is_some()
-                || attributes.uid.or(attributes.gid).is_some())
-                && !state.inode.security.has_value(SecurityXattr::Capability);
+            // The kernel has decided about the capabilities that this client knows. Another client can
+            // have set others.
+            let should_remove_capability =
+                size.is_some() && !state.inode.security.has_value(SecurityXattr::Capability);
             let batch = self.file.add_attributes(&mut state, attributes, size.is_some());
             if should_remove_capability {
                 batch.add_change(Change::RemoveCapability);

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use stripefold_protocol::metadata::{AttributeChanges, LeaseKey, NewInode, RenameMode};
+use stripefold_protocol::metadata::{AttributeChanges, LeaseKey, NewInode, Owners, RenameMode};
 use stripefold_protocol::{FileKind, Inode, InodeId, Name, ShardId, Timestamp};
 
 use super::OperationLog;
@@ -109,9 +109,10 @@ impl OperationLog {
         &self,
         id: InodeId,
         changes: AttributeChanges,
+        owners: Option<Owners>,
     ) -> Option<Arc<Inode>> {
         let directory = self.cache.find_inode(id)?.get_lease_key()?.get_directory();
-        let log = |cache: &mut ShardCache, time| cache.log_attributes(id, changes, time);
+        let log = |cache: &mut ShardCache, time| cache.log_attributes(id, changes, owners, time);
         self.log_change(id.get_shard(), directory, log).await
     }
 

@@ -92,11 +92,13 @@ async fn prepare_mutation(leader: &Arc<Leader>, request: &Mutate) -> Result<bool
 /// True if `operation` may fail for lack of space to materialize its files. Its call has not returned.
 fn is_refusable(operation: &Operation) -> bool {
     match operation {
-        // A `chmod` that a client repeats after its call has returned has no `change_time`.
+        // A `chmod` that release 0.4.0 repeats after its call has returned has no `change_time`.
         Operation::Commit { changes, attributes, .. } => {
             attributes.change_time.is_some()
                 && attributes.write_time.is_none()
-                && changes.iter().all(|change| matches!(change, FileChange::RemoveCapability))
+                && changes.iter().all(|change| {
+                    matches!(change, FileChange::RemoveCapability | FileChange::RequireOwners(_))
+                })
         }
         Operation::SetXattr { .. }
         | Operation::Unlink { .. }

@@ -114,6 +114,12 @@ pub fn add_query_routes(routes: &mut Routes<'_>) {
         },
     );
     routes.add(
+        |request: &GetErasureVersion| request.inode.get_shard(),
+        |leader, _, GetErasureVersion { inode }| async move {
+            leader.query(move |reader| reader.get_erasure_version(inode)).await
+        },
+    );
+    routes.add(
         |request: &ReadDirectory| request.shard,
         |leader, _, request| async move {
             let (directory, cache, pool_leader) =

@@ -37,6 +37,11 @@ fn clear_setid_bits(mode: u16) -> u16 {
 }
 
 impl AttributeChanges {
+    /// True for a change of the mode, the owners or the ACL.
+    pub fn has_permissions(&self) -> bool {
+        self.mode.or(self.minimal_acl).is_some() || self.uid.or(self.gid).is_some()
+    }
+
     /// These changes as made at `time`.
     pub fn with_time(self, time: Timestamp, has_data_changes: bool) -> Self {
         let resolve =

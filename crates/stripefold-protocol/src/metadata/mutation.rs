@@ -315,6 +315,42 @@ pub enum RenameMode {
         uid: u32,
         gid: u32,
     },
+    /// Like `Replace`, for a file. Fails with `WouldBlock` if the target does not have that state. The
+    /// target can be absent unless the state has a `data_version`.
+    ReplaceUnchanged(ExpectedState),
+}
+
+impl RenameMode {
+    pub fn needs_target(self) -> bool {
+        matches!(
+            self,
+            Self::Exchange | Self::ReplaceUnchanged(ExpectedState { data_version: Some(_), .. })
+        )
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ExpectedState {
+    pub mode: u16,
+    pub data_version: Option<u64>,
+}
+
+/// The owners against which a client has checked a change of permissions.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Owners {
+    pub uid: u32,
+    pub gid: u32,
+}
+
+impl Owners {
+    pub fn from_inode(inode: &Inode) -> Self {
+        Self { uid: inode.uid, gid: inode.gid }
+    }
+
+    /// Fails with `Stale` if `inode` has other owners.
+    pub fn check_inode(self, inode: &Inode) -> Result<()> {
+        if self == Self::from_inode(inode) { Ok(()) } else { Err(Errno::Stale.into()) }
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -349,6 +385,8 @@ pub enum FileChange {
         data_version: u64,
         can_merge: bool,
     },
+    /// As the last change, refuses the commit with `Stale` if the inode, of any kind, has other owners.
+    RequireOwners(Owners),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -356,6 +394,8 @@ pub enum XattrCondition {
     None,
     MustBeAbsent,
     MustExist,
+    /// Fails with `Stale` if the inode has other owners.
+    OwnedBy(Owners),
 }
 
 /// Everything that a mutation changed, so that the caller can update the cache that it keeps.

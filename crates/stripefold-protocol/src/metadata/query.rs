@@ -196,6 +196,13 @@ pub struct ListXattrNames {
 }
 define_request!(3203, ListXattrNames => Versioned<Vec<Bytes>>, Role::ANY);
 
+/// Returns the `data_version` of the last truncation or hole that has removed bytes, or 0.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct GetErasureVersion {
+    pub inode: InodeId,
+}
+define_request!(6000, GetErasureVersion => Versioned<u64>, Role::ANY);
+
 /// Deletes names of the removed tree of `root` ahead of other trees. Returns true once `shard` has
 /// none left, and has dropped their links. Fails at an unreadable image.
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -139,7 +139,7 @@ impl Tree {
             (_, Some(replaced)) if replaced == moved => return Some(Vec::new()),
             (_, None) => true,
             (RenameMode::Exchange, Some(replaced)) => !self.is_ancestor_or_self(replaced, source.0),
-            (RenameMode::Replace | RenameMode::Whiteout { .. }, Some(replaced)) => {
+            (_, Some(replaced)) => {
                 self.is_directory(moved) == self.is_directory(replaced) && self.is_empty(replaced)
             }
         };

@@ -90,8 +90,11 @@ fn stores_outlast_a_failed_append_and_save_none_of_it() {
                 let (data, appender) =
                     (fixture.generate_data(2 * LENGTH), open_file(client, inode).await);
                 client.append(appender, &data[LENGTH..]).await.unwrap();
-                // It adds mode bits, so it fails with the append, and must not fail the stores.
-                let changes = AttributeChanges { mode: Some(0o777), ..Default::default() };
+                // It fails with the append, and must not fail the stores.
+                let changes = AttributeChanges {
+                    mtime: Some(stripefold_protocol::metadata::TimeChange::Now),
+                    ..Default::default()
+                };
                 client.set_attributes(inode, None, changes).await.unwrap();
                 outage.begin_fault(fixture);
                 // The kernel's size includes the append.

@@ -3,6 +3,7 @@
 mod access_times;
 mod attached_trees;
 mod busy_directories;
+mod conditional_changes;
 mod directories;
 mod early_replies;
 mod evictions;

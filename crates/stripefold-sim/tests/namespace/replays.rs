@@ -1,9 +1,8 @@
 //! Logged changes whose lease has ended: they are replayed, or else the mount is fenced.
 
 use stripefold_protocol::clients::FenceReason;
-use stripefold_protocol::metadata::{AttributeChanges, OwnershipChange, RenameMode};
+use stripefold_protocol::metadata::{OwnershipChange, RenameMode};
 use stripefold_protocol::{Errno, NodeKind, Result, Scope};
-use stripefold_sim::SimulatedNode;
 
 use crate::evictions::create_inspector;
 use crate::write_back::{
@@ -143,24 +142,6 @@ fn conflicting_change_fences_the_mount_until_a_restart() {
 }
 
 #[test]
-fn chmod_outlasts_the_failure_of_the_data_that_it_has_joined() {
-    run_write_back_scenario(async |scenario @ Scenario { cluster, a, b }| {
-        let file = a.create_exclusively(&create_location(ROOT, "file")).await.unwrap();
-        a.client.write(file.handle, 0, b"public").await.unwrap();
-        cluster.get_world().get_network().isolate_machine(&a.machine);
-        restrict_mode_locally(a, file.inode);
-        a.client.fsync(file.handle).await.unwrap_err();
-        scenario.sleep(AFTER_SESSION_TIMEOUT).await;
-        cluster.get_world().get_network().heal_partitions();
-        scenario.sleep(LEASE_TERM).await;
-        let next_file = a.open_for_writing(file.inode).await.unwrap();
-        a.client.write(next_file.handle, 0, b"secret").await.unwrap();
-        next_file.close().await.unwrap();
-        assert_eq!(b.get_attributes(file.inode).await.unwrap().mode, 0o600);
-    });
-}
-
-#[test]
 fn replayed_unlink_keeps_a_file_whose_last_commit_has_an_older_write() {
     run_write_back_scenario(async |scenario @ Scenario { cluster, a, b }| {
         let (directory, files) = create_leased_directory(a, "tree").await;
@@ -203,99 +184,6 @@ fn directory_that_leaves_the_subtree_fences_no_restricted_mount() {
         scenario.sleep(LEASE_TERM).await;
         tenant.write_file(&create_location(root, "other"), b"saved").await.unwrap();
         assert_eq!(removal, Err(Errno::AccessDenied.into()));
-    });
-}
-
-#[test]
-fn chmod_of_a_failed_commit_replaces_no_later_one() {
-    run_write_back_scenario(async |scenario @ Scenario { cluster, a, b }| {
-        let file = a.create_exclusively(&create_location(ROOT, "file")).await.unwrap();
-        a.client.write(file.handle, 0, b"data").await.unwrap();
-        cluster.get_world().get_network().isolate_machine(&a.machine);
-        restrict_mode_locally(a, file.inode);
-        a.client.fsync(file.handle).await.unwrap_err();
-        scenario.sleep(AFTER_SESSION_TIMEOUT).await;
-        b.client.set_attributes(file.inode, None, create_mode_change(0o400)).await.unwrap();
-        cluster.get_world().get_network().heal_partitions();
-        scenario.sleep(AFTER_SESSION_TIMEOUT).await;
-        assert_eq!(b.get_attributes(file.inode).await.unwrap().mode, 0o400);
-        assert_eq!(a.client.flush(file.handle, 0).await, Err(Errno::Io.into()));
-        a.write_file(&create_location(ROOT, "other"), b"saved").await.unwrap();
-    });
-}
-
-#[test]
-fn permissions_of_a_failed_commit_only_restrict_a_file_that_has_changed() {
-    let owner_change = AttributeChanges { uid: Some(7), ..create_mode_change(0o640) };
-    // The later change sets the mode that the file has, so only its ctime shows it.
-    for (changes, expected_mode, is_complete) in [
-        (create_mode_change(0o600), 0o600, true),
-        (create_mode_change(0o660), 0o640, false),
-        (owner_change, 0o640, false),
-    ] {
-        run_default_scenario(async |scenario @ Scenario { cluster, a, b }| {
-            let file = a.create_exclusively(&create_location(ROOT, "file")).await.unwrap();
-            let previous_uid = b.get_attributes(file.inode).await.unwrap().uid;
-            let storage_nodes = cluster.get_nodes(NodeKind::Storage);
-            a.client.write(file.handle, 0, &[1; 200_000]).await.unwrap();
-            a.client.set_attributes(file.inode, None, changes).await.unwrap();
-            storage_nodes.iter().for_each(|node| node.machine.kill());
-            scenario.sleep(LEASE_TERM).await;
-            b.client.set_attributes(file.inode, None, create_mode_change(0o644)).await.unwrap();
-            a.client.fsync(file.handle).await.unwrap_err();
-
-            // This write queues behind the permissions, and must not be saved without them.
-            a.client.write(file.handle, 0, b"secret").await.unwrap();
-            assert_eq!(a.client.fsync(file.handle).await.is_ok(), is_complete);
-            storage_nodes.iter().for_each(SimulatedNode::start);
-            scenario.sleep(LEASE_TERM).await;
-            let saved = b.get_attributes(file.inode).await.unwrap();
-            let expected_size = if is_complete { 6 } else { 0 };
-            assert_eq!(
-                (saved.mode, saved.uid, saved.size),
-                (expected_mode, previous_uid, expected_size)
-            );
-            a.write_file(&create_location(ROOT, "other"), &[2; 200_000]).await.unwrap();
-        });
-    }
-}
-
-#[test]
-fn chmod_of_a_failed_commit_replaces_no_later_one_that_its_mount_has_seen() {
-    run_default_scenario(async |scenario @ Scenario { cluster, a, b }| {
-        let file = a.create_exclusively(&create_location(ROOT, "file")).await.unwrap();
-        a.client.write(file.handle, 0, &[1; 200_000]).await.unwrap();
-        a.client.set_attributes(file.inode, None, create_mode_change(0o666)).await.unwrap();
-        cluster.get_nodes(NodeKind::Storage).iter().for_each(|node| node.machine.kill());
-        scenario.sleep(LEASE_TERM).await;
-        b.client.set_attributes(file.inode, None, create_mode_change(0o600)).await.unwrap();
-        a.client.get_attributes(file.inode).await.unwrap();
-        a.client.fsync(file.handle).await.unwrap_err();
-        scenario.sleep(LEASE_TERM).await;
-        assert_eq!(b.get_attributes(file.inode).await.unwrap().mode, 0o600);
-    });
-}
-
-#[test]
-fn setuid_bit_does_not_outlast_a_chown_during_the_commit_of_its_data() {
-    run_default_scenario(async |scenario @ Scenario { cluster, a, b }| {
-        let file = a.create_exclusively(&create_location(ROOT, "file")).await.unwrap();
-        let storage_nodes = cluster.get_nodes(NodeKind::Storage);
-        a.client.write(file.handle, 0, &[1; 200_000]).await.unwrap();
-        storage_nodes.iter().for_each(|node| node.machine.pause());
-        let chmod = a.client.set_attributes(file.inode, None, create_mode_change(0o4755));
-        let chown = async {
-            scenario.sleep(Duration::from_millis(100)).await;
-            let changes =
-                AttributeChanges { uid: Some(7), should_clear_setid: true, ..Default::default() };
-            let result = b.client.set_attributes(file.inode, None, changes).await;
-            storage_nodes.iter().for_each(|node| node.machine.resume());
-            result
-        };
-        futures::future::try_join(chmod, chown).await.unwrap();
-        a.client.fsync(file.handle).await.unwrap();
-        let saved = b.get_attributes(file.inode).await.unwrap();
-        assert_eq!((saved.mode, saved.uid), (0o755, 7));
     });
 }
 

@@ -2,6 +2,7 @@
 
 use std::fs::File;
 use std::os::unix::fs::MetadataExt;
+use std::sync::OnceLock;
 
 use anyhow::{Context, Result};
 use bytes::Bytes;
@@ -14,11 +15,15 @@ const OWNER_BITS: u32 = 0o700;
 const ACL_PREFIX: &[u8] = b"system.posix_acl_";
 /// The target's security policy assigns it, and refuses its removal.
 const SELINUX_NAME: &[u8] = b"security.selinux";
+/// From 1981 to 2038. A file system clamps a time outside its range without an error.
+const PORTABLE_TIMES: std::ops::Range<i64> = 347_155_200..1 << 31;
 
 /// The calling user. Only root keeps owners and privileged extended attributes.
 pub struct Caller {
     uid: u32,
     groups: Vec<u32>,
+    /// The first mtime that a target could not store.
+    pub clamped_mtime: OnceLock<i64>,
 }
 
 fn set_mode(file: &File, mode: u32) -> Result<()> {
@@ -30,7 +35,11 @@ impl Caller {
     pub fn read_credentials() -> Result<Self> {
         let groups = rustix::process::getgroups()?.into_iter().chain([rustix::process::getegid()]);
         let uid = rustix::process::geteuid().as_raw();
-        Ok(Self { uid, groups: groups.map(|gid| gid.as_raw()).collect() })
+        Ok(Self {
+            uid,
+            groups: groups.map(|gid| gid.as_raw()).collect(),
+            clamped_mtime: OnceLock::new(),
+        })
     }
 
     pub fn is_owner(&self, inode: &OpenInode) -> bool {
@@ -112,6 +121,11 @@ impl Caller {
             };
             rustix::fs::utimensat(CWD, &path, &times, AtFlags::empty())
                 .context("cannot set its times")?;
+            let mtime = expected.mtime();
+            // FAT rounds by 2 s.
+            if !PORTABLE_TIMES.contains(&mtime) && target.metadata()?.mtime().abs_diff(mtime) > 2 {
+                self.clamped_mtime.get_or_init(|| mtime);
+            }
             is_changed = true;
         }
         Ok(is_changed)

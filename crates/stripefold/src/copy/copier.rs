@@ -104,7 +104,13 @@ impl<'a> Copier<'a> {
     /// Also makes all changes durable on a mount, and those of the root on any file system.
     pub fn finish_root(&self) -> Result<()> {
         self.caller.copy_attributes(self.source_root, &self.target_root.file)?;
-        Ok(self.target_root.file.sync_all()?)
+        self.target_root.file.sync_all()?;
+        match self.caller.clamped_mtime.get() {
+            Some(mtime) => anyhow::bail!(
+                "the target's file system has clamped mtimes that it cannot store, such as @{mtime}"
+            ),
+            None => Ok(()),
+        }
     }
 
     fn check_source_exists(&self) -> Result<()> {

@@ -11,7 +11,7 @@ use rustix::process::{Pid, Signal, kill_process};
 
 use super::failures::start_upload;
 use super::{Fixture, set_mode};
-use crate::harness::{TestCluster, run_known_issue};
+use crate::harness::TestCluster;
 
 const ROUND_COUNT: u32 = 30;
 
@@ -65,31 +65,28 @@ fn upload_with_if_match_does_not_recreate_a_deleted_object() {
 }
 
 #[test]
-fn known_issue_sometimes_upload_with_if_match_replaces_a_file_that_was_just_written() {
-    run_known_issue("the write is lost", || {
-        let write_file = |path: &Path| {
-            let file = fs::File::options().write(true).open(path).unwrap();
-            let inode = file.metadata().unwrap().ino();
-            let result = file.write_all_at(b"mount", 0).and_then(|()| file.sync_all());
-            result.is_ok() && path.metadata().unwrap().ino() == inode
-        };
-        race_with_conditional_uploads(&Fixture::start(), write_file, |path, is_written, _| {
-            assert!(!is_written || fs::read(path).unwrap() == b"mount", "the write is lost");
-        });
+fn upload_with_if_match_does_not_replace_a_file_that_was_just_written() {
+    let write_file = |path: &Path| {
+        let file = fs::File::options().write(true).open(path).unwrap();
+        let inode = file.metadata().unwrap().ino();
+        let result = file.write_all_at(b"mount", 0).and_then(|()| file.sync_all());
+        result.is_ok() && path.metadata().unwrap().ino() == inode
+    };
+    race_with_conditional_uploads(&Fixture::start(), write_file, |path, is_written, _| {
+        assert!(!is_written || fs::read(path).unwrap() == b"mount", "the write is lost");
     });
 }
 
 #[test]
-fn known_issue_sometimes_upload_reverts_a_chmod_just_before_its_rename() {
-    run_known_issue("the chmod is lost", || {
-        let restrict_file = |path: &Path| {
-            let inode = path.metadata().unwrap().ino();
-            set_mode(path, 0o600);
-            path.metadata().unwrap().ino() == inode
-        };
-        race_with_conditional_uploads(&Fixture::start(), restrict_file, |path, is_changed, _| {
-            assert!(!is_changed || get_mode(path) == 0o600, "the chmod is lost");
-        });
+fn upload_keeps_a_chmod_just_before_its_rename() {
+    let restrict_file = |path: &Path| {
+        let inode = path.metadata().unwrap().ino();
+        set_mode(path, 0o600);
+        path.metadata().unwrap().ino() == inode
+    };
+    race_with_conditional_uploads(&Fixture::start(), restrict_file, |path, is_changed, status| {
+        assert_eq!(status, 200, "a chmod has failed the precondition");
+        assert!(!is_changed || get_mode(path) == 0o600, "the chmod is lost");
     });
 }
 
@@ -154,11 +151,8 @@ fn follow_ends_when_a_log_is_rewritten_between_two_polls() {
 }
 
 #[test]
-fn known_issue_sometimes_follow_misses_a_truncation_if_the_last_bytes_are_rewritten_identically() {
+fn follow_ends_at_a_truncation_although_the_last_bytes_are_rewritten_identically() {
     let build_log = |header: &str, footer: &str| [header, &"\n".repeat(64 << 10), footer].concat();
     let (old_log, new_log) = (build_log("run 1", ""), build_log("run 2", "end"));
-    run_known_issue("the response continues", || {
-        let rest = follow_rewritten_log(old_log.as_bytes(), new_log.as_bytes());
-        assert_eq!(rest, "", "the response continues");
-    });
+    assert_eq!(follow_rewritten_log(old_log.as_bytes(), new_log.as_bytes()), "");
 }

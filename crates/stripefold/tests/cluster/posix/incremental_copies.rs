@@ -2,7 +2,7 @@
 
 use super::support::*;
 use super::tree_import::CREATE_SOURCE;
-use crate::harness::{TestCluster, create_directory, run_known_issue};
+use crate::harness::{TestCluster, create_directory};
 
 const PRELUDE: &str = r#"
     umask 022
@@ -287,15 +287,12 @@ fn known_issue_incremental_export_keeps_zeros_that_became_a_hole() {
     assert!(block_count < 1000, "the hole is allocated");
 }
 
-/// It passes if the local file system can store the mtime.
 #[test]
-fn known_issue_sometimes_export_does_not_report_a_clamped_mtime() {
+fn export_keeps_an_mtime_or_reports_that_it_is_clamped() {
     let (cluster, local) = (TestCluster::start(), create_directory());
     let script = r#"
         mkdir $a/tree; touch -d @34359738368 $a/tree/file; stripefold snapshot create $a/tree v1 > /dev/null
-        if stripefold snapshot export $a/tree@v1 export; then stat -c %Y export/file; else echo failed; fi"#;
+        if stripefold snapshot export $a/tree@v1 export; then stat -c %Y export/file; else test -f export/file; echo failed; fi"#;
     let output = run_copy_script(&cluster, local.path(), script);
-    run_known_issue("the mtime is clamped", || {
-        assert!(matches!(&*output, "failed" | "34359738368"), "the mtime is clamped to {output}");
-    });
+    assert!(matches!(&*output, "failed" | "34359738368"), "the mtime is clamped to {output}");
 }

@@ -59,6 +59,7 @@ fn chmod_of_unsaved_data_fences_no_mount_in_a_storage_outage() {
     let file = open_read_write(a.join("file"));
     LOST_STORAGE_NODES.iter().for_each(|name| cluster.kill_process(name));
     file.write_all_at(&generate_content(1, 200_000), 0).unwrap();
+    assert_errno(file.set_permissions(Permissions::from_mode(0o666)), libc::EIO);
     file.set_permissions(Permissions::from_mode(0o660)).unwrap();
     fs::remove_file(a.join("link")).unwrap();
     assert_errno(close_file(file), libc::EIO);

@@ -315,6 +315,24 @@ fn setuid_bit_does_not_outlast_a_concurrent_remote_chown_needs_root() {
 }
 
 #[test]
+fn former_owner_does_not_replace_the_mode_that_follows_a_remote_chown_needs_root() {
+    require_root();
+    let cluster = TestCluster::start();
+    let [a, b] = cluster.get_mounts();
+    run_script(&a, "install -o 1001 -g 1001 /dev/null file");
+    let file = open_read_write(a.join("file"));
+    run_as_user(1001, || {
+        file.write_all_at(b"data", 0).unwrap();
+        file.set_permissions(Permissions::from_mode(0o666)).unwrap();
+    });
+    // A child process would commit the change when it closes its copy of the descriptor.
+    std::os::unix::fs::chown(b.join("file"), Some(1002), None).unwrap();
+    fs::set_permissions(b.join("file"), Permissions::from_mode(0o600)).unwrap();
+    drop(file);
+    assert_eq!(run_script(&b, "stat -c %a:%u file"), "600:1002");
+}
+
+#[test]
 fn root_of_a_user_namespace_can_change_a_file_of_a_mapped_new_owner_needs_root() {
     require_root();
     let cluster = TestCluster::start();

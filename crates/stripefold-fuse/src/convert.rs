@@ -87,7 +87,7 @@ pub fn to_attributes(inode: &Inode) -> FileAttr {
         nlink: inode.link_count,
         uid: inode.uid,
         gid: inode.gid,
-        rdev: inode.device,
+        rdev: inode.get_device_number(),
         ..build_empty_attributes(INodeNo(inode.id.0))
     }
 }

@@ -72,6 +72,7 @@ pub struct Inode {
     /// The size without holes.
     pub allocated_bytes: u64,
     pub extent_count: u64,
+    /// For a directory, its [`DirectoryFlag`]s, since protocol version 4 has no other field for them.
     pub device: u32,
     pub atime: Timestamp,
     pub mtime: Timestamp,
@@ -107,7 +108,29 @@ pub struct Inode {
     pub extents: Option<Vec<Extent>>,
 }
 
+/// Snapshots and clones do not keep these. Setting one needs [`crate::Feature::Policies`].
+#[derive(Clone, Copy)]
+pub enum DirectoryFlag {
+    /// The directory has [`crate::metadata::PolicyRule::OwnChildren`].
+    OwnsChildren = 1,
+    /// It was created in such a directory, and has not left it. Each write lease at or below it is owned.
+    AutomaticTree = 2,
+}
+
 impl Inode {
+    pub fn has_flag(&self, flag: DirectoryFlag) -> bool {
+        self.kind == FileKind::Directory && self.device & flag as u32 != 0
+    }
+
+    /// Call it only for a directory.
+    pub fn set_flag(&mut self, flag: DirectoryFlag, is_set: bool) {
+        self.device = self.device & !(flag as u32) | if is_set { flag as u32 } else { 0 };
+    }
+
+    pub fn get_device_number(&self) -> u32 {
+        if self.kind == FileKind::Directory { 0 } else { self.device }
+    }
+
     /// True for an inode that a client has read from an image, and that its shard may not store.
     pub fn is_unstored(&self) -> bool {
         self.is_from_image && self.version == 0

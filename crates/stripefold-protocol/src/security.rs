@@ -118,9 +118,12 @@ impl SecurityXattrs {
 }
 
 impl NewInode {
-    /// Applies the setgid bit of `parent`, and its default ACL or else the umask.
+    /// Applies the setgid bit and the ownership policy of `parent`, and its default ACL or else the umask.
     pub fn inherit_from(mut self, parent: &Inode) -> Self {
         let is_directory = self.kind == FileKind::Directory;
+        if is_directory && parent.has_flag(crate::DirectoryFlag::OwnsChildren) {
+            self.device = crate::DirectoryFlag::AutomaticTree as u32;
+        }
         if parent.mode & SETGID_BIT != 0 {
             self.gid = parent.gid;
             self.mode |= if is_directory { SETGID_BIT } else { 0 };

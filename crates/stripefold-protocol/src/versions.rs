@@ -18,13 +18,15 @@ pub enum Feature {
     SlotInventories,
     /// The packer of cold files, its requests to followers, and compressed stripes.
     Repacking,
-    /// The policies of directories, and the workflow that removes expired files.
+    /// The policies and flags of directories, automatic trees, and the workflow that removes expired files.
     Policies,
     /// `PollChanges`, and the reads of committed state.
     Watches,
     /// `FileChange::RequireOwners`, `XattrCondition::OwnedBy`, `RenameMode::ReplaceUnchanged` and
     /// `GetErasureVersion`.
     ConditionalChanges,
+    /// Logged creates and renames of directories, and logged links.
+    LoggedDirectories,
 }
 
 impl Feature {

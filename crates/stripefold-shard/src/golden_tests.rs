@@ -52,6 +52,7 @@ stripefold_golden::define_golden_tests!(
     charged_stripe: usage::ChargedStripe,
     usage_batch: (ShardId, UsageBatch),
     owned_tree: (InodeId, ownership::Owner),
+    automatic_lease: (InodeId, ownership::AutomaticLease),
     policy: (InodeId, PolicyRecord),
     temporary_tree: (InodeId, stripefold_protocol::metadata::TemporaryTree),
 );

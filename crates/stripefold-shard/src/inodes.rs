@@ -8,8 +8,8 @@ use stripefold_protocol::metadata::{
     AttributeChanges, ExpectedState, LeaseKey, NewInode, WatchKey, XattrCondition,
 };
 use stripefold_protocol::{
-    Entry, Errno, FileKind, Inode, InodeId, MAX_LINK_COUNT, MAX_NAME_LENGTH, MAX_XATTR_BYTES,
-    Result, SecurityXattr, Timestamp, encode,
+    DirectoryFlag, Entry, Errno, FileKind, Inode, InodeId, MAX_LINK_COUNT, MAX_NAME_LENGTH,
+    MAX_XATTR_BYTES, Result, SecurityXattr, Timestamp, encode,
 };
 
 use super::extent_generations::ExtentGenerations;
@@ -301,13 +301,15 @@ impl Applier<'_> {
             self.unlock_parent(id);
         }
         if let Some(mut record) = self.get_reader().find_materialized_inode(id)? {
-            let previous_parent = record.inode.parent;
-            record.inode.parent = new_parent.unwrap_or(previous_parent);
+            let mut previous_root = None;
+            if let Some(parent) = new_parent {
+                previous_root = self.get_reader().find_tree_root(id)?;
+                record.inode.parent = parent;
+                record.inode.set_flag(DirectoryFlag::AutomaticTree, false);
+            }
             record.inode.is_relinked = !self.is_format_1;
             self.update_inode(record);
-            if new_parent.is_some() {
-                self.recall_moved_leases(id, previous_parent)?;
-            }
+            previous_root.map(|root| self.recall_moved_leases(id, root)).transpose()?;
         }
         Ok(())
     }

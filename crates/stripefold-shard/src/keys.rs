@@ -43,6 +43,7 @@ pub enum Prefix {
     OverflowWindows = 214,
     OwnedTrees = 90,
     OwnedLeases = 91,
+    AutomaticLeases = 92,
     TemporaryTrees = 238,
     CloneTimes = 57,
     Policies = 58,

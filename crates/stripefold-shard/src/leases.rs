@@ -330,7 +330,7 @@ impl Applier<'_> {
             let mut owned_tree = None;
             self.revoke_read_leases(key, cache)?;
             if let LeaseKey::Exclusive(directory) = key {
-                owned_tree = self.record_owned_lease(directory, session)?;
+                owned_tree = self.record_owned_lease(directory, session, cache)?;
             }
             Ok(Some(Grant {
                 index: self.index,

@@ -1,9 +1,11 @@
 //! Owned trees, whose write leases last as long as the session. Their owner can therefore log the calls
 //! that exclude others: while it is silent, other clients are refused instead of served.
+//!
+//! An explicit tree has one owner. In an automatic tree, whoever holds a write lease owns that directory.
 
 use serde::{Deserialize, Serialize};
 use stripefold_protocol::metadata::{LeaseKey, OwnershipChange};
-use stripefold_protocol::{CacheId, Errno, FileKind, InodeId, Result, SessionId};
+use stripefold_protocol::{CacheId, DirectoryFlag, Errno, FileKind, InodeId, Result, SessionId};
 use stripefold_raft::GroupStore;
 
 use super::cycle_checks::MAX_DIRECTORY_DEPTH;
@@ -18,34 +20,57 @@ pub struct Owner {
     cache: CacheId,
 }
 
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub struct AutomaticLease {
+    root: InodeId,
+    owner: Owner,
+}
+
+/// The root of a tree, and its owner unless it is automatic.
+type Tree = (InodeId, Option<Owner>);
+
 define_tables! {
     pub struct Ownership {
         trees: Table<InodeId, Owner> = OwnedTrees,
-        /// The root of the tree for each write lease that its owner holds.
+        /// The root of the explicit tree for each write lease that its owner holds.
         leases: Table<InodeId, InodeId> = OwnedLeases,
+        /// The write leases in automatic trees.
+        automatic_leases: Table<InodeId, AutomaticLease> = AutomaticLeases,
     }
 }
 
 impl Ownership {
+    /// Knows the root of an automatic tree only while that has a write lease.
     pub fn is_tree_root(&self, directory: InodeId) -> bool {
-        self.trees.contains_key(&directory)
+        self.trees.contains_key(&directory) || self.find_lease_root(directory) == Some(directory)
     }
 
     /// Whether the write lease of `directory` belongs to the owner of a tree, and so does not time out.
     pub fn is_lease_owned(&self, directory: InodeId) -> bool {
-        self.leases.contains_key(&directory)
+        self.find_lease_root(directory).is_some()
+    }
+
+    fn find_lease_root(&self, directory: InodeId) -> Option<InodeId> {
+        let automatic_root = self.automatic_leases.get(&directory).map(|lease| lease.root);
+        automatic_root.or_else(|| self.leases.get(&directory).copied())
     }
 
     pub fn list_owners(&self) -> impl Iterator<Item = SessionId> {
-        self.trees.values().map(|owner| owner.session)
+        let lease_owners = self.automatic_leases.values().map(|lease| &lease.owner);
+        self.trees.values().chain(lease_owners).map(|owner| owner.session)
     }
 
     pub(crate) fn list_session_trees(&self, session: SessionId) -> Vec<InodeId> {
         self.trees.find_keys(|_, owner| owner.session == session)
     }
 
+    pub(crate) fn list_automatic_leases(&self, session: SessionId) -> Vec<InodeId> {
+        self.automatic_leases.find_keys(|_, lease| lease.owner.session == session)
+    }
+
     pub(crate) fn remove_lease(&mut self, store: &mut GroupStore, directory: InodeId) {
         self.leases.remove(store, directory);
+        self.automatic_leases.remove(store, directory);
     }
 }
 
@@ -57,39 +82,43 @@ impl ShardState {
 }
 
 impl Reader<'_> {
-    /// The nearest owned directory at or above `directory`, as far as the path stays in this shard.
-    fn find_tree(&self, mut directory: InodeId) -> Result<Option<(InodeId, Owner)>> {
+    /// The nearest tree at or above `directory`, as far as the path stays in this shard.
+    fn find_tree(&self, mut directory: InodeId) -> Result<Option<Tree>> {
         for _ in 0..MAX_DIRECTORY_DEPTH {
             if let Some(owner) = self.state.ownership.trees.get(&directory) {
-                return Ok(Some((directory, *owner)));
+                return Ok(Some((directory, Some(*owner))));
             }
-            if self.state.ownership.trees.is_empty() || directory == InodeId::ROOT {
+            if directory == InodeId::ROOT || directory.get_shard() != self.state.id {
                 break;
             }
             let Some(record) = self.find_inode(directory)? else { break };
+            if record.inode.has_flag(DirectoryFlag::AutomaticTree) {
+                return Ok(Some((directory, None)));
+            }
             directory = record.inode.parent;
         }
         Ok(None)
     }
 
-    fn find_tree_root(&self, directory: InodeId) -> Result<Option<InodeId>> {
+    pub(super) fn find_tree_root(&self, directory: InodeId) -> Result<Option<InodeId>> {
         Ok(self.find_tree(directory)?.map(|(root, _)| root))
     }
 
-    /// The root of the tree that contains `directory`, if `session` owns it.
+    /// The tree that contains `directory`, unless another session than `session` owns all of it.
     pub(super) fn find_own_tree(
         &self,
         directory: InodeId,
         session: SessionId,
-    ) -> Result<Option<InodeId>> {
+    ) -> Result<Option<Tree>> {
         let tree = self.find_tree(directory)?;
-        Ok(tree.filter(|(_, owner)| owner.session == session).map(|(root, _)| root))
+        Ok(tree.filter(|(_, owner)| owner.is_none_or(|owner| owner.session == session)))
     }
 
-    /// The owner of the tree that `directory` is the root of, or is leased in.
+    /// The owner of the write lease of `directory`, or else of the tree that it is the root of.
     pub(super) fn find_tree_owner(&self, directory: InodeId) -> Option<&Owner> {
-        let root = self.state.ownership.leases.get(&directory).unwrap_or(&directory);
-        self.state.ownership.trees.get(root)
+        let Ownership { trees, leases, automatic_leases } = &self.state.ownership;
+        let lease_owner = automatic_leases.get(&directory).map(|lease| &lease.owner);
+        lease_owner.or_else(|| trees.get(leases.get(&directory).unwrap_or(&directory)))
     }
 
     /// Fails with `Busy` if `directory` is the root of a silent owner's tree, or leased to it.
@@ -109,23 +138,37 @@ impl Applier<'_> {
         directory: InodeId,
         change: OwnershipChange,
     ) -> Result<()> {
-        let inode = self.get_reader().get_inode(directory)?.inode;
-        if inode.kind != FileKind::Directory {
+        let mut record = self.get_reader().get_inode(directory)?;
+        if record.inode.kind != FileKind::Directory {
             return Err(Errno::NotDirectory.into());
         }
-        if inode.link_count == 0 {
+        if record.inode.link_count == 0 {
             return Err(Errno::NotFound.into());
         }
         let tree = self.get_reader().find_tree(directory)?;
-        let is_root = tree.is_some_and(|(root, _)| root == directory);
-        let other_owner = tree.map(|(_, owner)| owner.session).filter(|owner| *owner != session);
+        let is_root = self.state.ownership.trees.contains_key(&directory);
+        let other_owner =
+            tree.and_then(|(_, owner)| owner).filter(|owner| owner.session != session);
         let is_permitted = match change {
             OwnershipChange::Own | OwnershipChange::Release => other_owner.is_none(),
             OwnershipChange::TakeOver => other_owner.is_none() || is_root,
             OwnershipChange::Reclaim(_) => false,
+            OwnershipChange::MakeAutomatic => {
+                self.check_no_other_writer(&record.inode)?;
+                record.inode.set_flag(DirectoryFlag::AutomaticTree, true);
+                self.revoke_inode_lease(&record.inode);
+                self.write_inode(record);
+                return Ok(());
+            }
         };
         if !is_permitted {
             return Err(Errno::Busy.into());
+        }
+        if let (OwnershipChange::TakeOver, Some((root, _))) = (change, tree) {
+            let leases = &self.state.ownership.automatic_leases;
+            self.disown_leases(
+                leases.find_keys(|_, lease| lease.root == root && lease.owner.session != session),
+            );
         }
         if change == OwnershipChange::Release {
             self.end_ownership(directory);
@@ -145,31 +188,32 @@ impl Applier<'_> {
         Ok(())
     }
 
-    /// Makes the write leases of the tree ordinary ones, which time out, and recalls them.
     pub(super) fn end_ownership(&mut self, root: InodeId) {
-        if self.state.ownership.trees.remove(self.store, root).is_none() {
-            return;
+        if self.state.ownership.trees.remove(self.store, root).is_some() {
+            self.disown_leases(self.state.ownership.leases.find_keys(|_, tree| *tree == root));
         }
-        for directory in self.state.ownership.leases.find_keys(|_, tree| *tree == root) {
-            self.state.ownership.leases.remove(self.store, directory);
+    }
+
+    /// Makes the write leases of `directories` ordinary ones, which time out, and recalls them.
+    fn disown_leases(&mut self, directories: Vec<InodeId>) {
+        for directory in directories {
+            self.state.ownership.remove_lease(self.store, directory);
             if self.get_reader().find_exclusive_holder(directory).is_some() {
                 self.recall_exclusive_lease(directory);
             }
         }
     }
 
-    /// Call it after the move of `moved` from `previous_parent`. Recalls the write leases that have left
-    /// their tree. They do not time out, because the owner can have logged changes before the move.
-    pub(super) fn recall_moved_leases(
-        &mut self,
-        moved: InodeId,
-        previous_parent: InodeId,
-    ) -> Result<()> {
-        let Some(root) = self.get_reader().find_tree_root(previous_parent)? else { return Ok(()) };
+    /// Call it after the move of `moved`, which was in the tree of `root`. Recalls the write leases that have
+    /// left that tree. They do not time out, because the owner can have logged changes before the move.
+    pub(super) fn recall_moved_leases(&mut self, moved: InodeId, root: InodeId) -> Result<()> {
         if self.get_reader().find_tree_root(moved)? == Some(root) {
             return Ok(());
         }
-        for directory in self.state.ownership.leases.find_keys(|_, tree| *tree == root) {
+        let Ownership { leases, automatic_leases, .. } = &self.state.ownership;
+        let mut directories = leases.find_keys(|_, tree| *tree == root);
+        directories.extend(automatic_leases.find_keys(|_, lease| lease.root == root));
+        for directory in directories {
             if self.get_reader().find_tree_root(directory)? != Some(root) {
                 self.recall_exclusive_lease(directory);
                 self.await_revocations(LeaseKey::Exclusive(directory));
@@ -178,14 +222,25 @@ impl Applier<'_> {
         Ok(())
     }
 
-    /// Call it at the grant of a write lease. Returns the root of its tree if `session` owns that.
+    /// Call it at the grant of a write lease. Returns the root of its tree if the lease is owned.
     pub(super) fn record_owned_lease(
         &mut self,
         directory: InodeId,
         session: SessionId,
+        cache: CacheId,
     ) -> Result<Option<InodeId>> {
-        let root = self.get_reader().find_own_tree(directory, session)?;
-        root.inspect(|root| self.state.ownership.leases.insert(self.store, directory, *root));
-        Ok(root)
+        let Some((root, owner)) = self.get_reader().find_own_tree(directory, session)? else {
+            return Ok(None);
+        };
+        let ownership = &mut self.state.ownership;
+        ownership.remove_lease(self.store, directory);
+        match owner {
+            Some(_) => ownership.leases.insert(self.store, directory, root),
+            None => {
+                let lease = AutomaticLease { root, owner: Owner { session, cache } };
+                ownership.automatic_leases.insert(self.store, directory, lease)
+            }
+        }
+        Ok(Some(root))
     }
 }

@@ -3,9 +3,12 @@
 use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
-use stripefold_protocol::metadata::{ChangePolicy, FileTimes, InodeDescription, Policy};
+use stripefold_protocol::metadata::{
+    ChangePolicy, FileTimes, InodeDescription, Policy, PolicyRule,
+};
 use stripefold_protocol::{
-    EXECUTE_ACCESS, Errno, Error, FileKind, Inode, InodeId, READ_ACCESS, Result, Timestamp, encode,
+    DirectoryFlag, EXECUTE_ACCESS, Errno, Error, FileKind, Inode, InodeId, READ_ACCESS, Result,
+    Timestamp, encode,
 };
 
 use super::keys::{Prefix, build_key};
@@ -115,6 +118,7 @@ impl Applier<'_> {
             return Err(Error::Conflict);
         }
         if policy.rules.is_empty() {
+            self.update_policy_flag(directory, &policy)?;
             self.remove_policy(directory);
             return Ok(());
         }
@@ -127,9 +131,22 @@ impl Applier<'_> {
         {
             return Err(Errno::QuotaExceeded.into());
         }
+        self.update_policy_flag(directory, &policy)?;
         let clock = PolicyClock { time: self.time, pass_time: None };
         let record = PolicyRecord { policy, top_directory, index: self.index, clock };
-        records.insert(self.store, directory, record);
+        self.state.policies.records.insert(self.store, directory, record);
+        Ok(())
+    }
+
+    /// Clients read the flag under the lease of the directory's attributes, so no partition needs the policy.
+    fn update_policy_flag(&mut self, directory: InodeId, policy: &Policy) -> Result<()> {
+        let mut record = self.get_reader().get_inode(directory)?;
+        let is_set = policy.rules.contains(&PolicyRule::OwnChildren);
+        if record.inode.has_flag(DirectoryFlag::OwnsChildren) != is_set {
+            self.check_no_other_writer(&record.inode)?;
+            record.inode.set_flag(DirectoryFlag::OwnsChildren, is_set);
+            self.update_inode(record);
+        }
         Ok(())
     }
 

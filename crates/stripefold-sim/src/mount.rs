@@ -153,6 +153,12 @@ impl SimulatedMount {
         self.make_node(&create_location(parent, name), FileKind::Directory).await
     }
 
+    /// Makes each new subdirectory of `directory` an owned tree.
+    pub async fn own_children(&self, directory: InodeId) -> Result<()> {
+        let rules = [stripefold_protocol::metadata::PolicyRule::OwnChildren];
+        self.client.change_policy(directory, &UserCredentials::ROOT, &rules).await.map(drop)
+    }
+
     pub async fn link(&self, inode: InodeId, location: &Location) -> Result<()> {
         let _change = self.begin_entry_change(location);
         self.client.link(inode, location.0, &location.1).await.map(drop)

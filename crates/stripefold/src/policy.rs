@@ -17,10 +17,13 @@ use crate::tree::create_progress_reporter;
 
 #[derive(clap::Subcommand)]
 pub enum PolicyCommand {
-    /// Make the cluster remove old files below a directory; a rule that is not given stays
+    /// Make the cluster remove old files below a directory, or speed up the jobs in it; a rule that is not given stays
     #[command(group = clap::ArgGroup::new("rule").required(true).multiple(true))]
     Set {
         directory: PathBuf,
+        /// Make each new subdirectory an owned tree, where only close and fsync wait for the cluster
+        #[arg(long, group = "rule")]
+        own_children: bool,
         /// Remove the files that were last modified longer ago, such as 30d
         #[arg(long, value_name = "AGE", group = "rule", value_parser = parse_age)]
         expire_after: Option<Duration>,
@@ -67,11 +70,19 @@ fn parse_size(text: &str) -> Result<u64> {
 impl PolicyCommand {
     pub fn run(self) -> Result<()> {
         match self {
-            Self::Set { directory, expire_after, expire_unused, max_bytes, dry_run } => {
+            Self::Set {
+                directory,
+                own_children,
+                expire_after,
+                expire_unused,
+                max_bytes,
+                dry_run,
+            } => {
                 let rules = [
                     expire_after.map(PolicyRule::ExpireAfter),
                     expire_unused.map(PolicyRule::ExpireUnused),
                     max_bytes.map(PolicyRule::MaxBytes),
+                    own_children.then_some(PolicyRule::OwnChildren),
                 ];
                 let rules = rules.into_iter().flatten().collect();
                 if dry_run {
@@ -141,9 +152,12 @@ fn print_policy(policy: &Policy) -> Result<()> {
             PolicyRule::ExpireAfter(age) => print_line!("Expire after:  {}", format_duration(age)),
             PolicyRule::ExpireUnused(age) => print_line!("Expire unused: {}", format_duration(age)),
             PolicyRule::MaxBytes(bytes) => print_line!("Max bytes:     {}", ByteSize(bytes)),
+            PolicyRule::OwnChildren => print_line!("Own children:  yes"),
         }
     }
-    print_line!("Runs as:       uid {}", policy.setter.uid);
+    if policy.has_expiry_rules() {
+        print_line!("Runs as:       uid {}", policy.setter.uid);
+    }
     Ok(())
 }
 
@@ -188,6 +202,7 @@ fn convert_status(PolicyStatus { policy, clock_lag, last_pass }: PolicyStatus) -
             PolicyRule::ExpireAfter(age) => ("expire_after_seconds", json!(age.as_secs_f64())),
             PolicyRule::ExpireUnused(age) => ("expire_unused_seconds", json!(age.as_secs_f64())),
             PolicyRule::MaxBytes(bytes) => ("max_bytes", json!(bytes)),
+            PolicyRule::OwnChildren => ("own_children", json!(true)),
         };
         object[key] = value;
     }

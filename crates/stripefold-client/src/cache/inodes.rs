@@ -89,7 +89,12 @@ impl ShardCache {
 
     /// The kind of `id`, if any state of it is cached.
     pub fn find_kind(&self, id: InodeId) -> Option<FileKind> {
-        Some(self.inodes.get(&id)?.inode.kind)
+        Some(self.find_known_inode(id)?.kind)
+    }
+
+    /// The last known state of `id`, with the logged changes.
+    pub(super) fn find_known_inode(&self, id: InodeId) -> Option<&Arc<Inode>> {
+        self.log.overlay.find_inode(id).or_else(|| Some(&self.inodes.get(&id)?.inode))
     }
 
     /// Up to `max_count` of the regular files under the valid lease of `directory`.
@@ -103,7 +108,7 @@ impl ShardCache {
 
     /// The last known parent of `id`.
     pub(super) fn find_parent(&self, id: InodeId) -> Option<InodeId> {
-        Some(self.inodes.get(&id)?.inode.parent)
+        Some(self.find_known_inode(id)?.parent)
     }
 
     /// Requests the leases that cover `inode`, and returns their keys.

@@ -1,7 +1,7 @@
 //! The trees that this client owns in one shard.
 
-use stripefold_protocol::metadata::{Grant, LeaseKey};
-use stripefold_protocol::{InodeId, SessionId};
+use stripefold_protocol::metadata::LeaseKey;
+use stripefold_protocol::{DirectoryFlag, InodeId, SessionId};
 
 use super::ShardCache;
 
@@ -23,24 +23,24 @@ impl ShardCache {
         !self.owned_trees.is_empty()
     }
 
-    /// True if the lease of `grant` lasts as long as the session.
-    pub(super) fn is_owned_grant(&self, grant: Grant) -> bool {
-        grant.owned_tree.is_some_and(|root| self.owned_trees.contains(&root))
-    }
-
     /// Uses the cached parents. Only a grant proves the ownership.
     fn seems_owned(&self, directory: InodeId) -> bool {
         let ancestors = std::iter::successors(Some(directory), |id| {
             self.find_parent(*id).filter(|parent| parent != id)
         });
-        self.has_owned_trees()
-            && ancestors.take(MAX_ANCESTOR_COUNT).any(|id| self.owned_trees.contains(&id))
+        ancestors.take(MAX_ANCESTOR_COUNT).any(|id| self.is_tree_root(id))
+    }
+
+    pub(super) fn is_tree_root(&self, directory: InodeId) -> bool {
+        self.owned_trees.contains(&directory)
+            || (self.find_known_inode(directory))
+                .is_some_and(|inode| inode.has_flag(DirectoryFlag::AutomaticTree))
     }
 
     /// Call it after an own move of a directory to `parent`. The shard recalls the write leases that have
     /// left their tree, but its reply does not wait for the cache that has made the change.
     pub fn abandon_moved_leases(&mut self, parent: InodeId) {
-        if !self.has_owned_trees() || self.seems_owned(parent) {
+        if self.seems_owned(parent) {
             return;
         }
         for directory in self.write_leases.directories.clone() {

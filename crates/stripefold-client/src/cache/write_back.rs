@@ -22,7 +22,7 @@ impl ShardCache {
         for &directory in directories {
             let grant = self.find_leased_scope(LeaseKey::Exclusive(directory))?.0.grant?;
             grant_index = grant_index.max(grant.index);
-            is_owned &= self.is_owned_grant(grant);
+            is_owned &= grant.owned_tree.is_some();
             self.is_overlay_valid(directory).then_some(())?;
         }
         if !is_owned && (is_excluding || !self.context.has_unowned_write_back) {
@@ -184,7 +184,7 @@ impl ShardCache {
         time: Timestamp,
     ) -> Option<Arc<Inode>> {
         // Other clients read the root's mode and owner even while this one is silent.
-        if self.owned_trees.contains(&id) {
+        if self.is_tree_root(id) {
             return None;
         }
         let (mut inode, covering_directory) = self.find_changeable_inode(id)?;

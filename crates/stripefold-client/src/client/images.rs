@@ -47,7 +47,7 @@ impl Client {
             options: options.clone(),
         };
         let effects = self.mutate_name(directory, name, create_operation).await?;
-        take_created_inode(effects, directory, name)
+        Ok(self.apply_ownership_policy(take_created_inode(effects, directory, name)?).await)
     }
 
     /// Returns `None` unless `directory` is in a snapshot, and no hard link leaves it.

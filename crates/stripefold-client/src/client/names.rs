@@ -4,7 +4,9 @@ use std::sync::Arc;
 
 use stripefold_protocol::metadata::{Effects, NewInode, Operation};
 use stripefold_protocol::usage::{TreeUsage, Usage};
-use stripefold_protocol::{Entry, Errno, Error, FileKind, Inode, InodeId, Name, Result};
+use stripefold_protocol::{
+    DirectoryFlag, Entry, Errno, Error, FileKind, Inode, InodeId, Name, Result,
+};
 
 use super::Client;
 use super::attributes::take_changed_inode;
@@ -174,6 +176,9 @@ impl Client {
                 );
                 cache.request_inode_leases(&inode);
             });
+            if inode.has_flag(DirectoryFlag::AutomaticTree) {
+                Box::pin(self.0.metadata.log.acquire_root_lease(id)).await;
+            }
         }
         Ok(self.create_entry_reply(self.0.metadata.cache.locate_name(directory, name), name, inode))
     }

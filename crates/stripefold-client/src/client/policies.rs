@@ -1,12 +1,18 @@
 //! Policies of directories, which the leader of the directory's shard enforces.
 
+use std::sync::Arc;
+
 use stripefold_platform::Backoff;
 use stripefold_protocol::metadata::{
-    ChangePolicy, ExpiryReport, GetPolicy, Policy, PolicyRule, PolicyStatus, RunPolicy, Versioned,
+    ChangePolicy, ExpiryReport, GetPolicy, Operation, OwnershipChange, Policy, PolicyRule,
+    PolicyStatus, RunPolicy, Versioned,
 };
-use stripefold_protocol::{Error, Feature, InodeId, Request, Result, UserCredentials};
+use stripefold_protocol::{
+    DirectoryFlag, Error, Feature, Inode, InodeId, Request, Result, UserCredentials,
+};
 
 use super::Client;
+use super::attributes::take_changed_inode;
 
 impl Client {
     async fn query_policy<T>(
@@ -17,6 +23,7 @@ impl Client {
         if !self.get_cluster().get_map().supports(Feature::Policies) {
             return Err(Error::Unavailable("policies need an upgrade of all nodes".into()));
         }
+        self.0.metadata.log.drain_inode_log(directory.get_shard(), &[directory]).await?;
         self.0.metadata.sessions.query_shard(directory.get_shard(), request).await
     }
 
@@ -60,6 +67,22 @@ impl Client {
                 result => return result.map(|_| request.policy),
             }
         }
+    }
+
+    /// Makes the new clone `root` an automatic tree if its parent has that policy, and returns its state.
+    pub(super) async fn apply_ownership_policy(&self, root: Arc<Inode>) -> Arc<Inode> {
+        let metadata = &self.0.metadata;
+        let make_automatic = async {
+            (!root.has_flag(DirectoryFlag::AutomaticTree)).then_some(())?;
+            let parent = metadata.get_parent_inode(root.parent).await.ok()?;
+            (parent.has_flag(DirectoryFlag::OwnsChildren) && !root.is_read_only).then_some(())?;
+            let change = OwnershipChange::MakeAutomatic;
+            let operation = Operation::ChangeOwnership { directory: root.id, change };
+            let effects = metadata.mutations.mutate(root.id.get_shard(), operation).await.ok()?;
+            take_changed_inode(effects, root.id).ok()
+        };
+        // The clone exists, and after a failure its changes are only slower.
+        make_automatic.await.unwrap_or(root)
     }
 
     /// Runs one pass, or counts what `dry_run` would remove. A failover restarts the pass and its report.

@@ -49,7 +49,8 @@ impl Client {
             Ok((shard, metadata.mutations.mutate(shard, operation.clone()).await?))
         };
         let (shard, effects) = metadata.context.follow_splits(attempt).await?;
-        let root = take_created_inode(effects, tree.directory, &tree.name)?.id;
+        let root = take_created_inode(effects, tree.directory, &tree.name)?;
+        let root = self.apply_ownership_policy(root).await.id;
         Ok(TemporaryTreeHandle { tree, renewal: RenewTemporaryTree { shard, root } })
     }
 

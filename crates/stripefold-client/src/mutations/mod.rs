@@ -11,6 +11,7 @@ use futures::FutureExt;
 use parking_lot::Mutex;
 use rustc_hash::FxHashSet;
 use stripefold_platform::{Backoff, Instant};
+use stripefold_protocol::metadata::OwnershipChange::{Own, Release, TakeOver};
 use stripefold_protocol::metadata::{Effects, FileChange, Mutate, Operation};
 use stripefold_protocol::{CacheId, Errno, Error, ExtentData, InodeId, Result, ShardId};
 
@@ -295,7 +296,7 @@ impl Mutations {
     fn abandon_mutation(&self, shard: ShardId, operation: &Operation, error: &Error) -> Error {
         let is_cache_affected = !matches!(
             operation,
-            Operation::ChangeOwnership { .. }
+            Operation::ChangeOwnership { change: Own | Release | TakeOver, .. }
                 | Operation::ChangeImage { .. }
                 | Operation::SetPinned { .. }
                 | Operation::AdvanceWatermarks

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use stripefold_protocol::metadata::{LeaseKey, Operation, OwnershipChange};
+use stripefold_protocol::metadata::{Operation, OwnershipChange};
 use stripefold_protocol::{Error, InodeId, Result};
 
 use super::Mutations;
@@ -28,10 +28,7 @@ impl Mutations {
         let result = self.mutate_in_session(&session, operation, Vec::new()).await;
         match (&result, change) {
             (Err(Error::Posix(_)), _) => set_owner(None),
-            (Ok(_), OwnershipChange::Own) => {
-                self.log.request_owned_lease(shard, directory);
-                self.cache.wait_for_lease(shard, LeaseKey::Exclusive(directory)).await;
-            }
+            (Ok(_), OwnershipChange::Own) => self.log.acquire_root_lease(directory).await,
             _ => {}
         }
         result.map(drop)

@@ -23,13 +23,8 @@ impl OperationLog {
     }
 
     /// A new name can announce that the preceding changes are done, so it must not outlive them.
-    fn can_log_new_name(&self, partition: Partition, is_excluding: bool) -> bool {
-        let Partition { directory, shard, .. } = partition;
-        let has_lease = self.cache.access_shard(shard, |cache| {
-            let has_lease = cache.has_lease(LeaseKey::Exclusive(directory));
-            has_lease && (!is_excluding || cache.has_owned_trees())
-        });
-        has_lease
+    fn can_log_new_name(&self, Partition { directory, shard, .. }: Partition) -> bool {
+        self.cache.access_shard(shard, |cache| cache.has_lease(LeaseKey::Exclusive(directory)))
             && self.list_preceding_marks(shard).is_empty()
             && self.sessions.find_fence().is_none()
     }
@@ -46,7 +41,7 @@ impl OperationLog {
         let claim_guard = is_excluding.then(|| self.claim_lock.lock());
         let can_log = inode.kind != FileKind::Directory
             && inode.validate().is_ok()
-            && self.can_log_new_name(partition, is_excluding)
+            && self.can_log_new_name(partition)
             && self.sessions.try_reserve_create(partition.shard);
         let log = |cache: &mut ShardCache| {
             cache.log_create(
@@ -72,7 +67,7 @@ impl OperationLog {
             cache.log_rename([source, target], mode, self.context.clock.choose_time())
         };
         let claim_guard = self.claim_lock.lock();
-        let can_log = target.0.shard == shard && self.can_log_new_name(target.0, true);
+        let can_log = target.0.shard == shard && self.can_log_new_name(target.0);
         let is_logged = can_log && self.cache.access_shard(shard, log).is_some();
         drop(claim_guard);
         if !is_logged {
@@ -149,6 +144,12 @@ impl OperationLog {
         if self.is_write_back_enabled() {
             self.cache.access_shard(shard, |cache| cache.record_unlogged_change(directory));
         }
+    }
+
+    /// Waits briefly for the write lease of `root`, so that the first change in its tree is logged.
+    pub async fn acquire_root_lease(&self, root: InodeId) {
+        self.request_owned_lease(root.get_shard(), root);
+        self.cache.wait_for_lease(root.get_shard(), LeaseKey::Exclusive(root)).await;
     }
 
     pub fn request_owned_lease(&self, shard: ShardId, directory: InodeId) {

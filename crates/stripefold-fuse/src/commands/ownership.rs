@@ -3,7 +3,7 @@
 use anyhow::{Result, bail, ensure};
 use serde::{Deserialize, Serialize};
 use stripefold_protocol::metadata::OwnershipChange;
-use stripefold_protocol::{Errno, Error, STICKY_BIT, WRITE_ACCESS};
+use stripefold_protocol::{DirectoryFlag, Errno, Error, STICKY_BIT, WRITE_ACCESS};
 
 use super::{CommandContext, MountCommand};
 
@@ -16,7 +16,11 @@ impl MountCommand for ChangeOwnership {
     const IS_MUTATING: bool = true;
 
     async fn execute(self, context: &CommandContext) -> Result<()> {
-        change_ownership(context, self.0).await
+        change_ownership(context, self.0).await?;
+        if self.0 == OwnershipChange::TakeOver && is_automatic_tree(context).await? {
+            change_ownership(context, OwnershipChange::Release).await?;
+        }
+        Ok(())
     }
 }
 
@@ -31,7 +35,10 @@ impl MountCommand for EndSilentOwnership {
     const IS_MUTATING: bool = false;
 
     async fn execute(self, context: &CommandContext) -> Result<()> {
-        if context.client.has_silent_owner(context.directory).await {
+        // The owners of an automatic tree need not hold its root, and a live one only has its leases recalled.
+        if is_automatic_tree(context).await?
+            || context.client.has_silent_owner(context.directory).await
+        {
             change_ownership(context, OwnershipChange::TakeOver).await?;
             change_ownership(context, OwnershipChange::Release).await?;
         }
@@ -39,8 +46,15 @@ impl MountCommand for EndSilentOwnership {
     }
 }
 
+async fn is_automatic_tree(context: &CommandContext) -> Result<bool> {
+    Ok(context.client.get_owners(context.directory).await?.has_flag(DirectoryFlag::AutomaticTree))
+}
+
 async fn change_ownership(context: &CommandContext, change: OwnershipChange) -> Result<()> {
-    ensure!(!matches!(change, OwnershipChange::Reclaim(_)), "only the mount reclaims a tree");
+    ensure!(
+        !matches!(change, OwnershipChange::Reclaim(_) | OwnershipChange::MakeAutomatic),
+        "only the mount makes the change {change:?}"
+    );
     let directory = context.check_access(context.directory, WRITE_ACCESS).await?;
     directory.check_writable()?;
     ensure!(

@@ -78,7 +78,7 @@ pub enum ImageRecord {
 impl ImageInode {
     /// `extents` replaces `inode.extents`, which is absent for a long map.
     pub fn new(inode: &Inode, xattrs: Vec<(Bytes, Bytes)>, extents: Vec<Extent>) -> Self {
-        let &Inode { kind, mode, uid, gid, size, device, atime, mtime, ctime, .. } = inode;
+        let &Inode { kind, mode, uid, gid, size, atime, mtime, ctime, .. } = inode;
         let (symlink_target, security) = (inode.symlink_target.clone(), inode.security.clone());
         Self {
             kind,
@@ -86,7 +86,7 @@ impl ImageInode {
             uid,
             gid,
             size,
-            device,
+            device: inode.get_device_number(),
             atime,
             mtime,
             ctime,

@@ -190,6 +190,8 @@ pub enum OwnershipChange {
     TakeOver,
     /// Refused. It remains for the encoding of stored transactions.
     Reclaim(SessionId),
+    /// Sets [`crate::DirectoryFlag::AutomaticTree`] on the root of a clone, which inherits nothing.
+    MakeAutomatic,
 }
 
 /// Replaces `range` of a file with `extents`, which are in committed stripes, and holes between them.

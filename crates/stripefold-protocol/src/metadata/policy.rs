@@ -22,6 +22,8 @@ pub enum PolicyRule {
     ExpireAfter(Duration),
     ExpireUnused(Duration),
     MaxBytes(u64),
+    /// Each new subdirectory gets [`crate::DirectoryFlag::AutomaticTree`].
+    OwnChildren,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -38,6 +40,10 @@ impl Policy {
         self.rules.retain(|other| discriminant(other) != discriminant(&rule));
         self.rules.push(rule);
         self.rules.sort();
+    }
+
+    pub fn has_expiry_rules(&self) -> bool {
+        self.rules.iter().any(|rule| *rule != PolicyRule::OwnChildren)
     }
 
     pub fn validate_rules(&self) -> Result<()> {

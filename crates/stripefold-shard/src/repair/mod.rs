@@ -41,6 +41,7 @@ const DISCARDED_PREFIXES: &[Prefix] = &[
     Prefix::Pins,
     Prefix::OwnedTrees,
     Prefix::OwnedLeases,
+    Prefix::AutomaticLeases,
     Prefix::LockGrants,
     Prefix::ExpiredLocks,
     Prefix::SessionSilences,

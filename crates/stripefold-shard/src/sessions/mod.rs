@@ -178,6 +178,12 @@ impl Applier<'_> {
             }
             self.end_ownership(root);
         }
+        for directory in self.state.ownership.list_automatic_leases(id) {
+            if self.is_entry_full() {
+                return Ok(());
+            }
+            self.state.ownership.remove_lease(self.store, directory);
+        }
         for inode in self.state.pins.list_inodes(id) {
             if self.is_entry_full() {
                 return Ok(());

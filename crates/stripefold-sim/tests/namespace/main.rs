@@ -2,6 +2,7 @@
 
 mod access_times;
 mod attached_trees;
+mod automatic_trees;
 mod busy_directories;
 mod conditional_changes;
 mod directories;

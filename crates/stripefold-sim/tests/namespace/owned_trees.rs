@@ -22,13 +22,13 @@ async fn own_tree(scenario: &Scenario) -> (InodeId, Location) {
 }
 
 /// Cuts `a` off, and has it create `location` then.
-fn create_while_cut_off(scenario: &Scenario, location: &Location) -> OpenHandle {
+pub fn create_while_cut_off(scenario: &Scenario, location: &Location) -> OpenHandle {
     scenario.cluster.get_world().get_network().isolate_machine(&scenario.a.machine);
     let file = scenario.a.create_exclusively(location).now_or_never();
     file.expect("a create without a message").unwrap()
 }
 
-async fn heal_network(scenario: &Scenario) {
+pub async fn heal_network(scenario: &Scenario) {
     scenario.cluster.get_world().get_network().heal_partitions();
     scenario.sleep(LEASE_TERM).await;
 }
@@ -37,7 +37,7 @@ async fn assert_create_fails(mount: &SimulatedMount, location: &Location, expect
     assert_eq!(mount.create_exclusively(location).await.err(), Some(expected.into()));
 }
 
-async fn assert_pending(scenario: &Scenario, call: impl Future) {
+pub async fn assert_pending(scenario: &Scenario, call: impl Future) {
     let runtime = scenario.cluster.get_world().get_runtime();
     let result = runtime.run_with_timeout(2 * LEASE_TERM, call).await;
     assert!(result.is_err(), "[exactly once] a call has ended while the owner is silent");

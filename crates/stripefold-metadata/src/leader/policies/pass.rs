@@ -49,6 +49,7 @@ impl Pass<'_> {
                     cutoffs.max_use_time = Some(time.saturating_sub(age))
                 }
                 PolicyRule::MaxBytes(bytes) => max_bytes = Some(bytes),
+                PolicyRule::OwnChildren => {}
             }
         }
         self.check_root_reachable().await?;
@@ -61,7 +62,7 @@ impl Pass<'_> {
             Some(max_bytes) => self.plan_eviction(&cutoffs, max_bytes).await?,
             None => None,
         };
-        if eviction.is_none() && self.policy.rules.len() == 1 && max_bytes.is_some() {
+        if eviction.is_none() && cutoffs.mtime.is_none() && cutoffs.max_use_time.is_none() {
             return Ok(());
         }
         self.report.lock().file_count = 0;

@@ -8,10 +8,11 @@ use futures::FutureExt;
 use futures::future::{BoxFuture, Shared};
 use stripefold_platform::Instant;
 use stripefold_protocol::metadata::{
-    ChangePolicy, ExpiryReport, InodeDescription, Policy, PolicyStatus, RunPolicy, Versioned,
+    ChangePolicy, ExpiryReport, InodeDescription, LeaseKey, Policy, PolicyStatus, RunPolicy,
+    Versioned,
 };
 use stripefold_protocol::timing::Tunable;
-use stripefold_protocol::{Error, Feature, InodeId, Result, Scope};
+use stripefold_protocol::{CacheId, Error, Feature, InodeId, Result, Scope};
 use stripefold_shard::{Command, Reader, collect_reads};
 
 use super::pass::{Pass, SharedReport};
@@ -51,6 +52,7 @@ impl Leader {
         let directory = request.directory;
         let top = self.find_top_directory(directory, scope.root, &request.policy.setter).await?;
         let index = self.propose(Command::ChangePolicy(Box::new(request), top)).await?.index;
+        self.wait_for_revocations(&[LeaseKey::Attributes(directory)], CacheId::default()).await?;
         while self.read(|reader| reader.state.has_expiry_batch(directory, index)) {
             self.run_while_leading(self.runtime.sleep(RETRY_DELAY.get_value())).await?;
         }

@@ -38,9 +38,10 @@ pub struct PolicyState {
 }
 
 fn compute_pass_interval(policy: &Policy) -> Option<Duration> {
-    let intervals = policy.rules.iter().map(|rule| match rule {
-        PolicyRule::ExpireAfter(age) | PolicyRule::ExpireUnused(age) => *age / PASSES_PER_AGE,
-        PolicyRule::MaxBytes(_) => SIZE_CHECK_INTERVAL,
+    let intervals = policy.rules.iter().filter_map(|rule| match rule {
+        PolicyRule::ExpireAfter(age) | PolicyRule::ExpireUnused(age) => Some(*age / PASSES_PER_AGE),
+        PolicyRule::MaxBytes(_) => Some(SIZE_CHECK_INTERVAL),
+        PolicyRule::OwnChildren => None,
     });
     Some(intervals.min()?.clamp(MIN_PASS_INTERVAL, MAX_PASS_INTERVAL))
 }

@@ -105,6 +105,35 @@ fn killed_removal_that_waits_for_a_silent_owner_removes_no_later_file() {
 }
 
 #[test]
+fn policy_makes_new_subdirectories_and_clones_owned_trees() {
+    let cluster = TestCluster::start();
+    let mounts = cluster.get_mounts();
+    let count_deferred = || cluster.read_metric("mount-0", "stripefold_client_deferred_creates");
+    let script = "mkdir -p jobs/before; stripefold policy set jobs --own-children >/dev/null
+        stripefold policy show jobs; mkdir jobs/new; stripefold tree clone jobs/before jobs/clone
+        stripefold tree clone jobs copy; mkdir copy/later";
+    assert_eq!(run_cli_script(&mounts[1], script).lines().next(), Some("Own children:  yes"));
+    let mut file_count = 0;
+    let mut create_files = |directory: &str| {
+        for _ in 0..20 {
+            file_count += 1;
+            File::create_new(mounts[0].join(format!("{directory}/{file_count}"))).unwrap();
+        }
+    };
+    ["jobs", "jobs/before", "copy/new", "copy/later"].into_iter().for_each(&mut create_files);
+    assert_eq!(count_deferred(), 0.0);
+    for directory in ["jobs/new", "jobs/clone"] {
+        let previous_count = count_deferred();
+        wait_until("mount-0 defers a create", || {
+            create_files(directory);
+            count_deferred() > previous_count
+        });
+        assert_eq!(list_names(mounts[1].join(directory)), list_names(mounts[0].join(directory)));
+        run_command(&mut build_tree_command("take-over", &mounts[1].join(directory)));
+    }
+}
+
+#[test]
 fn other_file_systems_are_refused() {
     let directory = create_directory();
     let error = run_failing_command(&mut build_tree_command("own", directory.path()));

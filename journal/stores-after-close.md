@@ -3,7 +3,7 @@
 **Problem.** Many programs close a file right after `mmap`. The kernel writes the pages back in `munmap`, and discards both that result and the RELEASE's.
 So a failed commit lost the stores, and [every call returned 0](bugs/loss-after-close-is-unreported.md).
 
-**Rule.** From the first FLUSH of a mappable handle, the mount does not drop that file's write-backs for an outage or a quota. A FLUSH does not say
+**Rule.** From the first FLUSH of a mappable handle, the mount does not drop that file's write-backs for an outage, full disks or a quota. A FLUSH does not say
 whether it is the last, so a `close` in a forked child counts too. Write-backs are conditional on the file's version, so a repetition after
 an unknown outcome is safe. Plain writes are not, and their descriptor reports the failure, so they are still dropped, with the plain writes behind them.
 
@@ -49,6 +49,24 @@ FUSE sends no request for a store, at which ext4 raises `SIGBUS`. The last reque
 
 A user can still exceed a quota on purpose, by loading the pages before the `close` or through another descriptor.
 
-**Not covered.** A full cluster. The next `fsync` reports it.
+## Full cluster
 
-**Tests.** Those in `delayed_stores.rs`, `stores_after_the_last_close_outlast_an_outage` and `stores_after_the_last_close_are_saved_or_refused_needs_root`.
+`ENOSPC` counts as an outage, with three differences:
+
+- Stores beyond the window or the grant must not use the reserves, which back the writes that have returned. So their stripes need
+  unreserved space, and their commit first checks that the shard still gives grants.
+- The file itself can have filled the cluster, and its handle keeps its space after an `unlink`. So `ENOSPC` drops the stores of a file without a name.
+- The wait can take days. Repeating all uploads each second would ask the storage nodes for their space once per batch, so only the first batch is repeated until it succeeds.
+
+## Unmount and jobs
+
+The kernel ignores the result of an unmount. So the process stays until the stores are saved, and its exit status reports any loss of such stores.
+Before, a loss between `SIGTERM` and the last commit left the status at 0. `workspace run` ignored a failed commit unless writes were lost, so it
+could publish a job's results while its stores were only delayed.
+
+## The uninterruptible wait remains
+
+Refusing page faults while stores are delayed does not bound the write-backs: a cached page becomes dirty again without a request. Each other
+option in the first table loses the stores or moves the limit. The test is `known_issue_write_back_beyond_the_buffer_ends_in_an_outage`.
+
+**Tests.** Those in `delayed_stores.rs`, `stores_after_the_last_close_outlast_an_outage`, `unmount_in_an_outage_…`, `job_fails_if_a_full_cluster_…` and `stores_after_the_last_close_are_saved_or_refused_needs_root`.

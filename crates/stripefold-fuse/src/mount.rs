@@ -118,6 +118,9 @@ impl Mount {
 
     /// Passes the stores to all mappings to the client.
     pub async fn write_back_mappings(&self) -> stripefold_protocol::Result<()> {
+        if self.session_result.is_terminated() {
+            return Ok(());
+        }
         let adapter = &self.handover.adapter;
         adapter.client.write_back_files(|inode| adapter.write_back_mappings(inode)).await
     }

@@ -201,9 +201,14 @@ impl MountArguments {
             };
             client.keep_sessions_open();
             let restarts = invocation.serve_restarts(mount.get_handover(), identity);
+            let end_session = async {
+                let result = mount.wait_until_unmounted().await.context("FUSE session failed");
+                client.wait_for_stores().await;
+                result
+            };
             let result = tokio::select! {
                 never = restarts => match never {},
-                result = mount.wait_until_unmounted() => result.context("FUSE session failed"),
+                result = end_session => result,
                 result = serve_until_signal() => {
                     client.stop_delaying_stores();
                     let write_back = mount.write_back_mappings().await;

@@ -210,6 +210,11 @@ impl Client {
         self.0.files.stop_delaying_stores();
     }
 
+    /// Returns once all stores to closed mappings are saved or lost, however long the cluster delays them.
+    pub async fn wait_for_stores(&self) {
+        self.0.files.wait_for_stores().await;
+    }
+
     /// Commits all changes so far.
     pub async fn save_all(&self) -> Result<()> {
         self.0.files.flush_all().await.and(self.0.metadata.log.sync_logs().await)

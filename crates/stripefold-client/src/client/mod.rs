@@ -206,7 +206,7 @@ impl Client {
         self.take_loss().map_or(result, Err)
     }
 
-    /// Commits all files and closes the sessions.
+    /// Commits all files and closes the sessions. Also fails if stores to a closed mapping were ever lost.
     pub async fn shut_down(&self) -> Result<()> {
         // The loss of earlier changes has been logged.
         self.0.files.take_failure();
@@ -216,7 +216,7 @@ impl Client {
         }
         self.0.metadata.sessions.close_sessions().await;
         self.0.files.flush_disk_cache().await;
-        result
+        self.0.files.get_shutdown_error().map_or(result, Err)
     }
 }
 

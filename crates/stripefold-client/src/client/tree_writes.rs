@@ -29,8 +29,8 @@ impl Client {
         self.0.files.watch_writes(root, first_loss)
     }
 
-    /// Commits this client's changes in the tree of `watch`, and fails if any has been lost since its
-    /// start. `write_back_mappings` makes the kernel send a file's dirty pages.
+    /// Commits this client's changes in the tree of `watch`, and fails if any is delayed or has been
+    /// lost since its start. `write_back_mappings` makes the kernel send a file's dirty pages.
     pub async fn commit_tree<F: Future<Output = Result<()>>>(
         &self,
         watch: &WriteWatch,
@@ -50,6 +50,7 @@ impl Client {
                 drop(permit);
                 // The watch reports a failure unless the change's caller still waits for it.
                 drop(self.0.files.commit(inode).await);
+                return self.0.files.find_delay_cause(inode).map_or(Ok(()), Err);
             }
             Ok(())
         };

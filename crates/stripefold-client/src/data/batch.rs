@@ -6,7 +6,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use stripefold_platform::{Instant, Task};
 use stripefold_protocol::metadata::{AttributeChanges, FileChange};
-use stripefold_protocol::{ExtentData, Result};
+use stripefold_protocol::{Error, ExtentData, Result};
 use stripefold_stripes::{BufferPool, PooledBuffer};
 use tokio::sync::oneshot;
 
@@ -85,8 +85,10 @@ pub(super) struct Batch {
     pub is_acknowledged: bool,
     /// Set if the batch has only stores to a closed mapping, which are conditional and so repeatable.
     pub outlasts_outage: bool,
-    /// Set once the batch has outlasted a failed commit.
-    pub is_delayed: bool,
+    /// The error of the last commit that the batch has outlasted.
+    pub delay_cause: Option<Error>,
+    /// Set if that commit has ended `upload`.
+    pub needs_upload: bool,
     /// Started when the batch is sealed, unless its bytes are stored inline.
     pub upload: Option<Task<Result<StoredData>>>,
     pub waiters: Vec<oneshot::Sender<Result<()>>>,
@@ -106,7 +108,8 @@ impl Batch {
             start_time,
             is_acknowledged: false,
             outlasts_outage: false,
-            is_delayed: false,
+            delay_cause: None,
+            needs_upload: false,
             upload: None,
             waiters: Vec::new(),
         }

@@ -39,6 +39,8 @@ struct Commit {
     attributes: AttributeChanges,
     /// Of the last part.
     permissions: Option<PermissionChange>,
+    /// Set for stores that hold no share of the session's grant.
+    needs_grant: bool,
 }
 
 impl File {
@@ -62,8 +64,9 @@ impl File {
         loop {
             if has_failed {
                 self.context.runtime.sleep(RETRY_DELAY.get_value()).await;
-                self.restart_delayed_uploads();
             }
+            // One batch finds out whether the cause of the failure has ended.
+            self.restart_delayed_uploads(if has_failed { 1 } else { usize::MAX });
             while let Some(seal_time) = self.seal_first_batch_if_due() {
                 self.wait_for_ready_batch(seal_time).await;
             }
@@ -71,6 +74,9 @@ impl File {
                 Ok(mut commit) => self.send_commit(&mut commit).await.map(|ok| (commit, ok)),
                 Err(error) => Err(error),
             };
+            if let Err(error) = &result {
+                Box::pin(self.check_for_removal(error)).await;
+            }
             let mut state = self.state.lock();
             let (batches, result) = match result {
                 Ok((commit, effects)) => {
@@ -110,10 +116,10 @@ impl File {
         }
     }
 
-    pub(super) async fn upload(&self, data: Bytes) -> Result<StoredData> {
+    pub(super) async fn upload(&self, data: Bytes, may_use_reserve: bool) -> Result<StoredData> {
         let deadline = self.context.compute_deadline();
         let session = self.get_session().await?;
-        self.context.store_in_any_space(&session, &data, deadline, true).await
+        self.context.store_in_any_space(&session, &data, deadline, may_use_reserve).await
     }
 
     pub(super) async fn get_session(&self) -> Result<Arc<Session>> {
@@ -145,6 +151,7 @@ impl File {
             if change_count > MAX_COMMIT_CHANGE_COUNT
                 || inline_length as u64 > MAX_COMMIT_INLINE_BYTES
                 || commit.permissions.is_some()
+                || batch.needs_upload
             {
                 break;
             }
@@ -163,6 +170,7 @@ impl File {
             }
             commit.attributes.merge_later(batch.attributes);
             commit.permissions = batch.permissions.take();
+            commit.needs_grant |= batch.outlasts_outage && !batch.reservation.has_grant();
             commit.parts.push(Part { changes: batch.changes.clone(), data: batch.seal(), stored });
         }
         if commit.parts.is_empty() { Poll::Pending } else { Poll::Ready(Ok(commit)) }
@@ -171,6 +179,9 @@ impl File {
     /// Merges the write-backs that the shard refuses. A busy neighbor can outdate each merge, so from the
     /// second refusal on, a lease delays its commits.
     async fn send_commit(&self, commit: &mut Commit) -> Result<Effects> {
+        if commit.needs_grant {
+            Box::pin(self.context.metadata.sessions.check_grant(self.id.get_shard())).await?;
+        }
         let changes = commit.parts.iter().flat_map(|part| &part.changes);
         try_join_all(Vec::from_iter(changes.filter_map(Change::find_claim))).await?;
         let (deadline, mut refusal_count, mut lease) = (self.context.compute_deadline(), 0, None);
@@ -294,5 +305,8 @@ impl File {
         state.failure_count += 1;
         *self.context.last_failure.lock() = Some(error.clone());
         self.context.record_lost_write(self.id, error);
+        if self.context.is_shutting_down.load(Ordering::Relaxed) {
+            self.context.record_shutdown_error(error);
+        }
     }
 }

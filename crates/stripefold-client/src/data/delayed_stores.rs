@@ -1,19 +1,22 @@
 //! Stores to a mapping whose descriptor is closed. No call has to follow them that could report a loss,
-//! so they outlast an outage and can exceed a quota. See journal/stores-after-close.md.
+//! so they outlast an outage and a full cluster, and can exceed a quota. See journal/stores-after-close.md.
 
 use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 
-use stripefold_protocol::{Errno, Error, Result};
+use stripefold_protocol::{Errno, Error, InodeId, Result};
 
 use super::batch::{Batch, Change};
 use super::file::{File, FileState};
 use super::{Context, Files, OpenFile, PAGE_LENGTH};
 
-/// True if the same request can succeed once nodes have returned.
-pub(super) fn is_outage(error: &Error) -> bool {
+const NO_SPACE: Error = Error::Posix(Errno::NoSpace);
+
+/// True if the same request can succeed once nodes or space have returned.
+pub(super) fn is_temporary(error: &Error) -> bool {
     error.is_transient()
+        || *error == NO_SPACE
         || matches!(error, Error::Unavailable(_) | Error::SessionExpired | Error::Conflict)
 }
 
@@ -23,6 +26,11 @@ impl Batch {
         let mut claims = self.changes.iter().filter_map(Change::find_claim);
         claims.any(|claim| claim.peek().is_some_and(Result::is_err))
     }
+
+    /// Stores that were accepted beyond the window can wait, so they leave the reserve to other writes.
+    pub(super) fn may_use_reserve(&self) -> bool {
+        !self.outlasts_outage || self.reservation.covers_stripes()
+    }
 }
 
 impl File {
@@ -30,27 +38,48 @@ impl File {
         Arc::strong_count(&self.closed_mappings) > 1
     }
 
-    fn has_delayed_stores(&self) -> bool {
-        self.state.lock().batches.iter().any(|batch| batch.is_delayed)
+    fn find_delay_cause(&self) -> Option<Error> {
+        self.state.lock().batches.iter().find_map(|batch| batch.delay_cause.clone())
+    }
+
+    fn has_unsaved_stores(&self) -> bool {
+        self.state.lock().batches.iter().any(|batch| batch.outlasts_outage)
+    }
+
+    /// Call after a commit has failed with `error`, and before [`Self::take_failed_batches`].
+    pub(super) async fn check_for_removal(&self, error: &Error) {
+        if *error == NO_SPACE
+            && self.has_unsaved_stores()
+            && let Ok(inode) = self.context.metadata.fetch_inode(self.id).await
+        {
+            self.revalidate(&inode);
+        }
     }
 
     /// Removes and returns the batches that `error` fails. Fails the waiters of the others too.
     pub(super) fn take_failed_batches(&self, state: &mut FileState, error: &Error) -> Vec<Batch> {
         let metadata = &self.context.metadata;
+        // The stores of a removed file would keep its space, for which they wait.
+        let is_discarded = *error == NO_SPACE && state.inode.link_count == 0;
         // The error of a commit that starts with another change need not concern the stores.
-        let can_delay = (is_outage(error) || !state.batches[0].outlasts_outage)
+        let can_delay = (is_temporary(error) || !state.batches[0].outlasts_outage)
+            && !is_discarded
             && !self.context.is_shutting_down.load(Ordering::Relaxed)
             && !metadata.context.is_stopped()
             && metadata.sessions.find_fence().is_none();
         let mut failed_batches = Vec::new();
         for mut batch in std::mem::take(&mut state.batches) {
             if !(can_delay && batch.outlasts_outage && !batch.has_failed_claim()) {
+                if batch.outlasts_outage && !is_discarded {
+                    self.context.record_shutdown_error(error);
+                }
                 failed_batches.push(batch);
                 continue;
             }
-            if !std::mem::replace(&mut batch.is_delayed, true) {
-                tracing::warn!(inode = %self.id, %error, "delaying stores until the cluster answers");
+            if batch.delay_cause.replace(error.clone()).is_none() {
+                tracing::warn!(inode = %self.id, %error, "delaying stores until the cluster accepts them");
             }
+            batch.needs_upload |= batch.upload.take().is_some();
             // Other calls would take an exhausted grant for a full disk.
             batch.reservation.return_grant();
             batch.waiters.drain(..).for_each(|waiter| drop(waiter.send(Err(error.clone()))));
@@ -88,10 +117,10 @@ impl File {
         }
     }
 
-    /// The failed commit has consumed their uploads.
-    pub(super) fn restart_delayed_uploads(self: &Arc<Self>) {
-        for batch in &mut self.state.lock().batches {
-            if batch.is_delayed && batch.upload.is_some() {
+    /// Repeats the uploads of the first `batch_count` batches that a failed commit has ended.
+    pub(super) fn restart_delayed_uploads(self: &Arc<Self>, batch_count: usize) {
+        for batch in self.state.lock().batches.iter_mut().take(batch_count) {
+            if std::mem::take(&mut batch.needs_upload) {
                 self.start_upload(batch);
             }
         }
@@ -105,7 +134,7 @@ impl OpenFile {
     }
 
     pub fn has_delayed_stores(&self) -> bool {
-        self.file.has_delayed_stores()
+        self.file.find_delay_cause().is_some()
     }
 
     /// Call before the kernel loads the pages in `range`. That is the last request before a store, and so
@@ -135,23 +164,48 @@ impl Files {
     }
 
     pub fn has_delayed_stores(&self) -> bool {
-        self.0.has_delayed_stores()
+        self.0.find_delay_cause().is_some()
+    }
+
+    /// Why the stores of `inode` are delayed, if they are.
+    pub fn find_delay_cause(&self, inode: InodeId) -> Option<Error> {
+        self.find_file(inode)?.find_delay_cause()
+    }
+
+    /// Returns once all stores to closed mappings are saved or lost.
+    pub async fn wait_for_stores(&self) {
+        while let Some(file) = self.0.list_files().iter().find(|file| file.has_unsaved_stores()) {
+            drop(file.commit().await);
+        }
+    }
+
+    /// See [`Context::shutdown_error`].
+    pub fn get_shutdown_error(&self) -> Option<Error> {
+        self.0.shutdown_error.get().cloned()
     }
 }
 
 impl Context {
-    fn has_delayed_stores(&self) -> bool {
-        self.list_files().iter().any(|file| file.has_delayed_stores())
+    fn find_delay_cause(&self) -> Option<Error> {
+        self.list_files().iter().find_map(|file| file.find_delay_cause())
+    }
+
+    pub(super) fn record_shutdown_error(&self, error: &Error) {
+        self.shutdown_error.get_or_init(|| error.clone());
     }
 
     /// Awaits `wait` for the write buffer, which delayed stores can fill for as long as an outage lasts.
     pub(super) async fn wait_unless_delayed<T>(&self, wait: impl Future<Output = T>) -> Result<T> {
         let mut wait = std::pin::pin!(wait);
         loop {
-            match self.runtime.run_until(self.compute_deadline(), &mut wait).await {
-                Err(error) if self.has_delayed_stores() => return Err(error),
-                Err(_) => {}
-                result => return result,
+            let result = self.runtime.run_until(self.compute_deadline(), &mut wait).await;
+            if result.is_ok() {
+                return result;
+            }
+            match self.find_delay_cause() {
+                Some(NO_SPACE) => return Err(NO_SPACE),
+                Some(_) => return result,
+                None => {}
             }
         }
     }

@@ -205,10 +205,10 @@ impl File {
     }
 
     pub fn start_upload(self: &Arc<Self>, batch: &mut Batch) {
-        let data = batch.seal();
+        let (data, may_use_reserve) = (batch.seal(), batch.may_use_reserve());
         let (file, length) = (self.clone(), data.len());
         let upload = async move {
-            let result = file.upload(data).await;
+            let result = file.upload(data, may_use_reserve).await;
             file.batch_ready.notify_one();
             result
         };

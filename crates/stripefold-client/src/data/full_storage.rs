@@ -30,7 +30,7 @@ impl Context {
         session: &Arc<Session>,
         data: &Bytes,
         mut deadline: Instant,
-        is_acknowledged: bool,
+        may_use_reserve: bool,
     ) -> Result<StoredData> {
         let is_refused = |result: &Result<_>| matches!(result, Err(Error::Posix(Errno::NoSpace)));
         let mut reclamation_deadline = None;
@@ -41,7 +41,7 @@ impl Context {
                 return result;
             }
             self.space.record_full_storage();
-            if is_acknowledged {
+            if may_use_reserve {
                 metrics::counter!("stripefold_client_reserve_writes_total").increment(1);
                 let class = SpaceClass::Reserved { full_nodes: Vec::new() };
                 result = store_data(self, session, data, self.compute_deadline(), class).await;

@@ -9,7 +9,7 @@ use stripefold_protocol::{Errno, Error, Inode, MAX_FILE_SIZE, Result, SecurityXa
 
 use super::WriteBase;
 use super::batch::Change;
-use super::delayed_stores::is_outage;
+use super::delayed_stores::is_temporary;
 use super::file::{File, FileState};
 use crate::space::Demand;
 use crate::{AllocateMode, Permissions, SeekTarget, get_permissions};
@@ -226,7 +226,7 @@ impl OpenFile {
     ) -> Result<()> {
         let file = &self.file;
         let outlasts_outage = base.is_some() && file.has_closed_mapping();
-        let can_ignore = |error: &Error| outlasts_outage && is_outage(error);
+        let can_ignore = |error: &Error| outlasts_outage && is_temporary(error);
         let quota_charge = match file.charge_quotas(offset, data.len() as u64).await {
             Err(Error::Posix(Errno::QuotaExceeded)) if outlasts_outage => Default::default(),
             Err(error) if can_ignore(&error) => Default::default(),

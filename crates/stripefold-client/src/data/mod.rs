@@ -89,6 +89,8 @@ struct Context {
     write_watches: WriteWatches,
     /// See [`Files::stop_delaying_stores`].
     is_shutting_down: AtomicBool,
+    /// The first loss that no descriptor has to report: of stores to a closed mapping, or in the shutdown.
+    shutdown_error: OnceLock<Error>,
     unnamed_files: quota::UnnamedFiles,
 }
 
@@ -126,6 +128,7 @@ impl Files {
             last_failure: Mutex::default(),
             write_watches: WriteWatches::default(),
             is_shutting_down: false.into(),
+            shutdown_error: OnceLock::new(),
             unnamed_files: Default::default(),
         }))
     }

@@ -130,6 +130,9 @@ impl OpenFile {
     /// Reports `error` like a failed commit, to each descriptor that is open.
     pub fn record_lost_stores(&self, error: &Error) {
         self.file.record_failure(&mut self.file.state.lock(), error);
+        if self.file.has_closed_mapping() {
+            self.file.context.record_shutdown_error(error);
+        }
     }
 
     /// True if the bytes of `base` include the commits of other clients up to `data_version`.

@@ -165,6 +165,17 @@ impl Sessions {
         }
     }
 
+    /// Fails with `NoSpace` if the disks of `shard` are full. Unlike a share, it waits for no commit.
+    pub async fn check_grant(self: &Arc<Self>, shard: ShardId) -> Result<()> {
+        let session = self.get_session(shard).await?;
+        let _guard = session.grant.renewal.lock().await;
+        match self.renew_grant(&session).await {
+            // The commit opens a new session.
+            Err(Error::SessionExpired) => Ok(()),
+            result => result,
+        }
+    }
+
     async fn renew_grant(&self, session: &Session) -> Result<()> {
         let (request, grant) = (RenewSpaceGrant { session: session.get_handle() }, &session.grant);
         let committed_bytes = grant.state.lock().committed_bytes;

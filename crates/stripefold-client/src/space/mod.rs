@@ -60,6 +60,10 @@ impl Reservation {
         self.window.is_some()
     }
 
+    pub fn has_grant(&self) -> bool {
+        self.grant.is_some()
+    }
+
     /// Saves a renewal. With thousands of sessions, a grant is smaller than one commit.
     pub fn return_grant(&mut self) {
         [self.grant.take(), self.staged_grant.take()]

@@ -5,12 +5,14 @@ use std::time::Duration;
 
 use bytesize::ByteSize;
 use futures::future::join;
-use stripefold_client::FileHandle;
+use stripefold_client::{Client, FileHandle};
 use stripefold_protocol::metadata::{AttributeChanges, FileLock, LockMode};
 use stripefold_protocol::usage::Usage;
-use stripefold_protocol::{Errno, InodeId, Settings};
+use stripefold_protocol::{Errno, InodeId, NodeKind, Settings};
+use stripefold_sim::{ClusterOptions, create_location};
 
 use crate::fixture::*;
+use crate::space::{fill_cluster, limit_capacity};
 
 /// Longer than every timeout of a call and a session.
 const OUTAGE_DURATION: Duration = Duration::from_secs(60);
@@ -40,11 +42,15 @@ impl Outage {
 /// Returns a sparse file whose first `length` bytes are loaded, and whose descriptor is closed.
 async fn map_and_close_file(fixture: &Fixture, length: usize) -> (InodeId, FileHandle) {
     let (client, (inode, handle)) = (&fixture.writer, fixture.create_file().await);
+    load_and_close_file(client, inode, handle, length).await;
+    (inode, handle)
+}
+
+async fn load_and_close_file(client: &Client, inode: InodeId, handle: FileHandle, length: usize) {
     client.allow_mapping(handle).unwrap();
     client.set_attributes(inode, Some(length as u64), Default::default()).await.unwrap();
     client.flush(handle, 0).await.unwrap();
     client.load_pages(0, handle, 0, length).await.unwrap();
-    (inode, handle)
 }
 
 #[test]
@@ -224,5 +230,110 @@ fn shutdown_in_an_outage_ends_the_wait_for_the_write_buffer() {
         client.stop_delaying_stores();
         runtime.run_with_timeout(OUTAGE_DURATION, write_back).await.unwrap().unwrap();
         assert!(client.take_loss().is_some());
+        Outage::Storage.end_fault(fixture);
+        client.shut_down().await.unwrap_err();
+    });
+}
+
+#[test]
+#[should_panic(expected = "the write-back has no bound")]
+fn known_issue_write_back_beyond_the_buffer_ends_in_an_outage() {
+    let configure = |settings: &mut Settings| settings.write_buffer_size = ByteSize::mib(1);
+    run_test(1, configure, async |fixture| {
+        let (client, (_, handle)) = (&fixture.writer, map_and_close_file(fixture, MIB).await);
+        let (data, runtime) = (fixture.generate_data(MIB), fixture.world.get_runtime());
+        Outage::Storage.begin_fault(fixture);
+        let write_back = client.write_back_pages(handle, 0, &data);
+        let result = runtime.run_with_timeout(3 * OUTAGE_DURATION, write_back).await;
+        assert!(result.is_ok(), "the write-back has no bound");
+    });
+}
+
+#[test]
+fn full_storage_nodes_delay_stores_until_space_returns() {
+    run_test(1, limit_capacity, async |fixture| {
+        let (client, (inode, handle)) = (&fixture.writer, map_and_close_file(fixture, MIB).await);
+        let mount = fixture.cluster.add_mount("mount").await;
+        let file_count = fill_cluster(&mount, "other").await.len();
+        let (data, watch) = (fixture.generate_data(MIB), client.watch_writes(InodeId::ROOT, None));
+        fixture.take_count("stripefold_client_reserve_writes_total");
+        client.write_back_pages(handle, 0, &data).await.unwrap();
+        let no_space = Err(Errno::NoSpace.into());
+        assert_eq!(client.fsync(handle).await, no_space);
+        assert_eq!(client.release(handle).await, no_space);
+        assert_eq!(client.commit_tree(&watch, async |_| Ok(())).await, no_space);
+        let runtime = fixture.world.get_runtime();
+        let mut wait = pin!(client.wait_for_stores());
+        assert!(runtime.run_with_timeout(OUTAGE_DURATION, &mut wait).await.is_err());
+        assert_eq!(fixture.take_count("stripefold_client_reserve_writes_total"), 0);
+        for index in 0..file_count {
+            mount.unlink(&create_location(InodeId::ROOT, format!("other-{index}"))).await.unwrap();
+        }
+        runtime.run_with_timeout(OUTAGE_DURATION, wait).await.unwrap();
+        fixture.assert_content(inode, &data).await;
+        client.commit_tree(&watch, async |_| Ok(())).await.unwrap();
+        client.shut_down().await.unwrap();
+    });
+}
+
+#[test]
+fn full_metadata_disks_delay_stores_until_space_returns() {
+    run_test(
+        1,
+        |_| {},
+        async |fixture| {
+            let (client, (inode, handle)) =
+                (&fixture.writer, map_and_close_file(fixture, 200).await);
+            let (data, runtime) = (fixture.generate_data(200), fixture.world.get_runtime());
+            let set_capacity = |capacity| {
+                for node in fixture.cluster.get_nodes(NodeKind::Metadata) {
+                    node.machine.get_disk().set_capacity(capacity);
+                }
+            };
+            // The outage ends the session's grant. The reserve of the Raft log exceeds this capacity.
+            Outage::Network.begin_fault(fixture);
+            client.write_back_pages(handle, 0, &data[..100]).await.unwrap();
+            set_capacity(256 * MIB as u64);
+            fixture.world.sleep(OUTAGE_DURATION).await;
+            Outage::Network.end_fault(fixture);
+            fixture.world.sleep(2 * fixture.cluster.get_settings().request_timeout).await;
+            client.write_back_pages(handle, 100, &data[100..]).await.unwrap();
+            assert_eq!(client.fsync(handle).await, Err(Errno::NoSpace.into()));
+            set_capacity(1 << 40);
+            runtime.run_with_timeout(OUTAGE_DURATION, client.wait_for_stores()).await.unwrap();
+            fixture.assert_content(inode, &data).await;
+        },
+    );
+}
+
+#[test]
+fn removal_of_a_file_that_fills_the_cluster_ends_its_write_back() {
+    const LENGTH: usize = 9 * MIB;
+    let configure = |options: &mut ClusterOptions| {
+        options.storage_node_count = 4;
+        options.settings.storage_capacity = Some(ByteSize::mib(4));
+        options.settings.write_buffer_size = ByteSize::mib(1);
+    };
+    run_test_on_cluster(1, configure, async |fixture| {
+        let mount = fixture.cluster.add_mount("mount").await;
+        let (client, location) = (&mount.client, create_location(InodeId::ROOT, "mapped"));
+        let file = mount.create_file(&location).await.unwrap();
+        let (inode, runtime) = (file.inode, fixture.world.get_runtime());
+        file.close().await.unwrap();
+        let handle = open_file(client, inode).await;
+        load_and_close_file(client, inode, handle, LENGTH).await;
+        let data = fixture.generate_data(LENGTH);
+        let mut write_back = pin!(client.write_back_pages(handle, 0, &data));
+        assert!(runtime.run_with_timeout(OUTAGE_DURATION, &mut write_back).await.is_err());
+        let other_handle = open_file(client, inode).await;
+        assert_eq!(client.write(other_handle, 0, &data).await, Err(Errno::NoSpace.into()));
+        let other_mount = fixture.cluster.add_mount("other").await;
+        other_mount.unlink(&location).await.unwrap();
+        runtime.run_with_timeout(10 * OUTAGE_DURATION, write_back).await.unwrap().unwrap();
+        assert_eq!(client.fsync(handle).await, Err(Errno::NoSpace.into()));
+        for handle in [handle, other_handle] {
+            drop(client.release(handle).await);
+        }
+        fixture.write_file(MIB).await;
     });
 }

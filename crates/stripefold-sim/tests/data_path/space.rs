@@ -13,12 +13,12 @@ use stripefold_sim::{FileModel, SimulatedMount, TreeModel, create_location, gene
 
 use crate::fixture::*;
 
-fn limit_capacity(settings: &mut Settings) {
+pub fn limit_capacity(settings: &mut Settings) {
     settings.storage_capacity = Some(ByteSize::mib(8));
 }
 
 /// Writes files until a `write` fails. Every `close` must succeed. Returns each file's content.
-async fn fill_cluster(mount: &SimulatedMount, prefix: &str) -> Vec<(InodeId, Vec<u8>)> {
+pub async fn fill_cluster(mount: &SimulatedMount, prefix: &str) -> Vec<(InodeId, Vec<u8>)> {
     let mut files = Vec::new();
     loop {
         let location = create_location(InodeId::ROOT, format!("{prefix}-{}", files.len()));

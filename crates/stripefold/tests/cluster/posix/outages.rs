@@ -4,9 +4,12 @@ use std::fs::{self, Permissions};
 use std::os::unix::fs::{FileExt, PermissionsExt};
 use std::time::{Duration, Instant};
 
+use rustix::mount::UnmountFlags;
+
 use super::shared_mapping::SharedMapping;
 use super::support::*;
 use crate::harness::{TestCluster, wait_until};
+use crate::operations::terminate_process;
 
 /// The two other nodes of [`start_small_cluster`] cannot store a stripe.
 const LOST_STORAGE_NODES: [&str; 2] = ["storage-0", "storage-1"];
@@ -95,4 +98,36 @@ fn stores_after_the_last_close_outlast_an_outage() {
             fs::read(b.join(&name)).is_ok_and(|saved| saved == content)
         });
     }
+}
+
+#[test]
+fn unmount_in_an_outage_waits_for_the_stores_and_a_signal_reports_their_loss_needs_root() {
+    const LENGTH: usize = 1 << 20;
+    require_root();
+    let cluster = start_small_cluster();
+    let (mounts, content) = (cluster.get_mounts(), generate_content(0, LENGTH));
+    let mappings = [0, 1].map(|index| {
+        let file = open_read_write(mounts[index].join(index.to_string()));
+        file.set_len(LENGTH as u64).unwrap();
+        let mapping = SharedMapping::new(&file, LENGTH, true).unwrap();
+        close_file(file).unwrap();
+        mapping
+    });
+    mappings.iter().for_each(|mapping| mapping.store_bytes(0, &content));
+    LOST_STORAGE_NODES.iter().for_each(|name| cluster.kill_process(name));
+    std::thread::scope(|scope| {
+        for (mapping, mount) in mappings.into_iter().zip(&mounts) {
+            scope.spawn(move || {
+                drop(mapping);
+                rustix::mount::unmount(mount, UnmountFlags::DETACH).unwrap();
+            });
+        }
+    });
+    terminate_process(&cluster, "mount-1");
+    assert!(cluster.read_log("mount-1").contains("cannot save the open files"));
+    LOST_STORAGE_NODES.iter().for_each(|name| cluster.start_process(name));
+    wait_until("mount-0 exits", || cluster.get_process("mount-0").pid.is_none());
+    assert!(!cluster.read_log("mount-0").contains("cannot save"));
+    cluster.start_process("mount-1");
+    assert!(fs::read(mounts[1].join("0")).unwrap() == content);
 }

@@ -333,3 +333,10 @@ fn known_issue_hidden_job_changes_the_replacement_of_its_path_needs_root() {
     require_root();
     run_fixture(&TestCluster::start(), "hidden_job", "CHECKS_BASE=1");
 }
+
+#[test]
+fn job_fails_if_a_full_cluster_delays_its_stores_after_close() {
+    let cluster =
+        TestCluster::configure().with_storage_nodes(4).with_setting("storage_capacity=4MiB");
+    run_fixture(&cluster.start(), "delayed_stores", "");
+}

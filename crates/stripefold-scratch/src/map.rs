@@ -119,11 +119,14 @@ impl<K: Serialize + DeserializeOwned, V: Serialize + DeserializeOwned> ScratchMa
     }
 
     pub fn get(&self, key: &K) -> Result<Option<V>> {
+        if self.flushed_run.is_none() {
+            return Ok(None);
+        }
         Ok(self.iterate_prefix(key).next().transpose()?.map(|(_, value)| value))
     }
 
     pub fn contains_key(&self, key: &K) -> Result<bool> {
-        self.contains_prefix(key)
+        Ok(self.get(key)?.is_some())
     }
 
     pub fn contains_prefix(&self, fields: &impl Serialize) -> Result<bool> {
@@ -164,15 +167,12 @@ impl<K: Serialize + DeserializeOwned, V: Serialize + DeserializeOwned> ScratchMa
     /// Calls `visit` with each key and its values. After an error, the last values are incomplete.
     pub fn visit_groups(
         &self,
-        mut visit: impl FnMut(K, &mut dyn Iterator<Item = V>) -> Result<()>,
+        visit: impl FnMut(K, &mut dyn Iterator<Item = V>) -> Result<()>,
     ) -> Result<()>
     where
         K: Copy + PartialEq,
     {
-        self.iterate_rows().process_results(|rows| {
-            let groups = rows.chunk_by(|((key, _), _)| *key);
-            groups.into_iter().try_for_each(|(key, rows)| visit(key, &mut rows.map(|row| row.1)))
-        })?
+        self.iterate_rows().visit_groups(visit)
     }
 }
 
@@ -245,6 +245,19 @@ impl<K: DeserializeOwned, V: DeserializeOwned> Rows<K, V> {
             let index = page.count_rows_before(&start);
             (self.next_start, self.position) = (page.end.clone(), Some((page, index)));
         }
+    }
+}
+
+impl<K: DeserializeOwned + Copy + PartialEq, V: DeserializeOwned> Rows<(K, u64), V> {
+    /// See [`ScratchMap::visit_groups`].
+    pub fn visit_groups(
+        self,
+        mut visit: impl FnMut(K, &mut dyn Iterator<Item = V>) -> Result<()>,
+    ) -> Result<()> {
+        self.process_results(|rows| {
+            let groups = rows.chunk_by(|((key, _), _)| *key);
+            groups.into_iter().try_for_each(|(key, rows)| visit(key, &mut rows.map(|row| row.1)))
+        })?
     }
 }
 

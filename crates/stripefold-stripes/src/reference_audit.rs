@@ -13,7 +13,7 @@ use serde::{Deserialize, Serialize};
 use stripefold_protocol::image::{ImageId, InodeBatch, PinId, ReferenceRow, ScanReferences};
 use stripefold_protocol::{Error, Extent, InodeId, Result, ShardId, Stripe, StripeId};
 use stripefold_rpc::ClusterClient;
-use stripefold_scratch::{Scratch, ScratchMap};
+use stripefold_scratch::{Rows, Scratch, ScratchMap, ShardedMap};
 
 use crate::{ImageReader, PackStore};
 
@@ -27,7 +27,7 @@ pub struct ReferenceAudit {
     /// A listing would materialize them.
     pub lazy_directories: ScratchMap<InodeId>,
     /// The names that files have in lazy directories.
-    pub pending_link_counts: ScratchMap<InodeId, u32>,
+    pub pending_link_counts: ShardedMap<InodeId, u32>,
     pub holds: ScratchMap<(ImageId, StripeId), Stripe>,
     pub images: ScratchMap<ImageId, Vec<Extent>>,
     pub attachments: ScratchMap<PinId, ImageId>,
@@ -47,8 +47,10 @@ enum Count {
 
 type Counts<K> = ScratchMap<(K, u64), Count>;
 
+type StripeCounts = ShardedMap<(StripeId, u64), Count>;
+
+/// Of the files from images and copies.
 struct FileReferences {
-    stripes: Counts<StripeId>,
     batches: Counts<InodeBatch>,
     /// The attachment of each materialized inode.
     attachments: ScratchMap<InodeId, PinId>,
@@ -62,13 +64,15 @@ pub async fn audit_references(
 ) -> Result<ReferenceAudit> {
     let mut audit = ReferenceAudit::read_images(cluster, scratch).await?;
     let files = FileReferences {
-        stripes: scratch.create_map(),
         batches: scratch.create_map(),
         attachments: scratch.create_map(),
         remote_extents: scratch.create_map(),
     };
-    let mut files = scan_shards(cluster, true, files, FileReferences::add_row).await?;
-    audit.check_files(&mut files, scratch)?;
+    let state = (scratch.create_sharded_map(cluster.get_map().shard_count), Mutex::new(files));
+    let (stripes, files) = scan_shards(cluster, true, state, add_file_row).await?;
+    let mut files = files.into_inner();
+    audit.check_files(&mut files, &stripes, scratch)?;
+    drop(stripes);
     audit.check_pins(&files.batches)?;
     audit.materialized_inodes = files.attachments;
     let reader = ImageReader::new(cluster.clone(), Arc::new(PackStore::new(cluster.clone())));
@@ -82,50 +86,81 @@ pub async fn audit_references(
     audit.errors.flush().map(|()| audit)
 }
 
-async fn scan_shards<T>(
+/// Each shard has a task of its own, so that a runtime can use all its threads.
+async fn scan_shards<T: Send + Sync + 'static>(
     cluster: &ClusterClient,
     is_for_files: bool,
     state: T,
-    add_row: fn(&mut T, ShardId, ReferenceRow) -> Result<()>,
+    add_row: fn(&T, ShardId, ReferenceRow) -> Result<()>,
 ) -> Result<T> {
-    let state = Mutex::new(state);
+    let state = Arc::new(state);
     let scan_shard = |shard| {
-        let state = &state;
-        async move {
+        let (runtime, cluster, state) = (cluster.get_runtime(), cluster.clone(), state.clone());
+        runtime.spawn_scoped(async move {
             let mut next = Some(Default::default());
             while let Some(start) = next {
                 let deadline = cluster.get_runtime().now() + cluster.get_settings().request_timeout;
                 let request = ScanReferences { shard, is_for_files, start };
                 let page = cluster.call_leader(shard, &request, deadline).await?.value;
-                page.rows.into_iter().try_for_each(|row| add_row(&mut state.lock(), shard, row))?;
+                page.rows.into_iter().try_for_each(|row| add_row(&state, shard, row))?;
                 next = page.next;
             }
+            drop(state);
             Ok::<_, Error>(())
-        }
+        })
     };
     let scans = stream::iter(0..cluster.get_map().shard_count).map(ShardId).map(scan_shard);
     scans.buffer_unordered(MAX_CONCURRENT_SCAN_COUNT).try_collect::<()>().await?;
-    Ok(state.into_inner())
+    Ok(Arc::into_inner(state).expect("each task has dropped its reference"))
 }
 
-impl FileReferences {
-    fn add_row(&mut self, shard: ShardId, row: ReferenceRow) -> Result<()> {
-        match row {
-            ReferenceRow::InodeBatch(id, count) => self.batches.append(id, &Count::Stored(count)),
-            ReferenceRow::StripeCount(id, count) => self.stripes.append(id, &Count::Stored(count)),
-            ReferenceRow::MaterializedInode { inode, batch, .. } => {
-                self.attachments.insert(&inode, &batch.attachment)?;
-                self.batches.append(batch, &Count::Reference(1))
-            }
-            ReferenceRow::Extent { stripe, length, .. } if stripe.shard == shard => {
-                self.stripes.append(stripe, &Count::Reference(length))
-            }
-            ReferenceRow::Extent { inode, stripe, .. } => {
-                self.remote_extents.insert(&(inode, stripe), &())
-            }
-            _ => Ok(()),
+fn add_file_row(
+    (stripes, files): &(StripeCounts, Mutex<FileReferences>),
+    shard: ShardId,
+    row: ReferenceRow,
+) -> Result<()> {
+    match row {
+        ReferenceRow::InodeBatch(id, count) => {
+            files.lock().batches.append(id, &Count::Stored(count))
         }
+        ReferenceRow::StripeCount(id, count) => stripes.append(id, &Count::Stored(count)),
+        ReferenceRow::MaterializedInode { inode, batch, .. } => {
+            let mut files = files.lock();
+            files.attachments.insert(&inode, &batch.attachment)?;
+            files.batches.append(batch, &Count::Reference(1))
+        }
+        ReferenceRow::Extent { stripe, length, .. } if stripe.shard == shard => {
+            stripes.append(stripe, &Count::Reference(length))
+        }
+        ReferenceRow::Extent { inode, stripe, .. } => {
+            files.lock().remote_extents.insert(&(inode, stripe), &())
+        }
+        _ => Ok(()),
     }
+}
+
+fn check_counts<K>(
+    rows: Rows<(K, u64), Count>,
+    errors: &Mutex<&mut ScratchMap<String>>,
+) -> Result<()>
+where
+    K: Copy + Debug + PartialEq + DeserializeOwned,
+{
+    rows.visit_groups(|key, counts| {
+        let (mut stored, mut actual) = (None, 0);
+        for count in counts {
+            match count {
+                Count::Stored(count) => stored = count,
+                Count::Reference(count) => actual += u64::from(count),
+            }
+        }
+        let description = match stored {
+            Some(stored) if stored == actual => return Ok(()),
+            Some(stored) => format!("reference count {stored}"),
+            None => "no valid reference count".into(),
+        };
+        errors.lock().insert(&format!("{key:?} has {description}, expected {actual}"), &())
+    })
 }
 
 impl ReferenceAudit {
@@ -135,7 +170,7 @@ impl ReferenceAudit {
             errors: scratch.create_map(),
             unreadable_images: scratch.create_map(),
             lazy_directories: scratch.create_map(),
-            pending_link_counts: scratch.create_map(),
+            pending_link_counts: scratch.create_sharded_map(cluster.get_map().shard_count),
             holds: scratch.create_map(),
             images: scratch.create_map(),
             attachments: scratch.create_map(),
@@ -145,7 +180,8 @@ impl ReferenceAudit {
             copies: scratch.create_map(),
             changing_images: scratch.create_map(),
         };
-        let mut audit = scan_shards(cluster, false, audit, Self::add_image_row).await?;
+        let add_row = |audit: &Mutex<Self>, _, row| audit.lock().add_image_row(row);
+        let mut audit = scan_shards(cluster, false, Mutex::new(audit), add_row).await?.into_inner();
         audit.lazy_directories.flush()?;
         audit.pending_link_counts.flush()?;
         audit.holds.flush()?;
@@ -157,7 +193,7 @@ impl ReferenceAudit {
         audit.changing_images.flush().map(|()| audit)
     }
 
-    fn add_image_row(&mut self, _: ShardId, row: ReferenceRow) -> Result<()> {
+    fn add_image_row(&mut self, row: ReferenceRow) -> Result<()> {
         match row {
             ReferenceRow::Image { image, extents } => self.images.insert(&image, &extents),
             ReferenceRow::ChangingImage(image) => self.changing_images.insert(&image, &()),
@@ -174,11 +210,16 @@ impl ReferenceAudit {
         }
     }
 
-    fn check_files(&mut self, files: &mut FileReferences, scratch: &Scratch) -> Result<()> {
+    fn check_files(
+        &mut self,
+        files: &mut FileReferences,
+        stripes: &StripeCounts,
+        scratch: &Scratch,
+    ) -> Result<()> {
         let mut copied_stripes = scratch.create_map();
         for row in self.holds.iterate_rows() {
             let ((holder, id), stripe) = row?;
-            files.stripes.append(id, &Count::Reference(stripe.length))?;
+            stripes.append(id, &Count::Reference(stripe.length))?;
             if let Some(inode) = self.copies.get(&holder)? {
                 copied_stripes.insert(&(inode, id), &())?;
             } else if !self.images.contains_key(&holder)? {
@@ -200,30 +241,11 @@ impl ReferenceAudit {
                 self.report_error(format!("nothing holds stripe {stripe} for inode {inode}"))?;
             }
         }
-        self.check_counts(&mut files.stripes)?;
-        self.check_counts(&mut files.batches)
-    }
-
-    fn check_counts<K>(&mut self, counts: &mut Counts<K>) -> Result<()>
-    where
-        K: Copy + Debug + PartialEq + Serialize + DeserializeOwned,
-    {
-        counts.flush()?;
-        counts.visit_groups(|key, counts| {
-            let (mut stored, mut actual) = (None, 0);
-            for count in counts {
-                match count {
-                    Count::Stored(count) => stored = count,
-                    Count::Reference(count) => actual += u64::from(count),
-                }
-            }
-            let description = match stored {
-                Some(stored) if stored == actual => return Ok(()),
-                Some(stored) => format!("reference count {stored}"),
-                None => "no valid reference count".into(),
-            };
-            self.report_error(format!("{key:?} has {description}, expected {actual}"))
-        })
+        stripes.flush()?;
+        files.batches.flush()?;
+        let errors = Mutex::new(&mut self.errors);
+        stripes.visit_parts(|rows| check_counts(rows, &errors))?;
+        check_counts(files.batches.iterate_rows(), &errors)
     }
 
     fn check_pins(&mut self, batches: &Counts<InodeBatch>) -> Result<()> {

@@ -6,6 +6,7 @@ use std::ops::Range;
 use std::time::Duration;
 
 use futures::future::join_all;
+use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use stripefold_erasure::{Decoder, FragmentBlocks};
 use stripefold_platform::Instant;
@@ -86,8 +87,8 @@ pub struct StripeChecker<'a> {
     is_quick: bool,
     stripe_permits: Semaphore,
     /// For each node that has failed, the time of the next request. Only that one waits for it.
-    retry_times: RefCell<BTreeMap<NodeId, Instant>>,
-    probe_backoffs: RefCell<BTreeMap<NodeId, ProbeBackoff>>,
+    retry_times: Mutex<BTreeMap<NodeId, Instant>>,
+    probe_backoffs: Mutex<BTreeMap<NodeId, ProbeBackoff>>,
 }
 
 /// Limits the share of timeouts in a run, because the page cache of a stalled disk can answer probes.
@@ -114,7 +115,7 @@ impl<'a> StripeChecker<'a> {
 
     /// Makes the next checks ask every node again.
     pub fn clear_failures(&self) {
-        self.retry_times.borrow_mut().clear();
+        self.retry_times.lock().clear();
     }
 
     pub async fn check_stripe(&self, stripe: &Stripe) -> Result<StripeReport> {
@@ -213,8 +214,8 @@ impl<'a> StripeChecker<'a> {
     /// of `request`, because a stalled disk delays no other answer.
     async fn is_responsive(&self, id: NodeId, request: &ReadFragment) -> bool {
         let (map, now) = (self.cluster.get_map(), self.cluster.get_runtime().now());
-        let backoff_end = self.probe_backoffs.borrow().get(&id).map(|backoff| backoff.end_time);
-        match self.retry_times.borrow_mut().get_mut(&id) {
+        let backoff_end = self.probe_backoffs.lock().get(&id).map(|backoff| backoff.end_time);
+        match self.retry_times.lock().get_mut(&id) {
             None => return true,
             Some(_) if backoff_end.is_some_and(|end_time| now < end_time) => return false,
             Some(retry_time) if now < *retry_time => return false,
@@ -228,7 +229,7 @@ impl<'a> StripeChecker<'a> {
             Ok(_) | Err(Error::FragmentNotFound | Error::Corrupt(_) | Error::Disk(_))
         );
         if is_responsive {
-            self.retry_times.borrow_mut().remove(&id);
+            self.retry_times.lock().remove(&id);
         }
         is_responsive
     }
@@ -258,7 +259,7 @@ impl<'a> StripeChecker<'a> {
         if node.membership == Membership::Removed {
             return Err(Error::FragmentNotFound);
         }
-        if let Some(retry_time) = self.retry_times.borrow_mut().get_mut(&id) {
+        if let Some(retry_time) = self.retry_times.lock().get_mut(&id) {
             if runtime.now() < *retry_time {
                 return Err(Error::Timeout);
             }
@@ -268,8 +269,8 @@ impl<'a> StripeChecker<'a> {
             match self.call_node(node, request, FRAGMENT_TIMEOUT.get_value()).await {
                 Err(Error::Timeout) => {
                     // All timeouts until the node answers again count as one.
-                    if !self.retry_times.borrow().contains_key(&id) {
-                        let mut backoffs = self.probe_backoffs.borrow_mut();
+                    if !self.retry_times.lock().contains_key(&id) {
+                        let mut backoffs = self.probe_backoffs.lock();
                         backoffs.entry(id).or_default().record_timeout(runtime.now());
                     }
                     break;
@@ -277,12 +278,12 @@ impl<'a> StripeChecker<'a> {
                 Err(Error::WrongNode) => break,
                 Err(error) if error.is_transient() => runtime.sleep(RETRY_DELAY.get_value()).await,
                 result => {
-                    self.retry_times.borrow_mut().remove(&id);
+                    self.retry_times.lock().remove(&id);
                     return result;
                 }
             }
         }
-        self.retry_times.borrow_mut().insert(id, runtime.now() + SKIP_DURATION.get_value());
+        self.retry_times.lock().insert(id, runtime.now() + SKIP_DURATION.get_value());
         Err(Error::Timeout)
     }
 

@@ -92,8 +92,26 @@ impl ClusterOptions {
         roles: &[Role],
         task: impl AsyncFnOnce(ClusterClient) -> Result<T>,
     ) -> Result<T> {
+        self.run_in_runtime(tokio::runtime::Builder::new_current_thread(), roles, task)
+    }
+
+    /// Connections and spawned tasks get one thread per core.
+    pub fn run_with_parallel_client<T>(
+        &self,
+        roles: &[Role],
+        task: impl AsyncFnOnce(ClusterClient) -> Result<T>,
+    ) -> Result<T> {
+        self.run_in_runtime(tokio::runtime::Builder::new_multi_thread(), roles, task)
+    }
+
+    fn run_in_runtime<T>(
+        &self,
+        mut builder: tokio::runtime::Builder,
+        roles: &[Role],
+        task: impl AsyncFnOnce(ClusterClient) -> Result<T>,
+    ) -> Result<T> {
         let (config, network) = (self.load_config()?, self.create_reloading_network(roles)?);
-        let tokio = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
+        let tokio = builder.enable_all().build()?;
         let runtime = Runtime::from_tokio(tokio.handle().clone());
         let result = tokio.block_on(async {
             // A slow resolver must not use up the timeout of the first request.

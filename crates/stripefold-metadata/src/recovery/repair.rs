@@ -4,7 +4,6 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
-use bytes::Bytes;
 use futures::future::{join_all, try_join_all};
 use itertools::Itertools;
 use stripefold_protocol::history::DescribeReplicas;
@@ -21,9 +20,7 @@ use stripefold_stripes::{
 use super::requests::{CountUnchargedSnapshots, RecoveryChange, RecoveryState};
 use super::rewriter::Rewriter;
 use super::staging::{commit_staged_changes, resolve_staged_changes, stage_change};
-use super::{
-    LEADER_TIMEOUT, call_leader, fetch_details, list_shards, run_for_shards, update_shards,
-};
+use super::{LEADER_TIMEOUT, call_leader, fetch_details, list_shards, update_shards};
 
 /// An operation that makes no progress for this long waits for a step that a rollback has lost.
 const OPERATION_TIMEOUT: Duration = Duration::from_secs(20);
@@ -43,8 +40,9 @@ pub async fn repair_shards(
     let was_interrupted = states[0].rewrite.is_some_and(|rewrite| rewrite.has_changes);
     let mut rewriters = Rewriter::begin_all(cluster, &shards, false).await?;
     resolve_staged_changes(&mut rewriters, was_interrupted).await?;
-    let copies = rewriters.iter_mut().map(|rewriter| copy_shard(rewriter, scratch));
-    let mut repair = Repair::new(scratch, run_for_shards(copies).await?);
+    let create_task = |rewriter| copy_shard(rewriter, scratch.divide_buffer(shards.len() as u16));
+    let copies = Rewriter::spawn_for_shards(&mut rewriters, create_task).await?;
+    let mut repair = Repair::new(scratch, copies);
     let reader = ImageReader::new(cluster.clone(), Arc::new(PackStore::new(cluster.clone())));
     for row in repair.list_attached_images()?.iterate_rows() {
         let (image, extents) = row?;
@@ -57,7 +55,11 @@ pub async fn repair_shards(
     }
     repair.compute_changes()?;
     repair.report_findings(report_finding)?;
-    write_changes(&mut rewriters, &repair).await?;
+    let repair = Arc::new(repair);
+    let create_task = |rewriter| write_changes(rewriter, repair.clone());
+    Rewriter::spawn_for_shards(&mut rewriters, create_task).await?;
+    let create_task = |rewriter| stage_deletions(rewriter, repair.clone());
+    Rewriter::spawn_for_shards(&mut rewriters, create_task).await?;
     commit_staged_changes(&mut rewriters).await?;
     let finish = |sequence| RewriteChange::FinishWrites { sequence };
     Rewriter::finish_all(&mut rewriters, 0, finish).await?;
@@ -94,25 +96,19 @@ async fn wait_for_snapshot_charges(cluster: &ClusterClient, shards: &[ShardId]) 
     }
 }
 
-async fn write_changes(rewriters: &mut [Rewriter<'_>], repair: &Repair) -> Result<()> {
-    let create_change = |key: Bytes, value, is_independent: bool| match is_independent {
-        true => (key, value),
-        false => stage_change(&key, value),
+async fn write_changes(mut rewriter: Rewriter, repair: Arc<Repair>) -> Result<(Rewriter, ())> {
+    let create_change = |KeyWrite { key, value, is_independent }| match is_independent {
+        true => (key, Some(value)),
+        false => stage_change(&key, Some(value)),
     };
+    rewriter.write_keys(repair.list_writes(rewriter.shard)?.map_ok(create_change)).await?;
+    Ok((rewriter, ()))
+}
 
-    let writes = rewriters.iter_mut().map(async |rewriter| {
-        let writes = repair.list_writes(rewriter.shard)?;
-        let changes = writes.map_ok(|KeyWrite { key, value, is_independent }| {
-            create_change(key, Some(value), is_independent)
-        });
-        rewriter.write_keys(changes).await
-    });
-    run_for_shards(writes).await?;
-    let deletions = rewriters.iter_mut().map(|rewriter| {
-        let keys = repair.list_deletions(rewriter.shard);
-        rewriter.write_keys(keys.map_ok(|key| create_change(key, None, false)))
-    });
-    run_for_shards(deletions).await.map(drop)
+async fn stage_deletions(mut rewriter: Rewriter, repair: Arc<Repair>) -> Result<(Rewriter, ())> {
+    let keys = repair.list_deletions(rewriter.shard)?;
+    rewriter.write_keys(keys.map_ok(|key| stage_change(&key, None))).await?;
+    Ok((rewriter, ()))
 }
 
 /// A new timeline starts with one voter, and no quota is enforced until the usage is counted. Both
@@ -204,12 +200,12 @@ async fn wait_for_operations(
     }
 }
 
-async fn copy_shard(rewriter: &mut Rewriter<'_>, scratch: &Scratch) -> Result<ShardCopy> {
+async fn copy_shard(mut rewriter: Rewriter, scratch: Scratch) -> Result<(Rewriter, ShardCopy)> {
     let mut writer = scratch.create_writer()?;
     while let Some(page) = rewriter.read_next_page().await? {
         page.pairs.iter().try_for_each(|(key, value)| writer.append_row(key, value))?;
     }
-    ShardCopy::new(rewriter.index, writer.into_map()?)
+    ShardCopy::new(rewriter.index, writer.into_map()?).map(|copy| (rewriter, copy))
 }
 
 /// Fails unless the image, whose read has failed with `error`, is unreadable for good. One that a

@@ -202,10 +202,7 @@ async fn find_lost_stripes(
     Ok((lost_count, unavailable_count))
 }
 
-async fn abandon_stripes(
-    rewriter: &mut Rewriter<'_>,
-    ids: &ScratchMap<StripeId, bool>,
-) -> Result<()> {
+async fn abandon_stripes(rewriter: &mut Rewriter, ids: &ScratchMap<StripeId, bool>) -> Result<()> {
     let shard = rewriter.shard;
     let rows = ids.iterate_rows().filter_ok(|(id, _)| id.shard == shard);
     let pairs = rows.map_ok(|(id, is_verified)| BackupRecords::build_abandonment(id, is_verified));
@@ -246,7 +243,7 @@ fn check_retention(Manifest { id, .. }: &Manifest, states: &[RecoveryState]) -> 
     Ok(())
 }
 
-async fn clear_shard(rewriter: &mut Rewriter<'_>) -> Result<()> {
+async fn clear_shard(rewriter: &mut Rewriter) -> Result<()> {
     while let Some(page) = rewriter.read_next_page().await? {
         let keys =
             page.pairs.into_iter().map(|(key, _)| key).filter(|key| is_replaced_by_restore(key));

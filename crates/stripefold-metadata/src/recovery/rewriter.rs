@@ -10,14 +10,16 @@ use stripefold_rpc::ClusterClient;
 use stripefold_shard::{KEY_RANGE, KeyPage, RewriteChange};
 
 use super::requests::{ReadKeys, RecoveryChange, UpdateRecovery};
+use super::run_for_shards;
 
 const MAX_WRITE_BYTES: usize = 512 << 10;
 /// A rewrite writes faster than a store compacts, so the store suspends its writes for longer than
 /// `request_timeout`. A restore that fails then would have to start again.
 const STALL_TIMEOUT: Duration = Duration::from_secs(600);
 
-pub struct Rewriter<'a> {
-    cluster: &'a ClusterClient,
+#[derive(Clone)]
+pub struct Rewriter {
+    cluster: ClusterClient,
     pub shard: ShardId,
     id: u64,
     sequence: u64,
@@ -26,17 +28,18 @@ pub struct Rewriter<'a> {
     pub index: u64,
 }
 
-impl<'a> Rewriter<'a> {
+impl Rewriter {
     /// Returns once no shard executes other commands.
     pub async fn begin_all(
-        cluster: &'a ClusterClient,
+        cluster: &ClusterClient,
         shards: &[ShardId],
         is_restore: bool,
     ) -> Result<Vec<Self>> {
         let id = cluster.get_runtime().generate_u64();
         let rewriters = shards.iter().map(|&shard| async move {
             let next_key = Some(KEY_RANGE.start.into());
-            let mut rewriter = Self { cluster, shard, id, sequence: 0, next_key, index: 0 };
+            let mut rewriter =
+                Self { cluster: cluster.clone(), shard, id, sequence: 0, next_key, index: 0 };
             rewriter.send_change(RewriteChange::Begin { is_restore }).await.map(|()| rewriter)
         });
         try_join_all(rewriters).await
@@ -49,13 +52,31 @@ impl<'a> Rewriter<'a> {
         create_change: fn(u64) -> RewriteChange,
     ) -> Result<()> {
         try_join_all(rewriters.iter().map(|rewriter| {
-            restart_group(rewriter.cluster, rewriter.shard.into(), rewriter.index, min_timeline)
+            restart_group(&rewriter.cluster, rewriter.shard.into(), rewriter.index, min_timeline)
         }))
         .await?;
         let changes = rewriters
             .iter_mut()
             .map(|rewriter| rewriter.send_change(create_change(rewriter.sequence)));
         try_join_all(changes).await.map(drop)
+    }
+
+    /// Gives each shard a task of its own, so that a runtime can use all its threads. The task gets
+    /// a copy of the rewriter, and returns it.
+    pub async fn spawn_for_shards<T: Send + 'static, F>(
+        rewriters: &mut [Self],
+        create_task: impl Fn(Self) -> F,
+    ) -> Result<Vec<T>>
+    where
+        F: Future<Output = Result<(Self, T)>> + Send + 'static,
+    {
+        let tasks = rewriters.iter_mut().map(async |rewriter| {
+            let task = rewriter.cluster.get_runtime().spawn_scoped(create_task(rewriter.clone()));
+            let (updated_rewriter, value) = task.await?;
+            *rewriter = updated_rewriter;
+            Ok(value)
+        });
+        run_for_shards(tasks).await
     }
 
     pub async fn read_next_page(&mut self) -> Result<Option<KeyPage>> {

@@ -16,7 +16,7 @@ pub fn stage_change(key: &[u8], value: Option<Bytes>) -> (Bytes, Option<Bytes>) 
     ([STAGING_PREFIX, key].concat().into(), Some(encode(&value).into()))
 }
 
-pub async fn commit_staged_changes(rewriters: &mut [Rewriter<'_>]) -> Result<()> {
+pub async fn commit_staged_changes(rewriters: &mut [Rewriter]) -> Result<()> {
     rewriters[0].write_keys([Ok((COMMIT_KEY, Some(Bytes::new())))].into_iter()).await?;
     resolve_staged_changes(rewriters, true).await
 }
@@ -24,7 +24,7 @@ pub async fn commit_staged_changes(rewriters: &mut [Rewriter<'_>]) -> Result<()>
 /// Applies them if they are committed, and otherwise discards them. Unless the shards still have the
 /// rewrite that staged them, a program that does not know them has ended it, and they are outdated.
 pub async fn resolve_staged_changes(
-    rewriters: &mut [Rewriter<'_>],
+    rewriters: &mut [Rewriter],
     is_same_rewrite: bool,
 ) -> Result<()> {
     let page = rewriters[0].read_page(COMMIT_KEY).await?;
@@ -39,7 +39,7 @@ pub async fn resolve_staged_changes(
 }
 
 /// A staged change is deleted only after it was applied.
-async fn drain_changes(rewriter: &mut Rewriter<'_>, should_apply: bool) -> Result<()> {
+async fn drain_changes(rewriter: &mut Rewriter, should_apply: bool) -> Result<()> {
     let mut next_key = Some(Bytes::from([STAGING_PREFIX, &[0]].concat()));
     while let Some(start) = next_key.filter(|key| key.starts_with(STAGING_PREFIX)) {
         let (page, mut changes) = (rewriter.read_page(start).await?, Vec::new());

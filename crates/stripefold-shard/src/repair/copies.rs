@@ -4,10 +4,11 @@ use std::ops::Range;
 
 use bytes::Bytes;
 use itertools::{EitherOrBoth, Itertools};
+use parking_lot::{Mutex, MutexGuard};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use stripefold_protocol::{Error, InodeId, Result, ShardId, decode, encode};
-use stripefold_scratch::{Scratch, ScratchMap};
+use stripefold_scratch::{Scratch, ScratchMap, ShardedMap};
 
 use crate::inodes::InodeRecord;
 use crate::keys::{Prefix, build_inode_key, build_prefix_end};
@@ -27,14 +28,14 @@ const HEADER_KEY: &[u8] = &[Prefix::Header as u8];
 pub struct ShardCopy {
     /// At least the log index of the copied state.
     pub(super) index: u64,
-    pub(super) header: Header,
+    header: Mutex<Header>,
     pairs: ScratchMap<Bytes, Bytes>,
 }
 
 impl ShardCopy {
     pub fn new(index: u64, pairs: ScratchMap<Bytes, Bytes>) -> Result<Self> {
         let header = pairs.get(&HEADER_KEY.into())?.map(|value| decode(&value)).transpose()?;
-        Ok(Self { index, header: header.unwrap_or_default(), pairs })
+        Ok(Self { index, header: Mutex::new(header.unwrap_or_default()), pairs })
     }
 }
 
@@ -46,18 +47,46 @@ pub struct KeyVersions {
 
 /// Reads see only the changes before the last [`flush_changes`](Self::flush_changes).
 pub struct ShardCopies {
+    scratch: Scratch,
     /// Indexed by shard.
     shards: Vec<ShardCopy>,
-    changes: ScratchMap<(ShardId, Bytes), Option<Bytes>>,
+    /// Indexed by shard.
+    changes: Vec<Mutex<ScratchMap<Bytes, Option<Bytes>>>>,
 }
 
 impl ShardCopies {
     pub fn new(scratch: &Scratch, shards: Vec<ShardCopy>) -> Self {
-        Self { shards, changes: scratch.create_map() }
+        let create_map = |_| scratch.divide_buffer(shards.len() as u16).create_map().into();
+        Self { scratch: scratch.clone(), changes: shards.iter().map(create_map).collect(), shards }
+    }
+
+    pub fn count_shards(&self) -> u16 {
+        self.shards.len() as u16
+    }
+
+    pub fn create_sharded_map<K, V>(&self) -> ShardedMap<K, V> {
+        self.scratch.create_sharded_map(self.count_shards())
+    }
+
+    /// The calls of `visit` are concurrent, so two of them must not give one key different values.
+    pub fn visit_shards(&self, visit: impl Fn(ShardId) -> Result<()> + Send + Sync) -> Result<()> {
+        self.scratch.visit_shards(self.count_shards(), visit)
+    }
+
+    /// Visits the records with `prefix`, like [`Self::visit_shards`].
+    pub fn visit_records<T: DeserializeOwned>(
+        &self,
+        prefix: Prefix,
+        visit: impl Fn(ShardId, Bytes, T) -> Result<()> + Sync,
+    ) -> Result<()> {
+        self.visit_shards(|shard| {
+            self.iterate_table(shard, prefix)
+                .try_for_each(|row| row.and_then(|(shard, key, record)| visit(shard, key, record)))
+        })
     }
 
     pub fn list_shards(&self) -> impl Iterator<Item = ShardId> + use<> {
-        (0..self.shards.len() as u16).map(ShardId)
+        (0..self.count_shards()).map(ShardId)
     }
 
     pub fn get_shard(&self, shard: ShardId) -> Result<&ShardCopy> {
@@ -66,9 +95,15 @@ impl ShardCopies {
         })
     }
 
-    pub fn get_header(&mut self, shard: ShardId) -> Result<&mut Header> {
-        self.get_shard(shard)?;
-        Ok(&mut self.shards[usize::from(shard.0)].header)
+    pub fn get_header(&self, shard: ShardId) -> Result<MutexGuard<'_, Header>> {
+        Ok(self.get_shard(shard)?.header.lock())
+    }
+
+    fn get_changes(
+        &self,
+        shard: ShardId,
+    ) -> Result<MutexGuard<'_, ScratchMap<Bytes, Option<Bytes>>>> {
+        self.get_shard(shard).map(|_| self.changes[usize::from(shard.0)].lock())
     }
 
     pub fn iterate_versions(
@@ -78,13 +113,13 @@ impl ShardCopies {
     ) -> Result<impl Iterator<Item = Result<KeyVersions>> + use<>> {
         let [start, end] = [range.start, range.end].map(Bytes::copy_from_slice);
         let originals = self.get_shard(shard)?.pairs.iterate_range(start.clone()..end.clone());
-        let changes = self.changes.iterate_range((shard, start)..(shard, end));
+        let changes = self.get_changes(shard)?.iterate_range(start..end);
         let rows = originals.merge_join_by(changes, |original, change| {
             let original_key = original.as_ref().ok().map(|(key, _)| key);
-            original_key.cmp(&change.as_ref().ok().map(|((_, key), _)| key))
+            original_key.cmp(&change.as_ref().ok().map(|(key, _)| key))
         });
         Ok(rows.map(|row| {
-            let (original, ((_, key), current)) = match row {
+            let (original, (key, current)) = match row {
                 EitherOrBoth::Left(original) => {
                     let (key, value) = original.map(|(key, value)| (key, Some(value)))?;
                     return Ok(KeyVersions { key, original: value.clone(), current: value });
@@ -109,20 +144,21 @@ impl ShardCopies {
         rows.filter_map(move |row| decode_row(row).transpose())
     }
 
-    /// The records with `prefix` of each shard.
-    pub fn list_tables<T: DeserializeOwned>(
+    pub fn iterate_table<T: DeserializeOwned>(
         &self,
+        shard: ShardId,
         prefix: Prefix,
-    ) -> Vec<impl Iterator<Item = Result<(ShardId, Bytes, T)>> + use<T>> {
-        let (start, end) = ([prefix as u8], build_prefix_end(prefix));
-        self.list_shards().map(|shard| self.iterate_range(shard, &start..&end)).collect()
+    ) -> impl Iterator<Item = Result<(ShardId, Bytes, T)>> + use<T> {
+        self.iterate_range(shard, &[prefix as u8]..&build_prefix_end(prefix))
     }
 
     pub fn list_records<T: DeserializeOwned>(
         &self,
         prefix: Prefix,
     ) -> impl Iterator<Item = Result<(ShardId, Bytes, T)>> + use<T> {
-        self.list_tables(prefix).into_iter().flatten()
+        Vec::from_iter(self.list_shards().map(|shard| self.iterate_table(shard, prefix)))
+            .into_iter()
+            .flatten()
     }
 
     fn list_keys(
@@ -139,8 +175,9 @@ impl ShardCopies {
     }
 
     pub fn find_value(&self, shard: ShardId, key: impl Into<Bytes>) -> Result<Option<Bytes>> {
-        let key = (shard, key.into());
-        self.changes.get(&key)?.map_or_else(|| self.get_shard(shard)?.pairs.get(&key.1), Ok)
+        let key = key.into();
+        let change = self.get_changes(shard)?.get(&key)?;
+        change.map_or_else(|| self.get_shard(shard)?.pairs.get(&key), Ok)
     }
 
     pub fn find_record<T: DeserializeOwned>(
@@ -156,7 +193,7 @@ impl ShardCopies {
     }
 
     pub fn put_record(
-        &mut self,
+        &self,
         shard: ShardId,
         key: impl Into<Bytes>,
         record: &impl Serialize,
@@ -164,24 +201,23 @@ impl ShardCopies {
         self.set_value(shard, key.into(), Some(encode(record).into()))
     }
 
-    pub fn delete_key(&mut self, shard: ShardId, key: impl Into<Bytes>) -> Result<()> {
+    pub fn delete_key(&self, shard: ShardId, key: impl Into<Bytes>) -> Result<()> {
         self.set_value(shard, key.into(), None)
     }
 
     /// In all shards.
-    pub fn delete_prefix(&mut self, prefix: Prefix) -> Result<()> {
-        self.list_shards().try_for_each(|shard| {
+    pub fn delete_prefix(&self, prefix: Prefix) -> Result<()> {
+        self.visit_shards(|shard| {
             self.list_keys(shard, prefix)?.try_for_each(|key| self.delete_key(shard, key?))
         })
     }
 
-    pub fn set_value(&mut self, shard: ShardId, key: Bytes, value: Option<Bytes>) -> Result<()> {
-        self.get_shard(shard)?;
-        self.changes.insert(&(shard, key), &value)
+    pub fn set_value(&self, shard: ShardId, key: Bytes, value: Option<Bytes>) -> Result<()> {
+        self.get_changes(shard)?.insert(&key, &value)
     }
 
     pub fn enqueue_item(
-        &mut self,
+        &self,
         shard: ShardId,
         queue: GarbageQueue,
         suffix: &[u8],
@@ -191,31 +227,31 @@ impl ShardCopies {
     }
 
     /// The original keys that are deleted.
-    pub fn list_deletions(&self, shard: ShardId) -> impl Iterator<Item = Result<Bytes>> {
-        let find_deletion = move |((_, key), value): (_, Option<Bytes>)| {
+    pub fn list_deletions(&self, shard: ShardId) -> Result<impl Iterator<Item = Result<Bytes>>> {
+        let find_deletion = move |(key, value): (_, Option<Bytes>)| {
             Ok((value.is_none() && self.get_shard(shard)?.pairs.contains_key(&key)?).then_some(key))
         };
-        let changes = self.changes.iterate_prefix(&shard);
-        changes.filter_map(move |change| change.and_then(find_deletion).transpose())
+        let changes = self.get_changes(shard)?.iterate_rows();
+        Ok(changes.filter_map(move |change| change.and_then(find_deletion).transpose()))
     }
 
-    pub fn flush_changes(&mut self) -> Result<()> {
-        self.changes.flush()
+    pub fn flush_changes(&self) -> Result<()> {
+        self.visit_shards(|shard| self.get_changes(shard)?.flush())
     }
 
     /// The last change.
-    pub fn write_headers(&mut self) -> Result<()> {
+    pub fn write_headers(&self) -> Result<()> {
         self.flush_changes()?;
-        for shard in self.list_shards() {
+        self.visit_shards(|shard| {
             let count_keys = |prefix: &Prefix| self.count_keys(shard, *prefix);
             let header = Header {
                 inode_count: count_keys(&Prefix::Inode)?,
                 stripe_count: count_keys(&Prefix::Stripe)?,
                 garbage_count: QUEUE_PREFIXES.iter().map(count_keys).sum::<Result<_>>()?,
-                ..std::mem::take(self.get_header(shard)?)
+                ..std::mem::take(&mut *self.get_header(shard)?)
             };
-            self.put_record(shard, HEADER_KEY, &header)?;
-        }
+            self.put_record(shard, HEADER_KEY, &header)
+        })?;
         self.flush_changes()
     }
 }

@@ -4,7 +4,7 @@ use itertools::Itertools;
 use stripefold_protocol::image::{PinId, is_image_id};
 use stripefold_protocol::metadata::{LeaseKey, Snapshot};
 use stripefold_protocol::{FileKind, InodeId, Result, ShardId, decode};
-use stripefold_scratch::ScratchMap;
+use stripefold_scratch::ShardedMap;
 
 use super::Repair;
 use super::findings::Subject;
@@ -19,14 +19,14 @@ use crate::usage::Account;
 use crate::{GarbageQueue, ImageSource, PartitionSummary};
 
 impl Repair {
-    pub(super) fn repair_namespace(&mut self) -> Result<()> {
+    pub(super) fn repair_namespace(&self) -> Result<()> {
         self.count_lazy_entries()?;
         let names = self.merge_entries()?;
         self.remove_invalid_names(&names)?;
         let pending_counts = self.resolve_lazy_directories()?;
-        let (mut orphans, mut directories) = (self.scratch.create_map(), self.scratch.create_map());
-        for row in self.copies.list_records::<InodeRecord>(Prefix::Inode) {
-            let record = row?.2;
+        let (orphans, directories) =
+            (self.copies.create_sharded_map(), self.copies.create_sharded_map());
+        self.copies.visit_records(Prefix::Inode, |_, _, record: InodeRecord| {
             let (id, kind) = (record.inode.id, record.inode.kind);
             let pending_count = pending_counts.get(&id)?.unwrap_or(0);
             let needs_name = record.inode.link_count > 0 && pending_count == 0;
@@ -39,7 +39,8 @@ impl Repair {
             if needs_name && !has_name {
                 orphans.insert(&id, &kind)?;
             }
-        }
+            Ok(())
+        })?;
         drop(names);
         orphans.flush()?;
         if !orphans.is_empty() {
@@ -49,16 +50,15 @@ impl Repair {
         directories.flush()?;
         self.copies.flush_changes()?;
         self.copies.delete_prefix(Prefix::Partition)?;
-        directories.iterate_rows().try_for_each(|row| self.repair_directory(row?.1))?;
+        directories.visit_rows(|_, record| self.repair_directory(record))?;
         self.copies.flush_changes()?;
         self.convert_snapshots_to_clones(&orphans)?;
         self.remove_lost_snapshots()
     }
 
     /// Leaves in the counts of each lazy partition the entries that are only in its image.
-    fn count_lazy_entries(&mut self) -> Result<()> {
-        for row in self.copies.list_records::<Partition>(Prefix::Partition) {
-            let (shard, key, mut partition) = row?;
+    fn count_lazy_entries(&self) -> Result<()> {
+        self.copies.visit_records(Prefix::Partition, |shard, key, mut partition: Partition| {
             if partition.is_lazy {
                 let counts = self.count_entries(shard, InodeId(parse_key::<1>(&key)?.0[0]))?;
                 partition.entry_count = partition.entry_count.saturating_sub(counts.0);
@@ -66,8 +66,8 @@ impl Repair {
                     partition.subdirectory_count.saturating_sub(counts.1);
                 self.copies.put_record(shard, key, &partition)?;
             }
-        }
-        Ok(())
+            Ok(())
+        })
     }
 
     /// The numbers of stored entries and subdirectories.
@@ -82,7 +82,7 @@ impl Repair {
 
     /// Returns the number of each file's names in lazy directories. A directory whose image is gone
     /// keeps its materialized entries.
-    fn resolve_lazy_directories(&mut self) -> Result<ScratchMap<InodeId, u32>> {
+    fn resolve_lazy_directories(&self) -> Result<ShardedMap<InodeId, u32>> {
         let images = self.list_attached_images()?;
         let mut intact_attachments = self.scratch.create_map::<PinId, ()>();
         for row in self.copies.list_records::<Attachment>(Prefix::Attachments) {
@@ -92,8 +92,7 @@ impl Repair {
             }
         }
         intact_attachments.flush()?;
-        for row in self.copies.list_records::<ImageSource>(Prefix::ImageSources) {
-            let (shard, key, source) = row?;
+        self.copies.visit_records(Prefix::ImageSources, |shard, key, source: ImageSource| {
             if !intact_attachments.contains_key(&source.attachment)? {
                 let id = InodeId(parse_key::<1>(&key)?.0[0]);
                 if source.position < source.directory.range.end
@@ -104,8 +103,9 @@ impl Repair {
                 }
                 self.copies.delete_key(shard, key)?;
             }
-        }
-        let mut pending_counts = self.scratch.create_map();
+            Ok(())
+        })?;
+        let pending_counts = self.copies.create_sharded_map();
         for row in self.copies.list_records::<PendingLinks>(Prefix::PendingLinks) {
             let (shard, key, pending) = row?;
             let (attachment, _): (PinId, u64) = decode(&key[1..])?;
@@ -122,7 +122,7 @@ impl Repair {
 
     /// Returns the number of its stored names. The link count of an orphan includes its new name.
     fn repair_file(
-        &mut self,
+        &self,
         mut record: InodeRecord,
         names: &Names,
         pending_count: u32,
@@ -150,7 +150,7 @@ impl Repair {
         Ok(name_count)
     }
 
-    fn repair_directory(&mut self, mut record: InodeRecord) -> Result<()> {
+    fn repair_directory(&self, mut record: InodeRecord) -> Result<()> {
         let previous_links = (record.inode.link_count, record.inode.parent);
         record.account = Account::default();
         if record.inode.link_count > 0 {
@@ -163,11 +163,7 @@ impl Repair {
     }
 
     /// `previous_links` is its previous link count and parent.
-    fn write_inode(
-        &mut self,
-        mut record: InodeRecord,
-        previous_links: (u32, InodeId),
-    ) -> Result<()> {
+    fn write_inode(&self, mut record: InodeRecord, previous_links: (u32, InodeId)) -> Result<()> {
         let (id, shard) = (record.inode.id, record.inode.id.get_shard());
         // Clients must not read it from its image any more.
         if is_image_id(id)
@@ -185,7 +181,7 @@ impl Repair {
         self.copies.put_record(shard, build_inode_key(id), &record)
     }
 
-    fn write_partitions(&mut self, record: &mut InodeRecord) -> Result<()> {
+    fn write_partitions(&self, record: &mut InodeRecord) -> Result<()> {
         let InodeRecord { inode, summaries, account, .. } = record;
         let (is_split, key) = (!inode.partitions.is_empty(), build_partition_key(inode.id));
         (inode.link_count, *summaries) = (2, Vec::new());
@@ -219,10 +215,7 @@ impl Repair {
     }
 
     /// Only its registry can delete a snapshot, so those among `orphans` become writable.
-    fn convert_snapshots_to_clones(
-        &mut self,
-        orphans: &ScratchMap<InodeId, FileKind>,
-    ) -> Result<()> {
+    fn convert_snapshots_to_clones(&self, orphans: &ShardedMap<InodeId, FileKind>) -> Result<()> {
         let mut pins = self.scratch.create_map();
         for row in orphans.iterate_rows() {
             let record = self.copies.find_inode(row?.0)?.filter(|record| record.inode.is_read_only);
@@ -258,7 +251,7 @@ impl Repair {
         Ok(())
     }
 
-    fn remove_lost_snapshots(&mut self) -> Result<()> {
+    fn remove_lost_snapshots(&self) -> Result<()> {
         for row in self.copies.list_records::<Snapshot>(Prefix::Snapshots) {
             let (shard, key, snapshot) = row?;
             let location = (snapshot.directory, snapshot.get_entry_name()?);

@@ -2,6 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 use stripefold_protocol::{InodeId, Result};
+use stripefold_scratch::ScratchMap;
 
 use super::Repair;
 use super::names::Location;
@@ -18,20 +19,23 @@ pub enum Subject {
     Snapshot,
 }
 
+/// Each with its label and explanation.
+pub type NameFindings = ScratchMap<(Subject, Location), (String, String)>;
+
 impl Repair {
     pub(super) fn add_finding(
-        &mut self,
+        &self,
         subject: Subject,
         label: &str,
         location: Location,
         explanation: &str,
     ) -> Result<()> {
-        self.name_findings.insert(&(subject, location), &(label.into(), explanation.into()))
+        self.name_findings.lock().insert(&(subject, location), &(label.into(), explanation.into()))
     }
 
     pub fn report_findings(&self, mut report: impl FnMut(String) -> Result<()>) -> Result<()> {
         self.findings.iter().cloned().try_for_each(&mut report)?;
-        self.name_findings.iterate_rows().try_for_each(|row| {
+        self.name_findings.lock().iterate_rows().try_for_each(|row| {
             let ((_, location), (label, explanation)) = row?;
             report(format!("{label}: \"{}\" ({explanation})", self.format_path(location)?))
         })

@@ -5,6 +5,9 @@
 //!
 //! Whatever grows with the namespace is in temporary files. References to inodes and stripes are
 //! sorted by their targets first, so that the lookups ascend.
+//!
+//! Each pass over inodes, entries or stripes runs for all shards concurrently. It reads only what
+//! earlier passes have flushed, so its result does not depend on the order of the threads.
 
 mod copies;
 mod directories;
@@ -16,12 +19,13 @@ mod references;
 mod tests;
 
 use bytes::Bytes;
+use parking_lot::Mutex;
 use stripefold_protocol::{FileKind, InodeId, Result, ShardId, decode, encode};
-use stripefold_scratch::{Scratch, ScratchMap};
+use stripefold_scratch::{Scratch, ShardedMap};
 
 pub use self::copies::ShardCopy;
 use self::copies::{KeyVersions, ShardCopies};
-use self::findings::Subject;
+use self::findings::NameFindings;
 use self::names::Location;
 use crate::KEY_RANGE;
 use crate::images::build_encoded_key;
@@ -78,20 +82,20 @@ pub struct Repair {
     scratch: Scratch,
     copies: ShardCopies,
     /// The name of each directory. `None` if the repair has removed it.
-    directory_locations: ScratchMap<InodeId, Option<Location>>,
-    /// Each with its label and explanation.
-    name_findings: ScratchMap<(Subject, Location), (String, String)>,
+    directory_locations: ShardedMap<InodeId, Option<Location>>,
+    name_findings: Mutex<NameFindings>,
     /// About whole images and shards.
     pub findings: Vec<String>,
 }
 
 impl Repair {
     pub fn new(scratch: &Scratch, shards: Vec<ShardCopy>) -> Self {
+        let copies = ShardCopies::new(scratch, shards);
         Self {
             scratch: scratch.clone(),
-            copies: ShardCopies::new(scratch, shards),
-            directory_locations: scratch.create_map(),
-            name_findings: scratch.create_map(),
+            directory_locations: copies.create_sharded_map(),
+            copies,
+            name_findings: scratch.create_map().into(),
             findings: Vec::new(),
         }
     }
@@ -101,7 +105,7 @@ impl Repair {
         self.discard_operations()?;
         self.repair_namespace()?;
         self.repair_references()?;
-        self.name_findings.flush()?;
+        self.name_findings.get_mut().flush()?;
         self.copies.write_headers()
     }
 
@@ -127,18 +131,17 @@ impl Repair {
         Ok(rows.filter_map(move |row| row.and_then(find_write).transpose()))
     }
 
-    pub fn list_deletions(&self, shard: ShardId) -> impl Iterator<Item = Result<Bytes>> {
+    pub fn list_deletions(&self, shard: ShardId) -> Result<impl Iterator<Item = Result<Bytes>>> {
         self.copies.list_deletions(shard)
     }
 
     /// Also makes each shard refuse the steps and usage batches that are still in the network.
     fn discard_operations(&mut self) -> Result<()> {
-        let copies = &mut self.copies;
+        let copies = &self.copies;
         for sender in copies.list_shards() {
-            let copy = copies.get_shard(sender)?;
             let limits = [
-                (Prefix::UsageReceivedIndexes, copy.index),
-                (Prefix::Coordinators, copy.header.next_transaction_number),
+                (Prefix::UsageReceivedIndexes, copies.get_shard(sender)?.index),
+                (Prefix::Coordinators, copies.get_header(sender)?.next_transaction_number),
             ];
             for (receiver, (prefix, limit)) in itertools::iproduct!(copies.list_shards(), limits) {
                 copies.put_record(receiver, build_encoded_key(prefix, sender), &limit)?;

@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 
 use serde::{Deserialize, Serialize};
 use stripefold_protocol::{Entry, FileKind, InodeId, Name, Result};
-use stripefold_scratch::ScratchMap;
+use stripefold_scratch::{Rows, ShardedMap};
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::Repair;
@@ -13,7 +13,8 @@ use crate::inodes::InodeRecord;
 
 pub type Location = (InodeId, Name);
 /// By inode and by the directory's id before its recreation. It includes the removed entries.
-pub type Names = ScratchMap<(InodeId, InodeId, Location), NameRow>;
+type NameKey = (InodeId, InodeId, Location);
+pub type Names = ShardedMap<NameKey, NameRow>;
 
 #[derive(Serialize, Deserialize)]
 pub struct NameRow {
@@ -33,10 +34,16 @@ impl Repair {
     }
 
     /// Also leaves each directory at most one name, and cuts each cycle.
-    pub(super) fn remove_invalid_names(&mut self, names: &Names) -> Result<()> {
+    pub(super) fn remove_invalid_names(&self, names: &Names) -> Result<()> {
+        names.visit_parts(|rows| self.check_names(rows))?;
+        self.directory_locations.flush()?;
+        self.cut_cycles()
+    }
+
+    fn check_names(&self, rows: Rows<NameKey, NameRow>) -> Result<()> {
         // A name in the directory's recorded parent is first.
         let mut directory_names = self.scratch.create_map();
-        for row in names.iterate_rows() {
+        for row in rows {
             let ((id, directory, location), row) = row?;
             let record = match self.copies.get_shard(id.get_shard()) {
                 Ok(_) => self.copies.find_inode(id)?,
@@ -78,18 +85,17 @@ impl Repair {
                 false => self.directory_locations.insert(&id, &Some(location))?,
             }
         }
-        self.directory_locations.flush()?;
-        self.cut_cycles()
+        Ok(())
     }
 
-    fn remove_directory_name(&mut self, id: InodeId, location: Location) -> Result<()> {
+    fn remove_directory_name(&self, id: InodeId, location: Location) -> Result<()> {
         self.set_entry(&location, None)?;
         let explanation = "the directory has another name";
         self.add_finding(Subject::Directory(id), "removed", location, explanation)
     }
 
     /// Removes the name at which the smallest id in or below a cycle reaches it.
-    fn cut_cycles(&mut self) -> Result<()> {
+    fn cut_cycles(&self) -> Result<()> {
         // With hashes as ranks, a walk takes log(depth) steps on average in any tree.
         if self.find_cycles(|id| xxh3_64(&id.0.to_le_bytes()))?.is_empty() {
             return Ok(());
@@ -111,11 +117,10 @@ impl Repair {
     /// cycle and the start of a walk around it to the directory at which that walk has entered it.
     fn find_cycles(
         &self,
-        get_rank: impl Fn(InodeId) -> u64,
-    ) -> Result<ScratchMap<(InodeId, InodeId), InodeId>> {
-        let mut cycles = self.scratch.create_map();
-        for row in self.directory_locations.iterate_rows() {
-            let (start, mut location) = row?;
+        get_rank: impl Fn(InodeId) -> u64 + Sync,
+    ) -> Result<ShardedMap<(InodeId, InodeId), InodeId>> {
+        let cycles = self.copies.create_sharded_map();
+        self.directory_locations.visit_rows(|start, mut location| {
             let (mut path, mut visited_ids) = (vec![start], BTreeSet::from([start]));
             while let Some((parent, _)) =
                 location.filter(|(id, _)| get_rank(*id) >= get_rank(start))
@@ -128,14 +133,15 @@ impl Repair {
                 path.push(parent);
                 location = self.find_location(parent)?;
             }
-        }
+            Ok(())
+        })?;
         cycles.flush().map(|()| cycles)
     }
 
     /// Names them in a new directory, which it returns.
     pub(super) fn attach_orphans(
-        &mut self,
-        orphans: &ScratchMap<InodeId, FileKind>,
+        &self,
+        orphans: &ShardedMap<InodeId, FileKind>,
     ) -> Result<InodeRecord> {
         let directory = self.get_next_id(InodeId::ROOT.get_shard())?;
         let record = self.create_directory(directory)?;
@@ -155,7 +161,7 @@ impl Repair {
         self.directory_locations.flush().map(|()| record)
     }
 
-    fn add_name(&mut self, location: Location, entry: Entry) -> Result<()> {
+    fn add_name(&self, location: Location, entry: Entry) -> Result<()> {
         self.set_entry(&location, Some(entry))?;
         match entry.kind {
             FileKind::Directory => self.directory_locations.insert(&entry.inode, &Some(location)),

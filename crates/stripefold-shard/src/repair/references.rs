@@ -8,7 +8,7 @@ use stripefold_protocol::image::{ImageId, PinId};
 use stripefold_protocol::{
     Extent, ExtentData, InodeId, Result, ShardId, Stripe, StripeId, decode, encode,
 };
-use stripefold_scratch::ScratchMap;
+use stripefold_scratch::{Rows, ScratchMap, ShardedMap};
 
 use super::Repair;
 use crate::attachments::Attachment;
@@ -32,10 +32,27 @@ enum Reference {
     Garbage(ShardId, Bytes),
 }
 
-struct References {
-    by_stripe: ScratchMap<(StripeId, u64), Reference>,
-    /// The holders of the copies into each file from each shard.
-    copy_holders: ScratchMap<(InodeId, ShardId, ImageId)>,
+/// The second field of a key is from [`ReferenceWriter::append_reference`].
+type References = ShardedMap<(StripeId, u64), Reference>;
+/// The holders of the copies into each file from each shard.
+type CopyHolders = ShardedMap<(InodeId, ShardId, ImageId)>;
+
+/// Adds the references of one table of one shard.
+struct ReferenceWriter<'a> {
+    references: &'a References,
+    position: u64,
+}
+
+impl<'a> ReferenceWriter<'a> {
+    fn new(references: &'a References, table_index: usize, shard: ShardId) -> Self {
+        Self { references, position: (table_index as u64) << 60 | u64::from(shard.0) << 44 }
+    }
+
+    /// The references to a stripe are ordered by table, shard and key, whichever thread is first.
+    fn append_reference(&mut self, stripe: StripeId, reference: &Reference) -> Result<()> {
+        self.position += 1;
+        self.references.insert(&(stripe, self.position), reference)
+    }
 }
 
 impl Repair {
@@ -55,18 +72,20 @@ impl Repair {
         images.flush().map(|()| images)
     }
 
-    pub fn add_hold(&mut self, holder: ImageId, stripe: Stripe) -> Result<()> {
+    pub fn add_hold(&self, holder: ImageId, stripe: Stripe) -> Result<()> {
         let key = build_encoded_key(Prefix::StripeHolds, (holder, stripe.id));
         self.copies.put_record(stripe.id.shard, key, &stripe)
     }
 
-    pub(super) fn repair_references(&mut self) -> Result<()> {
-        self.collect_references()?.visit_groups(|id, references| self.repair_stripe(id, references))
+    pub(super) fn repair_references(&self) -> Result<()> {
+        let repair_stripes =
+            |rows: Rows<_, _>| rows.visit_groups(|id, rows| self.repair_stripe(id, rows));
+        self.collect_references()?.visit_parts(repair_stripes)
     }
 
-    fn collect_references(&mut self) -> Result<ScratchMap<(StripeId, u64), Reference>> {
+    fn collect_references(&self) -> Result<References> {
         let mut holders = self.write_pins()?;
-        let (by_stripe, mut copy_holders) = (self.scratch.create_map(), self.scratch.create_map());
+        let copy_holders = self.copies.create_sharded_map();
         for row in self.copies.list_records::<()>(Prefix::Copies) {
             let (inode, _, holder, shard) = parse_copy_key(&row?.1)?;
             copy_holders.insert(&(inode, shard, holder), &())?;
@@ -74,38 +93,55 @@ impl Repair {
         }
         copy_holders.flush()?;
         holders.flush()?;
-        let mut references = References { by_stripe, copy_holders };
-        for row in self.copies.list_records::<Stripe>(Prefix::StripeHolds) {
-            let (shard, key, stripe) = row?;
+        let references = self.copies.create_sharded_map();
+        self.copies.visit_shards(|shard| {
+            self.collect_shard_references(shard, &holders, &copy_holders, &references)
+        })?;
+        references.flush().map(|()| references)
+    }
+
+    fn collect_shard_references(
+        &self,
+        shard: ShardId,
+        holders: &ScratchMap<ImageId>,
+        copy_holders: &CopyHolders,
+        references: &References,
+    ) -> Result<()> {
+        let [mut holds, mut inodes, mut extents, mut garbage] =
+            std::array::from_fn(|table_index| ReferenceWriter::new(references, table_index, shard));
+        let mut previous_holder = None;
+        for row in self.copies.iterate_table::<Stripe>(shard, Prefix::StripeHolds) {
+            let (_, key, stripe) = row?;
             let (holder, _): (ImageId, StripeId) = decode(&key[1..])?;
-            references.by_stripe.append(stripe.id, &Reference::Hold(holder, stripe.length))?;
-            if !holders.contains_key(&holder)? {
+            holds.append_reference(stripe.id, &Reference::Hold(holder, stripe.length))?;
+            if previous_holder.replace(holder) != Some(holder) && !holders.contains_key(&holder)? {
                 let queue = GarbageQueue::ReleasedHolds;
                 self.copies.enqueue_item(shard, queue, &encode(&holder), &holder)?;
             }
         }
-        for row in self.copies.list_records::<InodeRecord>(Prefix::Inode) {
+        for row in self.copies.iterate_table::<InodeRecord>(shard, Prefix::Inode) {
             let inode = row?.2.inode;
             for extent in inode.extents.iter().flatten() {
-                self.add_extent(inode.id, extent, &mut references)?;
+                self.add_extent(inode.id, extent, copy_holders, &mut inodes)?;
             }
         }
-        for row in self.copies.list_records::<VersionedExtent>(Prefix::Extent) {
+        for row in self.copies.iterate_table::<VersionedExtent>(shard, Prefix::Extent) {
             let (_, key, row) = row?;
-            self.add_extent(InodeId(parse_key::<1>(&key)?.0[0]), &row.extent, &mut references)?;
+            let inode = InodeId(parse_key::<1>(&key)?.0[0]);
+            self.add_extent(inode, &row.extent, copy_holders, &mut extents)?;
         }
         for prefix in [Prefix::RetainedStripes, Prefix::DeletableStripes, Prefix::BackupStripes] {
-            for row in self.copies.list_records::<Stripe>(prefix) {
-                let (shard, key, stripe) = row?;
-                references.by_stripe.append(stripe.id, &Reference::Garbage(shard, key))?;
+            for row in self.copies.iterate_table::<Stripe>(shard, prefix) {
+                let (_, key, stripe) = row?;
+                garbage.append_reference(stripe.id, &Reference::Garbage(shard, key))?;
             }
         }
-        references.by_stripe.flush().map(|()| references.by_stripe)
+        Ok(())
     }
 
     /// Gives each attachment a pin and an image, which is empty if it was lost. Returns all images.
-    fn write_pins(&mut self) -> Result<ScratchMap<ImageId>> {
-        let (copies, mut images) = (&mut self.copies, self.scratch.create_map());
+    fn write_pins(&self) -> Result<ScratchMap<ImageId>> {
+        let (copies, mut images) = (&self.copies, self.scratch.create_map());
         copies.delete_prefix(Prefix::ImagePins)?;
         for row in copies.list_records(Prefix::UnusedImages) {
             if let (shard, key, ImageResource::Image(_)) = row? {
@@ -142,11 +178,12 @@ impl Repair {
         &self,
         inode: InodeId,
         extent: &Extent,
-        references: &mut References,
+        copy_holders: &CopyHolders,
+        writer: &mut ReferenceWriter<'_>,
     ) -> Result<()> {
         let ExtentData::Stripe { stripe, length, .. } = extent.data else { return Ok(()) };
         if stripe.id.shard == inode.get_shard() {
-            return references.by_stripe.append(stripe.id, &Reference::Extent(length));
+            return writer.append_reference(stripe.id, &Reference::Extent(length));
         }
         self.copies.get_shard(stripe.id.shard)?;
         let mut holders = Vec::new();
@@ -155,16 +192,16 @@ impl Repair {
             let attachment: Option<Attachment> = self.copies.find_record(inode.get_shard(), key)?;
             holders.extend(attachment.map(|attachment| attachment.image));
         }
-        for row in references.copy_holders.iterate_prefix(&(inode, stripe.id.shard)) {
+        for row in copy_holders.iterate_prefix(&(inode, stripe.id.shard)) {
             let ((_, _, holder), ()) = row?;
             holders.push(holder);
         }
-        references.by_stripe.append(stripe.id, &Reference::RemoteExtent(stripe, holders))
+        writer.append_reference(stripe.id, &Reference::RemoteExtent(stripe, holders))
     }
 
     /// No count falls to 0 here, so only the ordinary, confirmed path deletes a stripe (I5).
     fn repair_stripe(
-        &mut self,
+        &self,
         id: StripeId,
         references: impl Iterator<Item = Reference>,
     ) -> Result<()> {
@@ -195,7 +232,7 @@ impl Repair {
         count.map_or(Ok(()), |count| self.write_count(id, count))
     }
 
-    fn write_count(&mut self, stripe: StripeId, count: u64) -> Result<()> {
+    fn write_count(&self, stripe: StripeId, count: u64) -> Result<()> {
         let key = build_stripe_key(stripe);
         let stored = self.copies.find_value(stripe.shard, key.clone())?;
         let stored = stored.map(|value| decode_stripe_count(&key, &value));

@@ -2,6 +2,7 @@ use stripefold_protocol::metadata::NewInode;
 use stripefold_protocol::{
     Codec, Entry, Extent, ExtentData, Name, PlacementGroupId, SessionId, Stripe, StripeId,
 };
+use stripefold_scratch::ScratchMap;
 
 use super::*;
 use crate::Header;

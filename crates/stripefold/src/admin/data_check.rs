@@ -1,14 +1,16 @@
 //! The part of `fsck` that reads stripes, each once, and names the files that they make unreadable.
 
-use std::cell::{Cell, RefCell};
 use std::collections::BTreeMap;
 use std::io::Write;
 use std::ops::Range;
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicBool, AtomicU64};
 
 use futures::{StreamExt, TryStreamExt, stream};
 use indicatif::ProgressBar;
 use itertools::Itertools;
+use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use stripefold_protocol::image::{
     FindLazyDirectory, ImageEntry, ImageId, ImageRecord, ImageTarget, LazyDirectory, PinId,
@@ -16,7 +18,7 @@ use stripefold_protocol::image::{
 use stripefold_protocol::{
     Errno, Error, Extent, Inode, InodeId, Membership, Node, NodeKind, Result, Stripe, StripeId,
 };
-use stripefold_scratch::{Scratch, ScratchMap};
+use stripefold_scratch::{Scratch, ScratchMap, ShardedMap};
 use stripefold_stripes::{
     FragmentState, ImageReader, PackStore, ReferenceAudit, StripeHealth, visit_image_stripes,
 };
@@ -39,24 +41,24 @@ enum ExtentDamage {
 /// The bytes of a file by the damage of their extents.
 type FileDamage = BTreeMap<ExtentDamage, u64>;
 /// By stripe, inode and offset. Each extent is followed by the size of its file.
-type Extents = ScratchMap<(StripeId, InodeId, u64), (Extent, u64)>;
+type Extents = ShardedMap<(StripeId, InodeId, u64), (Extent, u64)>;
 
 pub struct DataCheck<'a> {
     reader: &'a ClusterReader<'a>,
     scratch: &'a Scratch,
     image_reader: ImageReader,
-    extents: RefCell<Extents>,
-    healths: RefCell<ScratchMap<StripeId, StripeHealth>>,
+    extents: Extents,
+    healths: Mutex<ScratchMap<StripeId, StripeHealth>>,
     /// Those that were still referenced after they had been read.
-    degraded_stripes: RefCell<ScratchMap<StripeId>>,
-    unreadable_images: RefCell<ScratchMap<ImageId>>,
+    degraded_stripes: Mutex<ScratchMap<StripeId>>,
+    unreadable_images: Mutex<ScratchMap<ImageId>>,
     /// Those whose records stay unreadable even if every node returns.
-    lost_images: RefCell<ScratchMap<ImageId>>,
+    lost_images: Mutex<ScratchMap<ImageId>>,
     /// Those that were reported as damaged.
-    damaged_images: RefCell<ScratchMap<ImageId>>,
-    pub has_finding: Cell<bool>,
+    damaged_images: Mutex<ScratchMap<ImageId>>,
+    pub has_finding: AtomicBool,
     progress: &'a ProgressBar,
-    pub unreadable_file_count: Cell<u64>,
+    pub unreadable_file_count: AtomicU64,
 }
 
 impl<'a> DataCheck<'a> {
@@ -70,29 +72,29 @@ impl<'a> DataCheck<'a> {
             reader,
             scratch,
             image_reader: ImageReader::new(reader.cluster.clone(), store),
-            extents: scratch.create_map().into(),
+            extents: scratch.create_sharded_map(reader.cluster.get_map().shard_count),
             healths: scratch.create_map().into(),
             degraded_stripes: scratch.create_map().into(),
             unreadable_images: scratch.create_map().into(),
             lost_images: scratch.create_map().into(),
             damaged_images: scratch.create_map().into(),
-            has_finding: Cell::new(false),
+            has_finding: false.into(),
             progress,
-            unreadable_file_count: Cell::new(0),
+            unreadable_file_count: 0.into(),
         }
     }
 
     /// The numbers of all stripes and of the degraded ones.
     pub fn count_stripes(&self) -> Result<(u64, u64)> {
-        let mut degraded_stripes = self.degraded_stripes.borrow_mut();
+        let mut degraded_stripes = self.degraded_stripes.lock();
         degraded_stripes.flush()?;
-        Ok((self.healths.borrow().count_rows(), degraded_stripes.count_rows()))
+        Ok((self.healths.lock().count_rows(), degraded_stripes.count_rows()))
     }
 
     /// Finds the images whose lazy directories the walk has to read.
     pub async fn check_images(&self, audit: &ReferenceAudit) -> Result<()> {
         self.check_held_stripes(&audit.holds).await?;
-        self.unreadable_images.borrow_mut().flush()?;
+        self.unreadable_images.lock().flush()?;
         if audit.unreadable_images.is_empty() {
             return Ok(());
         }
@@ -105,25 +107,25 @@ impl<'a> DataCheck<'a> {
             let healths: Vec<_> =
                 stripes.map(|stripe| self.find_damage(stripe.id)).try_collect()?;
             let mut is_lost = healths.contains(&Some(StripeHealth::Lost));
-            if !self.unreadable_images.borrow().contains_key(&image)?
+            if !self.unreadable_images.lock().contains_key(&image)?
                 && let Err(error) =
                     visit_image_stripes(&self.image_reader, image, &extents, |_| Ok(())).await?
             {
                 is_lost |= matches!(error, Error::Corrupt(_) | Error::Invalid(_));
                 self.report_unreadable_image(image, is_lost, &error.to_string())?;
-                self.unreadable_images.borrow_mut().insert(&image, &())?;
+                self.unreadable_images.lock().insert(&image, &())?;
             }
             if is_lost {
-                self.lost_images.borrow_mut().insert(&image, &())?;
+                self.lost_images.lock().insert(&image, &())?;
             }
         }
-        self.lost_images.borrow_mut().flush()?;
-        self.unreadable_images.borrow_mut().flush()
+        self.lost_images.lock().flush()?;
+        self.unreadable_images.lock().flush()
     }
 
     fn report_unreadable_image(&self, image: ImageId, is_lost: bool, cause: &str) -> Result<()> {
         if is_lost {
-            self.damaged_images.borrow_mut().insert(&image, &())?;
+            self.damaged_images.lock().insert(&image, &())?;
         }
         let label = if is_lost { "damaged" } else { "unavailable" };
         self.print_finding(format!("{label}: image {image} ({cause})"))
@@ -136,7 +138,7 @@ impl<'a> DataCheck<'a> {
         materialized_inodes: &ScratchMap<InodeId, PinId>,
         links: &LinkChecker,
     ) -> Result<()> {
-        let mut damaged_images = self.damaged_images.borrow_mut();
+        let mut damaged_images = self.damaged_images.lock();
         damaged_images.flush()?;
         for row in materialized_inodes.iterate_rows().take_while(|_| !damaged_images.is_empty()) {
             let (inode, attachment) = row?;
@@ -185,15 +187,13 @@ impl<'a> DataCheck<'a> {
             match self.find_damage(id)? {
                 None => {}
                 Some(_) if !holds.contains_key(&(image, id))? => {}
-                Some(StripeHealth::Degraded) => {
-                    self.degraded_stripes.borrow_mut().insert(&id, &())?
-                }
+                Some(StripeHealth::Degraded) => self.degraded_stripes.lock().insert(&id, &())?,
                 Some(health) => {
                     if !self.is_loss_accepted(&stripe).await? {
                         let is_lost = health == StripeHealth::Lost;
                         self.report_unreadable_image(image, is_lost, &format!("stripe {id}"))?;
                     }
-                    self.unreadable_images.borrow_mut().insert(&image, &())?
+                    self.unreadable_images.lock().insert(&image, &())?
                 }
             }
         }
@@ -202,11 +202,11 @@ impl<'a> DataCheck<'a> {
 
     /// Names the damaged files and directories below the lazy `directory`, and materializes nothing.
     pub async fn check_lazy_tree(&self, path: &str, directory: InodeId) -> Result<()> {
-        if self.unreadable_images.borrow().is_empty() {
+        if self.unreadable_images.lock().is_empty() {
             return Ok(());
         }
         let lazy = match self.find_lazy_directory(directory).await? {
-            Some(lazy) if self.unreadable_images.borrow().contains_key(&lazy.image)? => lazy,
+            Some(lazy) if self.unreadable_images.lock().contains_key(&lazy.image)? => lazy,
             _ => return Ok(()),
         };
         // The path of each directory, the start of its unread records, and all its records.
@@ -265,7 +265,7 @@ impl<'a> DataCheck<'a> {
         let add_extent = |extent: &Extent| {
             let Some(stripe) = extent.find_stripe() else { return Ok(()) };
             let key = (stripe.id, inode.id, extent.offset);
-            self.extents.borrow_mut().insert(&key, &(extent.clone(), inode.size))
+            self.extents.insert(&key, &(extent.clone(), inode.size))
         };
         let add_page = async |extents: &[Extent]| extents.iter().try_for_each(add_extent);
         match self.reader.visit_extents(inode, add_page).await {
@@ -275,11 +275,11 @@ impl<'a> DataCheck<'a> {
     }
 
     pub async fn check_files(&self, links: &LinkChecker) -> Result<()> {
-        let mut extents = self.extents.replace(self.scratch.create_map());
+        let extents = &self.extents;
         extents.flush()?;
         let stripes = extents.iterate_rows().filter_map_ok(|(_, (extent, _))| extent.find_stripe());
         if self.read_stripes(stripes, extents.count_rows()).await? != StripeHealth::Intact {
-            self.report_damaged_files(&extents, links).await?;
+            self.report_damaged_files(extents, links).await?;
         }
         Ok(())
     }
@@ -302,7 +302,7 @@ impl<'a> DataCheck<'a> {
             match finding {
                 None => {}
                 Some((stripe, _, (ExtentDamage::Degraded, ..))) => {
-                    self.degraded_stripes.borrow_mut().insert(&stripe, &())?
+                    self.degraded_stripes.lock().insert(&stripe, &())?
                 }
                 Some((_, inode, part)) => unreadable_parts.append(inode, &part)?,
             }
@@ -326,15 +326,15 @@ impl<'a> DataCheck<'a> {
         row_count: u64,
     ) -> Result<StripeHealth> {
         restart_progress_bar(self.progress, "references to stripes", row_count);
-        let unreadable_stripes = RefCell::new(self.scratch.create_map());
+        let unreadable_stripes = Mutex::new(self.scratch.create_map());
         let reads = stream::iter(self.progress.wrap_iter(stripes).dedup()).map(async |stripe| {
             let stripe = stripe?;
-            if let Some(health) = self.healths.borrow().get(&stripe.id)? {
+            if let Some(health) = self.healths.lock().get(&stripe.id)? {
                 return Ok::<_, Error>(health);
             }
             let health = self.read_stripe(&stripe).await?;
             if health >= StripeHealth::Unavailable {
-                unreadable_stripes.borrow_mut().insert(&stripe.id, &stripe)?;
+                unreadable_stripes.lock().insert(&stripe.id, &stripe)?;
             }
             Ok(health)
         });
@@ -350,16 +350,16 @@ impl<'a> DataCheck<'a> {
             let rows = stream::iter(unreadable_stripes.iterate_rows());
             rows.try_for_each_concurrent(CONCURRENT_REQUEST_COUNT, read_again).await?;
         }
-        self.healths.borrow_mut().flush().map(|()| worst_health)
+        self.healths.lock().flush().map(|()| worst_health)
     }
 
     async fn read_stripe(&self, stripe: &Stripe) -> Result<StripeHealth> {
         let health = self.reader.check_stripe(stripe).await?.get_health();
-        self.healths.borrow_mut().insert(&stripe.id, &health).map(|()| health)
+        self.healths.lock().insert(&stripe.id, &health).map(|()| health)
     }
 
     fn find_damage(&self, stripe: StripeId) -> Result<Option<StripeHealth>> {
-        Ok(self.healths.borrow().get(&stripe)?.filter(|health| *health != StripeHealth::Intact))
+        Ok(self.healths.lock().get(&stripe)?.filter(|health| *health != StripeHealth::Intact))
     }
 
     /// An extent can use only a part of its stripe, such as one file of a pack.
@@ -390,8 +390,8 @@ impl<'a> DataCheck<'a> {
 
     /// Without `image`, any lost image counts as that of the directory.
     fn report_unreadable_directory(&self, path: &str, image: Option<ImageId>) -> Result<()> {
-        self.unreadable_file_count.update(|count| count + 1);
-        let lost_images = self.lost_images.borrow();
+        self.unreadable_file_count.fetch_add(1, Relaxed);
+        let lost_images = self.lost_images.lock();
         let is_lost =
             image.map_or(Ok(!lost_images.is_empty()), |id| lost_images.contains_key(&id))?;
         self.print_finding(match is_lost {
@@ -402,7 +402,7 @@ impl<'a> DataCheck<'a> {
 
     fn report_damage(&self, path: &str, size: u64, damage: &FileDamage) -> Result<()> {
         let is_unreadable = damage.range(ExtentDamage::Unavailable..).next().is_some();
-        self.unreadable_file_count.update(|count| count + u64::from(is_unreadable));
+        self.unreadable_file_count.fetch_add(is_unreadable.into(), Relaxed);
         for (kind, length) in damage.iter().rev() {
             let label = match kind {
                 ExtentDamage::Degraded => continue,
@@ -416,7 +416,7 @@ impl<'a> DataCheck<'a> {
     }
 
     fn print_finding(&self, finding: String) -> Result<()> {
-        self.has_finding.set(true);
+        self.has_finding.store(true, Relaxed);
         Ok(self.progress.suspend(|| writeln!(std::io::stdout(), "{finding}"))?)
     }
 }

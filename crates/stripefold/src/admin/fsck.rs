@@ -3,10 +3,9 @@
 //! The cluster can be in use. A pass over the namespace is not a snapshot, so an inconsistency is
 //! reported only if consecutive passes all find it.
 
-use std::cell::RefCell;
+use std::sync::atomic::Ordering::Relaxed;
 
 use anyhow::{Context, Result, ensure};
-use futures::{StreamExt, TryStreamExt, stream};
 use indicatif::ProgressBar;
 use stripefold_client::wait_for_removals;
 use stripefold_protocol::ShardId;
@@ -18,7 +17,8 @@ use stripefold_stripes::{ReferenceAudit, audit_references};
 
 use super::data_check::DataCheck;
 use super::link_check::LinkChecker;
-use super::reader::{CONCURRENT_REQUEST_COUNT, ClusterReader};
+use super::reader::ClusterReader;
+use super::request_pool::RequestPool;
 use super::tree_walk::TreeWalk;
 use super::usage_check::is_usage_counted;
 use super::{call_leader, create_progress_bar, restart_progress_bar};
@@ -63,9 +63,9 @@ pub async fn check_cluster(reader: &ClusterReader<'_>, scratch: &Scratch) -> Res
     print_line!(
         "{} namespace errors, {} unreadable files, {degraded_count} degraded stripes",
         errors.count_rows(),
-        data.unreadable_file_count.get()
+        data.unreadable_file_count.load(Relaxed)
     );
-    ensure!(errors.is_empty() && !data.has_finding.get(), "the file system is damaged");
+    ensure!(errors.is_empty() && !data.has_finding.load(Relaxed), "the file system is damaged");
     Ok(())
 }
 
@@ -77,9 +77,10 @@ async fn run_pass(
     repeated_errors: Option<&ScratchMap<String>>,
 ) -> Result<PassResult> {
     let cluster = reader.cluster;
-    let shards = (0..cluster.get_map().shard_count).map(ShardId);
+    let shard_count = cluster.get_map().shard_count;
+    let pool = &RequestPool::new(shard_count)?;
     let (mut inode_count, mut shard_errors) = (0, Vec::new());
-    for shard in shards.clone() {
+    for shard in (0..shard_count).map(ShardId) {
         let statistics = call_leader(cluster, shard, &GetShardStatistics { shard }).await;
         let statistics = statistics.with_context(|| format!("cannot read shard {shard}"))?;
         inode_count += statistics.inode_count;
@@ -104,9 +105,10 @@ async fn run_pass(
         ..
     } = audit;
     shard_errors.iter().try_for_each(|error| errors.insert(error, &()))?;
-    let links = RefCell::new(LinkChecker::new(scratch, pending_link_counts, errors));
+    let links = LinkChecker::new(scratch, shard_count, pending_link_counts, errors);
     let walk = TreeWalk {
         reader,
+        pool,
         scratch,
         data,
         should_check_usage,
@@ -117,12 +119,10 @@ async fn run_pass(
     };
     restart_progress_bar(progress, "inodes", inode_count);
     walk.walk_tree().await?;
-    links.borrow_mut().finish_entries()?;
-    let scans = stream::iter(shards).map(|shard| scan_inodes(cluster, shard, &links));
-    scans.buffer_unordered(CONCURRENT_REQUEST_COUNT).try_collect::<()>().await?;
-    let suspects = links.borrow_mut().take_suspects(scratch)?;
+    links.flush_names()?;
+    pool.visit_shards(shard_count, async |shard| scan_inodes(cluster, shard, &links).await)?;
+    let suspects = links.take_suspects(scratch)?;
     walk.visit_missed_inodes(&suspects).await?;
-    let mut links = links.into_inner();
     let (directory_count, file_count) = links.finish_entries()?;
     links.check_suspects(&suspects)?;
     if let Some(data) = data {
@@ -130,19 +130,14 @@ async fn run_pass(
         data.check_files(&links).await?;
     }
     progress.finish_and_clear();
-    links.errors.flush()?;
-    Ok(PassResult { errors: links.errors, directory_count, file_count })
+    Ok(PassResult { errors: links.into_errors()?, directory_count, file_count })
 }
 
-async fn scan_inodes(
-    cluster: &ClusterClient,
-    shard: ShardId,
-    links: &RefCell<LinkChecker>,
-) -> Result<()> {
+async fn scan_inodes(cluster: &ClusterClient, shard: ShardId, links: &LinkChecker) -> Result<()> {
     let mut request = ScanInodes { shard, after: None };
     loop {
         let inodes = call_leader(cluster, shard, &request).await?.value;
-        inodes.iter().try_for_each(|inode| links.borrow_mut().check_inode(inode))?;
+        inodes.iter().try_for_each(|inode| links.check_inode(inode))?;
         let Some(last) = inodes.last() else { return Ok(()) };
         request.after = Some(last.id);
     }

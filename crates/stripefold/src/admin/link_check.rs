@@ -1,45 +1,49 @@
 //! The namespace rules of `fsck`: entries, parents and link counts must agree.
 
 use std::collections::BTreeSet;
+use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::Relaxed;
 
 use itertools::Itertools;
+use parking_lot::Mutex;
 use stripefold_protocol::{Entry, FileKind, Inode, InodeId, Name, Result};
-use stripefold_scratch::{Scratch, ScratchMap};
+use stripefold_scratch::{Scratch, ScratchMap, ShardedMap};
 
 /// Receives every entry that is reachable from the root, then every inode, and then the entries of the
 /// directories among the suspects.
 pub struct LinkChecker {
     /// Maps each inode and each of its directories and names to its kind.
-    names: ScratchMap<(InodeId, (InodeId, Name)), FileKind>,
+    names: ShardedMap<(InodeId, (InodeId, Name)), FileKind>,
     /// Escaped, and empty for the root.
-    pub directory_paths: ScratchMap<InodeId, String>,
-    checked_directories: ScratchMap<InodeId>,
+    pub directory_paths: ShardedMap<InodeId, String>,
+    checked_directories: ShardedMap<InodeId>,
     /// The numbers of names in lazy directories.
-    pending_counts: ScratchMap<InodeId, u32>,
+    pending_counts: ShardedMap<InodeId, u32>,
     /// The inodes whose link count differs from the number of their names so far.
-    suspects: ScratchMap<InodeId, Inode>,
+    suspects: Mutex<ScratchMap<InodeId, Inode>>,
     /// Each names the version of its inode, so it repeats only while that inode is unchanged.
-    pub errors: ScratchMap<String>,
+    errors: Mutex<ScratchMap<String>>,
 }
 
 impl LinkChecker {
     pub fn new(
         scratch: &Scratch,
-        pending_counts: ScratchMap<InodeId, u32>,
+        shard_count: u16,
+        pending_counts: ShardedMap<InodeId, u32>,
         errors: ScratchMap<String>,
     ) -> Self {
         Self {
-            names: scratch.create_map(),
-            directory_paths: scratch.create_map(),
-            checked_directories: scratch.create_map(),
+            names: scratch.create_sharded_map(shard_count),
+            directory_paths: scratch.create_sharded_map(shard_count),
+            checked_directories: scratch.create_sharded_map(shard_count),
             pending_counts,
-            suspects: scratch.create_map(),
-            errors,
+            suspects: scratch.create_map().into(),
+            errors: errors.into(),
         }
     }
 
     pub fn check_entry(
-        &mut self,
+        &self,
         path: &str,
         (directory, name): (InodeId, Name),
         entry: Entry,
@@ -47,7 +51,7 @@ impl LinkChecker {
     ) -> Result<()> {
         let Some(inode) = inode else {
             let error = format!("\"{path}\" refers to missing inode {}", entry.inode);
-            return self.errors.insert(&error, &());
+            return self.add_error(&error);
         };
         if inode.kind != entry.kind {
             self.report_error(
@@ -65,7 +69,7 @@ impl LinkChecker {
     }
 
     pub fn check_directory(
-        &mut self,
+        &self,
         path: &str,
         inode: &Inode,
         subdirectory_count: u32,
@@ -79,27 +83,37 @@ impl LinkChecker {
         self.checked_directories.insert(&inode.id, &())
     }
 
+    pub fn flush_names(&self) -> Result<()> {
+        self.names.flush()
+    }
+
     /// Returns the numbers of directories and of other inodes.
-    pub fn finish_entries(&mut self) -> Result<(u64, u64)> {
+    pub fn finish_entries(&self) -> Result<(u64, u64)> {
         self.names.flush()?;
         self.checked_directories.flush()?;
-        let files = self.names.iterate_rows().filter_ok(|(_, kind)| *kind != FileKind::Directory);
-        let file_count =
-            files.map_ok(|((id, _), _)| id).process_results(|ids| ids.dedup().count())?;
-        Ok((self.checked_directories.count_rows(), file_count as u64))
+        let file_count = AtomicU64::new(0);
+        self.names.visit_parts(|rows| {
+            let files = rows.filter_ok(|(_, kind)| *kind != FileKind::Directory);
+            let count =
+                files.map_ok(|((id, _), _)| id).process_results(|ids| ids.dedup().count())?;
+            file_count.fetch_add(count as u64, Relaxed);
+            Ok(())
+        })?;
+        Ok((self.checked_directories.count_rows(), file_count.into_inner()))
     }
 
-    pub fn check_inode(&mut self, inode: &Inode) -> Result<()> {
-        self.find_count_error(inode)?.map_or(Ok(()), |_| self.suspects.insert(&inode.id, inode))
+    pub fn check_inode(&self, inode: &Inode) -> Result<()> {
+        self.find_count_error(inode)?
+            .map_or(Ok(()), |_| self.suspects.lock().insert(&inode.id, inode))
     }
 
-    pub fn take_suspects(&mut self, scratch: &Scratch) -> Result<ScratchMap<InodeId, Inode>> {
-        self.suspects.flush()?;
-        Ok(std::mem::replace(&mut self.suspects, scratch.create_map()))
+    pub fn take_suspects(&self, scratch: &Scratch) -> Result<ScratchMap<InodeId, Inode>> {
+        let mut suspects = std::mem::replace(&mut *self.suspects.lock(), scratch.create_map());
+        suspects.flush().map(|()| suspects)
     }
 
     /// Of an unreachable tree, it reports only the top, or each directory of a cycle.
-    pub fn check_suspects(&mut self, suspects: &ScratchMap<InodeId, Inode>) -> Result<()> {
+    pub fn check_suspects(&self, suspects: &ScratchMap<InodeId, Inode>) -> Result<()> {
         for row in suspects.iterate_rows() {
             let (_, inode) = row?;
             if let Some(problem) = self.find_count_error(&inode)? {
@@ -136,9 +150,18 @@ impl LinkChecker {
         Ok(row.map(|((_, (directory, _)), _)| directory))
     }
 
-    fn report_error(&mut self, inode: &Inode, problem: String) -> Result<()> {
+    pub fn add_error(&self, error: &String) -> Result<()> {
+        self.errors.lock().insert(error, &())
+    }
+
+    pub fn into_errors(self) -> Result<ScratchMap<String>> {
+        let mut errors = self.errors.into_inner();
+        errors.flush().map(|()| errors)
+    }
+
+    fn report_error(&self, inode: &Inode, problem: String) -> Result<()> {
         let error = format!("inode {} (version {}) {problem}", inode.id, inode.version);
-        self.errors.insert(&error, &())
+        self.add_error(&error)
     }
 }
 
@@ -196,21 +219,24 @@ mod tests {
         }
     }
 
+    fn create_checker(scratch: &Scratch) -> LinkChecker {
+        LinkChecker::new(scratch, 1, scratch.create_sharded_map(1), scratch.create_map())
+    }
+
     fn finish_check(
-        checker: &mut LinkChecker,
+        checker: LinkChecker,
         scratch: &Scratch,
     ) -> impl Iterator<Item = String> + use<> {
         let suspects = checker.take_suspects(scratch).unwrap();
         checker.finish_entries().unwrap();
         checker.check_suspects(&suspects).unwrap();
-        checker.errors.flush().unwrap();
-        checker.errors.iterate_keys().map(Result::unwrap)
+        checker.into_errors().unwrap().iterate_keys().map(Result::unwrap)
     }
 
     #[test]
     fn only_the_top_of_a_missed_tree_and_the_members_of_a_cycle_are_reported() {
         let scratch = Scratch::default();
-        let mut checker = LinkChecker::new(&scratch, scratch.create_map(), scratch.create_map());
+        let checker = create_checker(&scratch);
         let directories = [(2, 1), (3, 2), (4, 5), (5, 4), (6, 5)].map(|(id, parent)| Inode {
             id: InodeId(id),
             parent: InodeId(parent),
@@ -227,7 +253,7 @@ mod tests {
             "inode 0x4 (version 1) is its own ancestor",
             "inode 0x5 (version 1) is its own ancestor",
         ];
-        assert_eq!(Vec::from_iter(finish_check(&mut checker, &scratch)), expected);
+        assert_eq!(Vec::from_iter(finish_check(checker, &scratch)), expected);
     }
 
     #[test]
@@ -247,8 +273,7 @@ mod tests {
             (Some(create_inode(Directory, 3)), vec![(root, Directory)], Some("0 subdirectories")),
         ] {
             let scratch = Scratch::default();
-            let mut checker =
-                LinkChecker::new(&scratch, scratch.create_map(), scratch.create_map());
+            let checker = create_checker(&scratch);
             for ((directory, kind), name) in names.into_iter().zip([b"a", b"b"]) {
                 let (location, entry) =
                     ((directory, Name::new(name).unwrap()), Entry { inode: InodeId(2), kind });
@@ -259,7 +284,7 @@ mod tests {
             }
             checker.finish_entries().unwrap();
             inode.iter().for_each(|inode| checker.check_inode(inode).unwrap());
-            let errors = Vec::from_iter(finish_check(&mut checker, &scratch));
+            let errors = Vec::from_iter(finish_check(checker, &scratch));
             assert_eq!(errors.len(), expected_error.iter().count(), "{errors:?}");
             assert!(
                 errors.iter().zip(expected_error).all(|(error, text)| error.contains(text)),
@@ -278,8 +303,7 @@ mod tests {
                 ..create_inode(FileKind::Regular, 2)
             });
             let check_files = || {
-                let mut checker =
-                    LinkChecker::new(&scratch, scratch.create_map(), scratch.create_map());
+                let checker = create_checker(&scratch);
                 for inode in inodes.clone() {
                     let name = Name::new(inode.id.to_string().as_bytes()).unwrap();
                     let entry = Entry { inode: inode.id, kind: inode.kind };
@@ -287,7 +311,7 @@ mod tests {
                 }
                 assert_eq!(checker.finish_entries(), Ok((0, file_count)));
                 inodes.for_each(|inode| checker.check_inode(&inode).unwrap());
-                assert_eq!(finish_check(&mut checker, &scratch).count() as u64, file_count);
+                assert_eq!(finish_check(checker, &scratch).count() as u64, file_count);
             };
             allocation_counter::measure(check_files).bytes_max
         });

@@ -10,6 +10,7 @@ mod fsck;
 mod inspect;
 mod link_check;
 mod reader;
+mod request_pool;
 mod tree_walk;
 mod usage_check;
 
@@ -52,9 +53,11 @@ pub struct ScratchArguments {
 
 impl ScratchArguments {
     fn open_directory(&self) -> Result<Scratch> {
-        // A repair keeps a file open for each shard.
+        // A repair keeps several files open for each shard.
         crate::daemon::raise_open_file_limit()?;
-        Scratch::open(&self.scratch_directory).context("cannot use --scratch-dir")
+        Ok(Scratch::open(&self.scratch_directory)
+            .context("cannot use --scratch-dir")?
+            .with_thread_pool())
     }
 
     fn open_recovery_directory(&self) -> Result<Scratch> {
@@ -209,7 +212,7 @@ impl AdminArguments {
                 .cluster
                 .run_with_client(Role::ADMIN, async |cluster| command.run(&cluster).await),
             AdminCommand::Repair { cancel, scratch } => {
-                self.cluster.run_with_client(Role::ADMIN, async |cluster| {
+                self.cluster.run_with_parallel_client(Role::ADMIN, async |cluster| {
                     if cancel {
                         return Ok(cancel_repair(&cluster).await?);
                     }
@@ -227,7 +230,7 @@ impl AdminArguments {
                 })
             }
             AdminCommand::Online(command) => {
-                self.cluster.run_with_client(Role::ADMIN, async |cluster| {
+                self.cluster.run_with_parallel_client(Role::ADMIN, async |cluster| {
                     command.run(&cluster, &self.cluster).await
                 })
             }

@@ -1,8 +1,13 @@
 //! Reads metadata and fragments without a session or a cache.
 
+use std::collections::BTreeMap;
+
+use futures::{StreamExt, TryStreamExt, stream};
 use stripefold_protocol::controller::GetClusterStatus;
-use stripefold_protocol::metadata::{GetExtents, GetInodes};
-use stripefold_protocol::{Error, Extent, ExtentData, Inode, InodeId, RaftGroupId, Result, Stripe};
+use stripefold_protocol::metadata::{FoundEntry, GetExtents, GetInodes};
+use stripefold_protocol::{
+    Error, Extent, ExtentData, Inode, InodeId, Name, RaftGroupId, Result, Stripe,
+};
 use stripefold_rpc::ClusterClient;
 use stripefold_stripes::{StripeChecker, StripeHealth, StripeReport};
 
@@ -24,6 +29,22 @@ impl<'a> ClusterReader<'a> {
         let request =
             GetInodes { shard: id.get_shard(), inodes: vec![id], cache: Default::default() };
         Ok(call_leader(self.cluster, request.shard, &request).await?.value.pop().flatten())
+    }
+
+    /// Completes one page of `entries` with one request per shard.
+    pub async fn fetch_missing_inodes(&self, entries: &mut [(Name, FoundEntry)]) -> Result<()> {
+        let mut batches = BTreeMap::<_, Vec<_>>::new();
+        for (_, found) in entries.iter_mut().filter(|(_, found)| found.inode.is_none()) {
+            batches.entry(found.entry.inode.get_shard()).or_default().push(found);
+        }
+        let fetches = stream::iter(batches).map(async |(shard, batch)| {
+            let inodes = batch.iter().map(|found| found.entry.inode).collect();
+            let request = GetInodes { shard, inodes, cache: Default::default() };
+            let inodes = call_leader(self.cluster, shard, &request).await?.value;
+            batch.into_iter().zip(inodes).for_each(|(found, inode)| found.inode = inode);
+            Ok(())
+        });
+        fetches.buffer_unordered(CONCURRENT_REQUEST_COUNT).try_collect().await
     }
 
     /// Calls `visit` with each page of the extent map.

@@ -1,7 +1,5 @@
 //! The part of `fsck` that lists every directory that is reachable from the root.
 
-use std::cell::RefCell;
-
 use anyhow::{Context, Result};
 use futures::stream::FuturesUnordered;
 use futures::{StreamExt, TryStreamExt, stream};
@@ -14,9 +12,8 @@ use super::call_leader;
 use super::data_check::DataCheck;
 use super::link_check::{LinkChecker, join_path};
 use super::reader::{CONCURRENT_REQUEST_COUNT, ClusterReader};
+use super::request_pool::{RequestPool, Spawner};
 use super::usage_check::UsageCheck;
-
-const CONCURRENT_DIRECTORY_COUNT: usize = 16;
 
 /// An escaped path, which is empty for the root, and its inode.
 type Directory = (String, Inode);
@@ -51,13 +48,14 @@ impl Listing {
 
 pub struct TreeWalk<'a> {
     pub reader: &'a ClusterReader<'a>,
+    pub pool: &'a RequestPool,
     pub scratch: &'a Scratch,
     pub data: Option<&'a DataCheck<'a>>,
     pub should_check_usage: bool,
     /// In the last pass, the errors that all earlier ones have found.
     pub repeated_errors: Option<&'a ScratchMap<String>>,
     pub progress: &'a ProgressBar,
-    pub links: &'a RefCell<LinkChecker>,
+    pub links: &'a LinkChecker,
     pub lazy_directories: ScratchMap<InodeId>,
 }
 
@@ -67,7 +65,7 @@ impl TreeWalk<'_> {
             self.reader.get_inode(InodeId::ROOT).await?.context("the root inode is missing")?;
         let mut candidates = self.scratch.create_map();
         candidates.insert(&InodeId::ROOT, &(String::new(), root))?;
-        self.walk_from(candidates).await
+        self.walk_from(candidates)
     }
 
     /// Visits the linked inodes among `inodes` that the walk has missed, because they were moved or are
@@ -88,29 +86,35 @@ impl TreeWalk<'_> {
                 }
             }
         }
-        self.walk_from(directories).await
+        self.walk_from(directories)
     }
 
     /// A walk enters a directory only from its recorded parent, and so ends without a set of the
     /// visited directories. The others, unless it has listed them, are the roots of another walk.
-    async fn walk_from(&self, mut candidates: Directories) -> Result<()> {
+    fn walk_from(&self, mut candidates: Directories) -> Result<()> {
         candidates.flush()?;
         while !candidates.is_empty() {
-            candidates = self.walk_subtrees(&candidates).await?;
+            candidates = self
+                .pool
+                .run_in_scope(async |spawner| self.walk_subtrees(&candidates, spawner).await)?;
             candidates.flush()?;
-            self.links.borrow_mut().directory_paths.flush()?;
+            self.links.directory_paths.flush()?;
         }
         Ok(())
     }
 
     /// Returns the directories that are not in their recorded parents.
-    async fn walk_subtrees(&self, roots: &Directories) -> Result<Directories> {
-        let was_listed = |id| self.links.borrow().directory_paths.contains_key(&id);
+    async fn walk_subtrees<'a>(
+        &'a self,
+        roots: &Directories,
+        spawner: Spawner<'a, '_>,
+    ) -> Result<Directories> {
+        let was_listed = |id| self.links.directory_paths.contains_key(&id);
         let (mut remaining_roots, mut skipped) = (roots.iterate_rows(), self.scratch.create_map());
         // By depth. The deepest ones continue first, so each level holds a bounded number of pages.
         let (mut pending, mut running) = (Vec::<Vec<Listing>>::new(), FuturesUnordered::new());
         loop {
-            while running.len() < CONCURRENT_DIRECTORY_COUNT {
+            while running.len() < self.pool.count_threads() {
                 let mut listing = match pending.iter_mut().rev().find_map(Vec::pop) {
                     Some(listing) => listing,
                     None => match remaining_roots.next().transpose()? {
@@ -119,9 +123,9 @@ impl TreeWalk<'_> {
                         None => break,
                     },
                 };
-                running.push(async move {
+                running.push(spawner.spawn_task(async move || {
                     self.check_page(&mut listing).await.map(|directories| (listing, directories))
-                });
+                }));
             }
             let Some((listing, subdirectories)) = running.try_next().await? else {
                 return Ok(skipped);
@@ -142,16 +146,18 @@ impl TreeWalk<'_> {
     }
 
     fn start_listing(&self, directory: Directory, depth: usize) -> Result<Listing> {
-        self.links.borrow_mut().directory_paths.insert(&directory.1.id, &directory.0)?;
+        self.links.directory_paths.insert(&directory.1.id, &directory.0)?;
         Ok(Listing::new(directory, depth))
     }
 
     /// Returns the page's subdirectories.
     async fn check_page(&self, listing: &mut Listing) -> Result<Vec<Directory>> {
-        let Some(entries) = self.read_page(listing).await? else {
+        let Some(mut entries) = self.read_page(listing).await? else {
             listing.shards.clear();
             return Ok(Vec::new());
         };
+        self.reader.fetch_missing_inodes(&mut entries).await?;
+        self.progress.inc(entries.iter().filter(|(_, found)| found.inode.is_some()).count() as u64);
         let (cluster, mut subdirectories) = (self.reader.cluster, Vec::new());
         let checks = stream::iter(entries).map(|entry| self.check_entry(&listing.directory, entry));
         let mut checks = checks.buffer_unordered(CONCURRENT_REQUEST_COUNT);
@@ -166,14 +172,14 @@ impl TreeWalk<'_> {
         }
         if listing.shards.is_empty() {
             let (path, inode) = &listing.directory;
-            self.links.borrow_mut().check_directory(path, inode, listing.subdirectory_count)?;
+            self.links.check_directory(path, inode, listing.subdirectory_count)?;
             if self.should_check_usage
                 && let Some(error) = listing.usage.find_error(cluster, path).await?
             {
                 let is_repeated =
                     self.repeated_errors.map_or(Ok(false), |errors| errors.contains_key(&error))?;
                 if !is_repeated || listing.usage.is_error_stable(cluster).await? {
-                    self.links.borrow_mut().errors.insert(&error, &())?;
+                    self.links.add_error(&error)?;
                 }
             }
         }
@@ -231,13 +237,8 @@ impl TreeWalk<'_> {
         (name, FoundEntry { entry, inode, .. }): (Name, FoundEntry),
     ) -> Result<Option<(String, Inode)>> {
         let path = join_path(directory_path, &name);
-        let inode = match inode {
-            Some(inode) => Some(inode),
-            None => self.reader.get_inode(entry.inode).await?,
-        };
-        self.links.borrow_mut().check_entry(&path, (directory.id, name), entry, inode.as_ref())?;
+        self.links.check_entry(&path, (directory.id, name), entry, inode.as_ref())?;
         let Some(inode) = inode else { return Ok(None) };
-        self.progress.inc(1);
         if let Some(data) = self.data.filter(|_| inode.kind == FileKind::Regular) {
             data.add_file(&inode).await.with_context(|| format!("cannot check \"{path}\""))?;
         }

@@ -7,7 +7,7 @@ use stripefold_protocol::{InodeId, Result, encode};
 use crate::keys::{Prefix, build_key};
 use crate::{Applier, Reader};
 
-fn build_mark_key(directory: InodeId) -> Vec<u8> {
+pub(crate) fn build_mark_key(directory: InodeId) -> Vec<u8> {
     build_key(Prefix::LinkedDirectories, &[directory.0], &[])
 }
 

@@ -14,6 +14,7 @@ use serde::{Deserialize, Serialize};
 use stripefold_protocol::{Errno, Error, InodeId, Result, ShardId, UserCredentials};
 
 pub use self::checks::{RemovalCheck, WalkItem, WalkPage};
+pub(crate) use self::hard_links::build_mark_key;
 use super::keys::{Prefix, build_key};
 use super::transactions::{Execution, WorkflowResult};
 use super::{Applier, Reader, Step, StepValue};

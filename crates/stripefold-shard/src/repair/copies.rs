@@ -106,7 +106,7 @@ impl ShardCopies {
         self.get_shard(shard).map(|_| self.changes[usize::from(shard.0)].lock())
     }
 
-    pub fn iterate_versions(
+    fn iterate_versions(
         &self,
         shard: ShardId,
         range: Range<&[u8]>,
@@ -226,13 +226,18 @@ impl ShardCopies {
         self.put_record(shard, queue.build_key(self.get_shard(shard)?.index, suffix), item)
     }
 
-    /// The original keys that are deleted.
-    pub fn list_deletions(&self, shard: ShardId) -> Result<impl Iterator<Item = Result<Bytes>>> {
-        let find_deletion = move |(key, value): (_, Option<Bytes>)| {
-            Ok((value.is_none() && self.get_shard(shard)?.pairs.contains_key(&key)?).then_some(key))
+    /// The keys whose two versions differ.
+    pub fn list_changes(
+        &self,
+        shard: ShardId,
+    ) -> Result<impl Iterator<Item = Result<KeyVersions>>> {
+        let pairs = &self.get_shard(shard)?.pairs;
+        let find_change = |(key, current)| {
+            let original = pairs.get(&key)?;
+            Ok((original != current).then_some(KeyVersions { key, original, current }))
         };
         let changes = self.get_changes(shard)?.iterate_rows();
-        Ok(changes.filter_map(move |change| change.and_then(find_deletion).transpose()))
+        Ok(changes.filter_map(move |change| change.and_then(find_change).transpose()))
     }
 
     pub fn flush_changes(&self) -> Result<()> {

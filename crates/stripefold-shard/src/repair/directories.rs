@@ -7,6 +7,7 @@ use stripefold_protocol::{FileKind, InodeId, Result, ShardId, decode};
 use stripefold_scratch::ShardedMap;
 
 use super::Repair;
+use super::accounts::SummandWriter;
 use super::findings::Subject;
 use super::names::{Names, is_removed};
 use crate::attached_trees::build_change_key;
@@ -26,25 +27,33 @@ impl Repair {
         let pending_counts = self.resolve_lazy_directories()?;
         let (orphans, directories) =
             (self.copies.create_sharded_map(), self.copies.create_sharded_map());
-        self.copies.visit_records(Prefix::Inode, |_, _, record: InodeRecord| {
-            let (id, kind) = (record.inode.id, record.inode.kind);
-            let pending_count = pending_counts.get(&id)?.unwrap_or(0);
-            let needs_name = record.inode.link_count > 0 && pending_count == 0;
-            let has_name = if kind == FileKind::Directory {
-                directories.insert(&id, &record)?;
-                id == InodeId::ROOT || self.find_location(id)?.is_some()
-            } else {
-                self.repair_file(record, &names, pending_count)? > 0
-            };
-            if needs_name && !has_name {
-                orphans.insert(&id, &kind)?;
+        let summands = self.copies.create_sharded_map();
+        let orphan_directory = self.get_next_id(InodeId::ROOT.get_shard())?;
+        self.copies.visit_shards(|shard| {
+            let mut writer = SummandWriter::new(&summands);
+            for row in self.copies.iterate_table::<InodeRecord>(shard, Prefix::Inode) {
+                let record = row?.2;
+                let (id, kind) = (record.inode.id, record.inode.kind);
+                let pending_count = pending_counts.get(&id)?.unwrap_or(0);
+                let needs_name = record.inode.link_count > 0 && pending_count == 0;
+                let has_name = if kind == FileKind::Directory {
+                    directories.insert(&id, &record)?;
+                    id == InodeId::ROOT || self.find_location(id)?.is_some()
+                } else {
+                    let orphan_directory = needs_name.then_some(orphan_directory);
+                    self.repair_file(record, &names, pending_count, orphan_directory, &mut writer)?
+                        > 0
+                };
+                if needs_name && !has_name {
+                    orphans.insert(&id, &kind)?;
+                }
             }
-            Ok(())
+            writer.write_sums()
         })?;
         drop(names);
         orphans.flush()?;
         if !orphans.is_empty() {
-            let record = self.attach_orphans(&orphans)?;
+            let record = self.attach_orphans(&orphans, orphan_directory)?;
             directories.insert(&record.inode.id, &record)?;
         }
         directories.flush()?;
@@ -53,7 +62,8 @@ impl Repair {
         directories.visit_rows(|_, record| self.repair_directory(record))?;
         self.copies.flush_changes()?;
         self.convert_snapshots_to_clones(&orphans)?;
-        self.remove_lost_snapshots()
+        self.remove_lost_snapshots()?;
+        self.count_directories(&directories, summands)
     }
 
     /// Leaves in the counts of each lazy partition the entries that are only in its image.
@@ -120,12 +130,14 @@ impl Repair {
         pending_counts.flush().map(|()| pending_counts)
     }
 
-    /// Returns the number of its stored names. The link count of an orphan includes its new name.
+    /// Returns the number of its stored names. Without one, it gets a name in `orphan_directory`.
     fn repair_file(
         &self,
         mut record: InodeRecord,
         names: &Names,
         pending_count: u32,
+        orphan_directory: Option<InodeId>,
+        writer: &mut SummandWriter<'_>,
     ) -> Result<u32> {
         let (id, is_removed) = (record.inode.id, is_removed(&record));
         let list_locations = || {
@@ -142,8 +154,18 @@ impl Repair {
                 self.add_finding(Subject::File(id), "linked", location?, explanation)?;
             }
         }
-        if link_count != previous_count || link_count == 0 || record.unnamed_index.is_some() {
-            record.inode.link_count = link_count;
+        let previous_accounting = (record.account, record.inode.is_relinked);
+        record.inode.link_count = link_count;
+        list_locations().process_results(|locations| {
+            let directories = locations.map(|(directory, _)| directory);
+            let directories = directories.chain(orphan_directory.filter(|_| name_count == 0));
+            self.count_file(&mut record, directories, writer)
+        })??;
+        if link_count != previous_count
+            || link_count == 0
+            || record.unnamed_index.is_some()
+            || previous_accounting != (record.account, record.inode.is_relinked)
+        {
             record.unnamed_index.take_if(|_| link_count > 0);
             self.write_inode(record, previous_links)?;
         }

@@ -9,6 +9,7 @@
 //! Each pass over inodes, entries or stripes runs for all shards concurrently. It reads only what
 //! earlier passes have flushed, so its result does not depend on the order of the threads.
 
+mod accounts;
 mod copies;
 mod directories;
 mod entries;
@@ -19,21 +20,21 @@ mod references;
 mod tests;
 
 use bytes::Bytes;
+use itertools::Itertools;
 use parking_lot::Mutex;
-use stripefold_protocol::{FileKind, InodeId, Result, ShardId, decode, encode};
+use stripefold_protocol::{InodeId, Result, ShardId, decode, encode};
 use stripefold_scratch::{Scratch, ShardedMap};
 
 pub use self::copies::ShardCopy;
 use self::copies::{KeyVersions, ShardCopies};
 use self::findings::NameFindings;
 use self::names::Location;
-use crate::KEY_RANGE;
 use crate::images::build_encoded_key;
 use crate::inodes::InodeRecord;
 use crate::keys::Prefix;
-use crate::usage::Account;
+use crate::usage::{Account, END_POSITION};
 
-/// What belongs to sessions, to unfinished operations and to usage totals, which are counted again.
+/// What belongs to sessions, to unfinished operations and to usage totals, which are computed again.
 const DISCARDED_PREFIXES: &[Prefix] = &[
     Prefix::Sessions,
     Prefix::SessionClients,
@@ -58,7 +59,6 @@ const DISCARDED_PREFIXES: &[Prefix] = &[
     Prefix::NameCount,
     Prefix::UsageChanges,
     Prefix::UsageOutbox,
-    Prefix::UsageBackfillPosition,
     Prefix::SnapshotCharges,
     Prefix::ChargedImages,
     Prefix::ChargedStripes,
@@ -74,7 +74,7 @@ pub const STAGING_PREFIX: &[u8] = &[Prefix::StagedChanges as u8];
 pub struct KeyWrite {
     pub key: Bytes,
     pub value: Bytes,
-    /// It only resets the usage of a file, so a later repair is the same with or without it.
+    /// It changes only the usage account of an inode, so a later repair is the same with or without it.
     pub is_independent: bool,
 }
 
@@ -109,30 +109,26 @@ impl Repair {
         self.copies.write_headers()
     }
 
-    /// Usage is counted again, which changes the record of every file. That is done here, so that
-    /// those records are not sorted and stored.
     pub fn list_writes(&self, shard: ShardId) -> Result<impl Iterator<Item = Result<KeyWrite>>> {
         let find_write = |KeyVersions { key, original, current }| {
-            let is_independent = original == current;
-            let Some(mut value) = current else { return Ok(None) };
-            if key[0] == Prefix::Inode as u8 {
-                let record: InodeRecord = decode(&value)?;
-                if record.inode.kind != FileKind::Directory {
-                    value = encode(&InodeRecord { account: Account::default(), ..record }).into();
-                }
-            }
-            Ok((original.as_ref() != Some(&value)).then_some(KeyWrite {
-                key,
-                value,
-                is_independent,
-            }))
+            let Some(value) = current else { return Ok(None) };
+            let clear_account = |value: &[u8]| {
+                decode(value)
+                    .map(|record| encode(&InodeRecord { account: Account::default(), ..record }))
+            };
+            let is_independent = match original.filter(|_| key[0] == Prefix::Inode as u8) {
+                Some(original) => clear_account(&original)? == clear_account(&value)?,
+                None => false,
+            };
+            Ok(Some(KeyWrite { key, value, is_independent }))
         };
-        let rows = self.copies.iterate_versions(shard, KEY_RANGE)?;
+        let rows = self.copies.list_changes(shard)?;
         Ok(rows.filter_map(move |row| row.and_then(find_write).transpose()))
     }
 
     pub fn list_deletions(&self, shard: ShardId) -> Result<impl Iterator<Item = Result<Bytes>>> {
-        self.copies.list_deletions(shard)
+        let rows = self.copies.list_changes(shard)?;
+        Ok(rows.filter_map_ok(|row| row.current.is_none().then_some(row.key)))
     }
 
     /// Also makes each shard refuse the steps and usage batches that are still in the network.
@@ -146,6 +142,11 @@ impl Repair {
             for (receiver, (prefix, limit)) in itertools::iproduct!(copies.list_shards(), limits) {
                 copies.put_record(receiver, build_encoded_key(prefix, sender), &limit)?;
             }
+            copies.put_record(
+                sender,
+                [Prefix::UsageBackfillPosition as u8].to_vec(),
+                &END_POSITION,
+            )?;
             if let count @ 1.. = copies.count_keys(sender, Prefix::Transactions)? {
                 self.findings
                     .push(format!("aborted: {count} unfinished operations of shard {sender}"));

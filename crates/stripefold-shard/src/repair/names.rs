@@ -138,12 +138,12 @@ impl Repair {
         cycles.flush().map(|()| cycles)
     }
 
-    /// Names them in a new directory, which it returns.
+    /// Names them in `directory`, which it creates and returns.
     pub(super) fn attach_orphans(
         &self,
         orphans: &ShardedMap<InodeId, FileKind>,
+        directory: InodeId,
     ) -> Result<InodeRecord> {
-        let directory = self.get_next_id(InodeId::ROOT.get_shard())?;
         let record = self.create_directory(directory)?;
         self.copies.flush_changes()?;
         let (mut location, mut number) = ((InodeId::ROOT, Name::new(b"lost+found")?), 1);

@@ -1,6 +1,6 @@
 use stripefold_protocol::metadata::NewInode;
 use stripefold_protocol::{
-    Codec, Entry, Extent, ExtentData, Name, PlacementGroupId, SessionId, Stripe, StripeId,
+    Codec, Entry, Extent, ExtentData, FileKind, Name, PlacementGroupId, SessionId, Stripe, StripeId,
 };
 use stripefold_scratch::ScratchMap;
 

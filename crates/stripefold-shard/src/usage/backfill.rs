@@ -8,7 +8,7 @@ use crate::Applier;
 use crate::directories::EntryRecord;
 use crate::keys::{Prefix, build_key, build_prefix_end, parse_key};
 
-const END_POSITION: [u64; 2] = [u64::MAX; 2];
+pub(crate) const END_POSITION: [u64; 2] = [u64::MAX; 2];
 const PAGE_LENGTH: usize = 1024;
 /// The scan pauses while this many changes are queued.
 const MAX_QUEUED_CHANGE_COUNT: usize = 16_384;

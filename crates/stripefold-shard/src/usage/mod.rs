@@ -16,6 +16,7 @@ use serde::{Deserialize, Serialize};
 use stripefold_protocol::usage::{TreeUsage, Usage};
 use stripefold_protocol::{Errno, FileKind, InodeId, Result, ShardId, encode};
 
+pub(crate) use self::backfill::END_POSITION;
 pub use self::propagation::UsageBatch;
 pub use self::retention::ImageCharge;
 
@@ -28,7 +29,7 @@ use super::store::define_tables;
 use super::{Applier, Reader};
 
 /// The part of an inode record that belongs to this module.
-#[derive(Clone, Copy, Default, Serialize, Deserialize)]
+#[derive(Clone, Copy, Default, PartialEq, Serialize, Deserialize)]
 pub struct Account {
     /// For a directory, the sum over its entries.
     contents: TreeUsage,
@@ -44,6 +45,26 @@ pub struct Account {
 impl Account {
     pub fn new(contents: TreeUsage) -> Self {
         Self { contents, ..Self::default() }
+    }
+
+    pub(crate) fn get_contents(&self) -> TreeUsage {
+        self.contents
+    }
+
+    /// For a repair: `count` names in a further `directory` have each added `reported` to it. Returns
+    /// true if `count` needs a key.
+    pub(crate) fn add_directory(
+        &mut self,
+        directory: InodeId,
+        count: i64,
+        reported: TreeUsage,
+    ) -> bool {
+        let is_other_directory = self.name_count > 0;
+        match is_other_directory {
+            true => self.other_directory_count += 1,
+            false => *self = Self { reported, directory, name_count: count, ..*self },
+        }
+        is_other_directory
     }
 }
 
@@ -80,12 +101,12 @@ impl UsageTables {
 }
 
 impl InodeRecord {
-    fn get_usage(&self) -> TreeUsage {
+    pub(crate) fn get_usage(&self) -> TreeUsage {
         TreeUsage::from_inode(&self.inode) + self.account.contents
     }
 }
 
-fn build_name_count_key(inode: InodeId, directory: InodeId) -> Vec<u8> {
+pub(crate) fn build_name_count_key(inode: InodeId, directory: InodeId) -> Vec<u8> {
     build_key(Prefix::NameCount, &[inode.0, directory.0], &[])
 }
 

@@ -14,6 +14,8 @@ use crate::keys::{build_inode_key, build_prefix_end};
 use crate::namespace_tests::generate_request;
 use crate::test_cluster::TestCluster;
 
+mod repair;
+
 fn generate_commit(cluster: &mut TestCluster, random: &mut ChaCha8Rng, entry: Entry) -> Mutate {
     let data = ExtentData::Inline(Bytes::from(vec![0; random.random_range(1..50)]));
     let changes = match (entry.kind, random.random_range(0..4)) {
@@ -87,35 +89,47 @@ fn finish_propagation(cluster: &mut TestCluster) {
     }
 }
 
+/// Calls `before_step` with the index of each step.
+fn run_random_steps(
+    random: &mut ChaCha8Rng,
+    mut before_step: impl FnMut(&mut TestCluster, u64),
+) -> TestCluster {
+    let mut cluster = TestCluster::new(3, 3);
+    let mut known_entries = vec![Entry { inode: InodeId::ROOT, kind: FileKind::Directory }];
+    let mut requests = Vec::new();
+    for step in 0..600 {
+        before_step(&mut cluster, step);
+        let shard = *cluster.list_shards().choose(random).unwrap();
+        let entry = *known_entries.choose(random).unwrap();
+        let transaction = cluster.list_transactions().choose(random).copied();
+        match (random.random_range(0..100), transaction) {
+            (0..2, _) => cluster.collect_garbage(),
+            (2..6, _) => run_round(&mut cluster, shard, random.random_bool(0.7)),
+            (6..16, _) => requests.push(generate_commit(&mut cluster, random, entry)),
+            (16..60, Some((shard, number))) => cluster.advance_transaction(shard, number),
+            _ => requests.push(generate_request(&mut cluster, random, &known_entries)),
+        }
+        requests.retain(|request| {
+            let Some(result) = cluster.submit(request) else { return true };
+            for change in result.map(|effects| effects.entries).unwrap_or_default() {
+                known_entries.extend(change.entry.filter(|entry| !known_entries.contains(entry)));
+            }
+            false
+        });
+    }
+    cluster
+}
+
 #[test]
 fn usage_converges_to_the_sum_over_all_names() {
     let mut total_bytes = 0;
     for seed in 0..200 {
-        let mut random = ChaCha8Rng::seed_from_u64(seed);
-        let mut cluster = TestCluster::new(3, 3);
-        let mut known_entries = vec![Entry { inode: InodeId::ROOT, kind: FileKind::Directory }];
-        let mut requests = Vec::new();
-        for step in 0..600 {
-            let shard = *cluster.list_shards().choose(&mut random).unwrap();
-            let entry = *known_entries.choose(&mut random).unwrap();
-            let transaction = cluster.list_transactions().choose(&mut random).copied();
-            match (random.random_range(0..100), transaction) {
-                _ if seed % 2 == 0 && step == seed => erase_accounting(&mut cluster),
-                (0..2, _) => cluster.collect_garbage(),
-                (2..6, _) => run_round(&mut cluster, shard, random.random_bool(0.7)),
-                (6..16, _) => requests.push(generate_commit(&mut cluster, &mut random, entry)),
-                (16..60, Some((shard, number))) => cluster.advance_transaction(shard, number),
-                _ => requests.push(generate_request(&mut cluster, &mut random, &known_entries)),
-            }
-            requests.retain(|request| {
-                let Some(result) = cluster.submit(request) else { return true };
-                for change in result.map(|effects| effects.entries).unwrap_or_default() {
-                    known_entries
-                        .extend(change.entry.filter(|entry| !known_entries.contains(entry)));
+        let mut cluster =
+            run_random_steps(&mut ChaCha8Rng::seed_from_u64(seed), |cluster, step| {
+                if seed % 2 == 0 && step == seed {
+                    erase_accounting(cluster);
                 }
-                false
             });
-        }
         finish_propagation(&mut cluster);
         total_bytes += check_directory(&cluster, InodeId::ROOT, seed).to_usage().bytes;
     }

@@ -1,0 +1,124 @@
+//! Computes the usage accounts that follow from the remaining names, so that only wrong ones are
+//! written and the shards have nothing to count.
+
+use std::collections::BTreeMap;
+
+use itertools::Itertools;
+use stripefold_protocol::usage::TreeUsage;
+use stripefold_protocol::{InodeId, Result};
+use stripefold_scratch::ShardedMap;
+
+use super::Repair;
+use crate::inodes::InodeRecord;
+use crate::keys::build_inode_key;
+use crate::removal::build_mark_key;
+use crate::usage::{Account, build_name_count_key};
+
+const MAX_BUFFERED_SUM_COUNT: usize = 1024;
+
+/// Summands of the contents of each directory.
+pub type Summands = ShardedMap<(InodeId, u64), TreeUsage>;
+
+/// Adds up the files of a directory before they are sorted.
+pub struct SummandWriter<'a> {
+    summands: &'a Summands,
+    sums: BTreeMap<InodeId, TreeUsage>,
+}
+
+impl<'a> SummandWriter<'a> {
+    pub fn new(summands: &'a Summands) -> Self {
+        Self { summands, sums: BTreeMap::new() }
+    }
+
+    fn add_usage(&mut self, directory: InodeId, usage: TreeUsage) -> Result<()> {
+        *self.sums.entry(directory).or_default() += usage;
+        if self.sums.len() < MAX_BUFFERED_SUM_COUNT { Ok(()) } else { self.write_sums() }
+    }
+
+    pub fn write_sums(&mut self) -> Result<()> {
+        let mut sums = std::mem::take(&mut self.sums).into_iter();
+        sums.try_for_each(|(directory, sum)| self.summands.append(directory, &sum))
+    }
+}
+
+impl Repair {
+    /// `directories` has one item for each name of the file, and equal ones are consecutive.
+    pub(super) fn count_file(
+        &self,
+        InodeRecord { inode, account, .. }: &mut InodeRecord,
+        directories: impl Iterator<Item = InodeId>,
+        writer: &mut SummandWriter<'_>,
+    ) -> Result<()> {
+        let (shard, usage) = (inode.id.get_shard(), TreeUsage::from_inode(inode));
+        *account = Account::default();
+        for (count, directory) in directories.dedup_with_count() {
+            let count = count as i64;
+            writer.add_usage(directory, usage * count)?;
+            inode.is_relinked |= directory != inode.parent;
+            if account.add_directory(directory, count, usage) {
+                self.copies.put_record(shard, build_name_count_key(inode.id, directory), &count)?;
+            }
+            if inode.link_count > 1
+                && let Some(InodeRecord { inode: parent, .. }) =
+                    self.copies.find_inode(directory)?
+                && (parent.partitions.contains(&shard)
+                    || parent.partitions.is_empty() && directory.get_shard() == shard)
+            {
+                self.copies.put_record(shard, build_mark_key(directory), &())?;
+            }
+        }
+        Ok(())
+    }
+
+    /// `summands` are those of the files. Until now, the account of each of `directories` has only
+    /// the entries that are in its image.
+    pub(super) fn count_directories(
+        &self,
+        directories: &ShardedMap<InodeId, InodeRecord>,
+        summands: Summands,
+    ) -> Result<()> {
+        self.copies.flush_changes()?;
+        let visit_directories =
+            |visit: &(dyn Fn(InodeRecord, Option<InodeId>) -> Result<()> + Sync)| {
+                directories.visit_rows(|id, record| {
+                    let parent = self.find_location(id)?.map(|(parent, _)| parent);
+                    visit(self.copies.find_inode(id)?.unwrap_or(record), parent)
+                })
+            };
+        visit_directories(&|record, parent| {
+            parent.map_or(Ok(()), |parent| summands.append(parent, &record.get_usage()))
+        })?;
+        let totals = self.propagate_summands(summands)?;
+        visit_directories(&|mut record, parent| {
+            let id = record.inode.id;
+            let contents = totals
+                .iterate_prefix(&id)
+                .fold_ok(record.account.get_contents(), |sum, row| sum + row.1)?;
+            record.account = Account::new(contents);
+            if let Some(parent) = parent {
+                record.account.add_directory(parent, 1, record.get_usage());
+            }
+            self.copies.put_record(id.get_shard(), build_inode_key(id), &record)
+        })
+    }
+
+    /// Adds each summand to all ancestors, one level per round. It ends because all cycles are cut.
+    fn propagate_summands(&self, mut summands: Summands) -> Result<Summands> {
+        let totals: Summands = self.copies.create_sharded_map();
+        summands.flush()?;
+        while !summands.is_empty() {
+            let parent_summands: Summands = self.copies.create_sharded_map();
+            summands.visit_parts(|rows| {
+                rows.visit_groups(|directory, usages| {
+                    let sum = usages.fold(TreeUsage::ZERO, |sum, usage| sum + usage);
+                    totals.append(directory, &sum)?;
+                    let location = self.find_location(directory)?;
+                    location.map_or(Ok(()), |(parent, _)| parent_summands.append(parent, &sum))
+                })
+            })?;
+            summands = parent_summands;
+            summands.flush()?;
+        }
+        totals.flush().map(|()| totals)
+    }
+}

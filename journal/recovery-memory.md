@@ -44,7 +44,5 @@ writes left no file, and its repetition, the second above, found nothing.
 
 ## Left
 
-- The passes use one core. Most could run per shard in parallel.
-- The shards count their usage again after a repair, for 40 s per 2 million files. One directory of 8 million entries had not finished after 13 minutes.
-- `fsck` fetches inodes of other shards one at a time, at 7,000 per second in one directory. One request per page and shard would do.
+- The single core, the recount of usage and the single fetches of `fsck` were [removed later](parallel-repair.md).
 - No large run had stripes.

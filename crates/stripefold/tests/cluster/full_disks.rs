@@ -378,7 +378,7 @@ fn known_issue_sometimes_large_changed_clone_is_listed_on_full_metadata_disks_ne
     });
 }
 
-/// The repair rewrites each inode with its inline data or link target, but no extended attribute.
+/// The restore rewrites each inode with its link target, and the repair sends each shard to its followers.
 #[test]
 fn known_issue_sometimes_repair_finishes_on_full_metadata_disks_needs_root() {
     require_root();

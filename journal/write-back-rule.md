@@ -33,10 +33,26 @@ Read in Debian's Linux 6.12. Its 6.1 has the same locks and replies, and zeroes 
 | Fill the padding by a helper's cached write | Not built. It raises `inotify` events, needs write permission, and misses readers of a dropped page |
 | Commit merged stores without a condition, as 0.4.0 did | Removed. A commit between the merge and its own could be replaced. A lease now delays the busy writer instead |
 
-Ranges are protected by value: a byte is the other mount's if it differs from the page's copy. Extents cannot tell more, because small files have one
-version and a write-back commits whole pages. So a byte that is rewritten with its old value is not protected, and two records can still mix. Refusing
-every store to a changed page would close that, but would break stores of two mounts to different bytes of a page. The next attempt is for
-the shard to keep the exact ranges of the commits that a data lease is revoked for.
+## Which bytes are protected
+
+At first a byte was the other mount's if it differed from the page's copy. One that was rewritten with its old value was then unprotected, and two records mixed silently.
+
+| Option | Result |
+|---|---|
+| Refuse every store to a changed page | Breaks stores of two mounts to different bytes of a page |
+| Versions of extents | Too coarse, since small files have one version and a write-back commits whole pages. They are the answer after a failover or an overflow |
+| A replicated table of ranges | Not built. It would survive a failover, but needs a format, and a further record in each commit of a shared file |
+| Record only commits that revoke a data lease | Not built. The next commit finds the lease revoked, and the merge can follow both |
+| **The executor keeps the ranges of its last 65,536 changes in memory** | Chosen. Each change names the previous version, so a gap or a rolled-back commit shows. A merge costs one more log entry, and a file with one user nothing |
+| A write-back commits only its stored ranges | Not built. A linker's output would get an extent for each run of nonzero bytes. Write-backs are listed as such, and compared by value |
+
+A reload of the page before its merge needs the ranges too, or its copy would have the dropped stores and the next write-back would save them. A first version
+also refused a store to bytes that the mount's own `write` had replaced after the other mount's, so own writes are listed and end the protection.
+
+The ranges also replace most reads of old versions: the base of a page without a copy is the saved page with the page's own bytes in the written ranges, which its hash confirms.
+
+Values alone still decide for write-backs of other mounts, during an upgrade from 0.4.0, for pages that 0.4.0 has loaded, and for pages from before an own commit whose outcome is unknown.
+In the last two cases the mount cannot tell its own commits from others, and would drop the stores of a file's only user.
 
 ## What failed
 

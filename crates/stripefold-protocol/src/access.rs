@@ -143,6 +143,7 @@ pub fn list_accesses(request: &impl Request) -> Option<Vec<Access>> {
         WaitForRevocations | GetPartitionReport => vec![Inode(request.directory, Inspect)],
         GetInodes => request.inodes.iter().map(|inode| Inode(*inode, FindQuota)).collect(),
         GetExtents | GetXattrs | GetErasureVersion => vec![Inode(request.inode, Read)],
+        ListChangedRanges => vec![Inode(request.inode, Read)],
         RequestLock => vec![Inode(request.inode, ReadOrWrite)],
         ReturnLocks | ReclaimLocks => vec![Inode(request.inode, Hold)],
         GetUsage => request.inodes.iter().map(|inode| Inode(*inode, ReadUsage)).collect(),

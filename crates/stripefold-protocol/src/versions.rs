@@ -20,6 +20,8 @@ pub enum Feature {
     Repacking,
     /// The policies and flags of directories, automatic trees, and the workflow that removes expired files.
     Policies,
+    /// `ListChangedRanges`.
+    ChangedRanges,
     /// `PollChanges`, and the reads of committed state.
     Watches,
     /// `FileChange::RequireOwners`, `XattrCondition::OwnedBy`, `RenameMode::ReplaceUnchanged` and

@@ -142,6 +142,8 @@ pub enum Command {
     /// The roots of attachments.
     RecordCloneTimes(Vec<InodeId>),
     ExpireFiles(Box<super::ExpiryBatch>),
+    /// A command, because only the executor's state has the recent commits.
+    ListChangedRanges(stripefold_protocol::metadata::ListChangedRanges),
 }
 
 /// The settings that influence the state machine. They are logged so that replicas agree on them.
@@ -184,6 +186,7 @@ pub enum Reply {
     Progress(Progress),
     InodeNumbers(Range<u64>),
     LockGrant(LockGrant),
+    ChangedRanges(Vec<stripefold_protocol::metadata::ChangedRange>),
     /// The report of the operations, and the state of the mutation that follows them.
     Log(Effects, Option<Result<Progress>>),
 }

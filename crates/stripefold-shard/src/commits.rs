@@ -94,6 +94,7 @@ impl Applier<'_> {
         }
         if has_data_changes {
             self.get_reader().check_split_bytes(&record, &changes)?;
+            self.record_changed_ranges(&record.inode, &changes);
             self.apply_changes(&mut record, changes, references, self.index)?;
             record.inode.data_version = self.index;
             self.revoke_data_lease(record.inode.id);
@@ -290,7 +291,7 @@ fn get_change_data(change: &FileChange) -> Option<&ExtentData> {
     }
 }
 
-fn compute_new_size(size: u64, change: &FileChange) -> u64 {
+pub(super) fn compute_new_size(size: u64, change: &FileChange) -> u64 {
     match change {
         FileChange::Write { offset, data } => size.max(offset.saturating_add(data.get_length())),
         FileChange::Append { data } => size.saturating_add(data.get_length()),

@@ -8,6 +8,7 @@ mod attachments;
 mod backups;
 mod capability_key;
 mod captures;
+mod changed_ranges;
 mod cold_scan;
 mod command;
 mod commits;
@@ -170,6 +171,7 @@ pub struct ShardState {
     recovery: rewrite::RecoveryTables,
     pub captures: Captures,
     pub absent_items: lazy_runs::AbsentItems,
+    recent_commits: changed_ranges::RecentCommits,
 }
 
 impl ShardState {
@@ -235,6 +237,7 @@ impl ShardState {
             recovery,
             captures,
             absent_items: _,
+            recent_commits: _,
         } = self;
         if key == [Prefix::Header as u8] {
             *header = decode(value.unwrap_or_default())?;
@@ -327,6 +330,7 @@ impl StateMachine for ShardState {
             recovery: rewrite::RecoveryTables::load(store)?,
             captures: Captures::default(),
             absent_items: Default::default(),
+            recent_commits: Default::default(),
         })
     }
 
@@ -445,6 +449,9 @@ impl<'a> Applier<'a> {
             Command::FinishDeletions(items) => self.finish_deletions(items)?,
             Command::ReserveInodeNumbers => {
                 return Ok(Reply::InodeNumbers(self.reserve_inode_numbers()));
+            }
+            Command::ListChangedRanges(request) => {
+                return self.list_changed_ranges(&request).map(Reply::ChangedRanges);
             }
             Command::RecallExclusiveLease(directory) => self.recall_exclusive_lease(directory),
             Command::ChangeLocks { session, inode, change } => {

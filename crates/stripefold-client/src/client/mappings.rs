@@ -16,8 +16,9 @@ use tokio::sync::RwLock;
 
 use super::Client;
 use super::files::{OpenHandle, OpenInode};
+use super::page_bases::PageWrite;
 use crate::FileHandle;
-use crate::data::{PAGE_LENGTH, WriteBase};
+use crate::data::{PAGE_LENGTH, WriteBase, align_to_pages};
 
 /// The mode, owner and group of an inode.
 pub type Permissions = (u16, u32, u32);
@@ -94,12 +95,6 @@ fn remove_range(ranges: &mut Vec<(u64, Range<u64>)>, removed: &Range<u64>) -> bo
         ranges.extend(subtract_range(range.clone(), removed).map(|part| (*id, part)));
     }
     !overlapping.is_empty()
-}
-
-/// The pages that `range` touches.
-fn align_to_pages(range: &Range<u64>) -> Range<u64> {
-    let page_length = PAGE_LENGTH as u64;
-    range.start - range.start % page_length..range.end.next_multiple_of(page_length)
 }
 
 impl Mappings {
@@ -380,7 +375,12 @@ impl Client {
         if !pages.is_empty() {
             open.inode.mappings.clear_doubtful_ranges(&pages);
         }
-        self.0.page_bases.record_write(open.inode.id, Some(data_version), offset, data);
+        self.0.page_bases.record_write(
+            open.inode.id,
+            PageWrite::Call { data_version },
+            offset,
+            data,
+        );
         Ok(())
     }
 
@@ -452,7 +452,9 @@ impl Client {
                 let base = Some(WriteBase { is_leased, claim: Some(claim.clone()), ..base });
                 handle.file.write_with_base(start + part.start as u64, &bytes[part], base).await?;
             }
-            bases.record_write(inode.id, None, start, bytes);
+            let is_at_end = !end.is_multiple_of(PAGE_LENGTH as u64)
+                && end >= handle.file.get_overlaid_inode().0.size;
+            bases.record_write(inode.id, PageWrite::WriteBack { is_at_end }, start, bytes);
         }
         Ok(())
     }

@@ -35,6 +35,14 @@ struct Tables {
     hashes: Cache<PageId, (u64, u64), UnitWeighter, FxBuildHasher>,
 }
 
+#[derive(Clone, Copy)]
+pub(super) enum PageWrite {
+    /// The pages that it replaces whole get `data_version`.
+    Call { data_version: u64 },
+    /// It keeps the versions. At the end of the file, the rest of its last page has zeros.
+    WriteBack { is_at_end: bool },
+}
+
 pub(super) struct PageBases(Mutex<Tables>);
 
 #[derive(Default, Serialize, Deserialize)]
@@ -115,20 +123,23 @@ impl PageBases {
         }
     }
 
-    /// The client has accepted `data` from the kernel's pages. For a `write`, `data_version` is that of
-    /// the pages that it has replaced whole. A write-back keeps the versions.
-    pub fn record_write(
-        &self,
-        inode: InodeId,
-        data_version: Option<u64>,
-        offset: u64,
-        data: &[u8],
-    ) {
+    /// The client has accepted `data` from the kernel's pages.
+    pub fn record_write(&self, inode: InodeId, write: PageWrite, offset: u64, data: &[u8]) {
+        let (data_version, is_at_end) = match write {
+            PageWrite::Call { data_version } => (Some(data_version), false),
+            PageWrite::WriteBack { is_at_end } => (None, is_at_end),
+        };
         for (index, page_range, data_range) in split_into_pages(offset, data.len()) {
             let (id, data, mut tables) = ((inode, index), &data[data_range], self.0.lock());
-            // A write-back stops early at the end of the file, and a `write` anywhere.
             let is_whole_page =
-                page_range.start == 0 && (data_version.is_none() || page_range.end == PAGE_LENGTH);
+                page_range.start == 0 && (is_at_end || page_range.end == PAGE_LENGTH);
+            if !is_whole_page
+                && !tables.copies.contains_key(&id)
+                && let Some(&(version, hash)) = tables.hashes.get(&id)
+                && hash == *ZERO_PAGE_HASH
+            {
+                tables.insert_copy(id, version, &[]);
+            }
             if let Some((version, bytes)) = tables.copies.get_mut(&id) {
                 *version = data_version.filter(|_| is_whole_page).unwrap_or(*version);
                 bytes[page_range].copy_from_slice(data);

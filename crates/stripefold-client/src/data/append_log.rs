@@ -53,7 +53,7 @@ impl FileState {
         if self.overlay_inode().size != size {
             return;
         }
-        let (version, own_versions) = (self.inode.data_version, self.own_versions.clone());
+        let (version, own_versions) = (self.inode.data_version, self.own_commits.get_last_run());
         let first_version = if own_versions.end == version { own_versions.start } else { version };
         let is_valid = |log: &AppendLog| {
             (log.change_count, log.get_end()) == (self.change_count, size)

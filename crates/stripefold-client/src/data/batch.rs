@@ -10,10 +10,10 @@ use stripefold_protocol::{Error, ExtentData, Result};
 use stripefold_stripes::{BufferPool, PooledBuffer};
 use tokio::sync::oneshot;
 
+use super::WriteBase;
 use super::budget::Charge;
 use super::permissions::PermissionChange;
 use super::stored_data::StoredData;
-use super::{BaseContent, WriteBase};
 use crate::QuotaCharge;
 use crate::space::Reservation;
 
@@ -224,7 +224,7 @@ pub(super) fn convert_changes(
                     offset,
                     length: bytes.len() as u64,
                     data_version: base.data_version,
-                    can_merge: !matches!(base.content, BaseContent::Unknown),
+                    can_merge: true,
                 }));
                 for data in get_extents(bytes) {
                     let length = data.get_length();

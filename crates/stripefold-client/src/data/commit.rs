@@ -259,6 +259,11 @@ impl File {
                 .await
             {
                 Err(Error::SessionExpired) if context.runtime.now() < deadline => {}
+                Err(error) if !matches!(error, Error::Posix(_)) => {
+                    let state = &mut *self.state.lock();
+                    state.own_commits.record_unknown_commits(state.inode.data_version);
+                    return Err(error);
+                }
                 result => return result,
             }
         }
@@ -269,7 +274,7 @@ impl File {
         let previous_extent_count = state.inode.extent_count;
         let committed = effects.inodes.iter().rfind(|inode| inode.id == self.id);
         if let Some(inode) = committed {
-            state.record_own_commit(effects.previous_data_version, inode.data_version);
+            state.own_commits.record_commit(effects.previous_data_version, inode.data_version);
         }
         // Before a deferred create the version is 0.
         if state.inode.size == 0

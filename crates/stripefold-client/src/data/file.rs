@@ -1,7 +1,6 @@
 //! The state that all handles of one inode share.
 
 use std::collections::VecDeque;
-use std::ops::Range;
 use std::sync::Arc;
 
 use futures::FutureExt;
@@ -15,6 +14,7 @@ use super::Context;
 use super::append_log::AppendLog;
 use super::batch::Batch;
 use super::extents::{ExtentCache, OutdatedVersions};
+use super::own_commits::OwnCommits;
 use super::readahead::StreamDetector;
 
 /// Encoding and sending this much on the caller's thread is faster than waking another thread.
@@ -41,8 +41,7 @@ pub(super) struct FileState {
     pub validation_time: Instant,
     /// No commit up to this data version was made under a lock that this client believes it holds.
     pub verified_version: u64,
-    /// Only own commits lead from each of these data versions to the end of the range.
-    pub own_versions: Range<u64>,
+    pub own_commits: OwnCommits,
     /// In commit order. Only the last can be open. A commit task runs while this is not empty.
     pub batches: VecDeque<Batch>,
     /// How often acknowledged changes were lost, and the latest cause.
@@ -97,7 +96,7 @@ impl File {
                 inode,
                 validation_time: context.runtime.now(),
                 verified_version: 0,
-                own_versions: 0..0,
+                own_commits: OwnCommits::default(),
                 batches: VecDeque::new(),
                 failure_count: 0,
                 last_loss_number: 0,

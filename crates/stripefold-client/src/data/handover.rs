@@ -7,6 +7,7 @@ use serde::{Deserialize, Serialize};
 use stripefold_platform::Instant;
 use stripefold_protocol::{Error, Inode};
 
+use super::own_commits::OwnCommits;
 use super::{Files, OpenFile};
 
 #[derive(Serialize, Deserialize)]
@@ -21,6 +22,9 @@ pub(crate) struct SavedFile {
     #[serde(default)]
     is_closed_mapping: Option<bool>,
     last_failure: Option<Error>,
+    /// Release 0.4.0 does not save them.
+    #[serde(default)]
+    own_commits: Option<OwnCommits>,
 }
 
 impl OpenFile {
@@ -35,6 +39,7 @@ impl OpenFile {
             failure_count: state.failure_count + u64::from(fence_error.is_some()),
             seen_failure_count: self.seen_failure_count.load(Ordering::Relaxed),
             is_closed_mapping: Some(self.closed_mapping.get().is_some()),
+            own_commits: Some(state.own_commits.clone()),
             last_failure: fence_error.or_else(|| state.last_failure.clone()),
         }
     }
@@ -52,6 +57,11 @@ impl Files {
         state.verified_version = saved.verified_version;
         (state.failure_count, state.last_loss_number) = (saved.failure_count, saved.failure_count);
         state.last_failure = saved.last_failure;
+        match (saved.own_commits, state.inode.data_version.checked_sub(1)) {
+            (Some(own_commits), _) => state.own_commits = own_commits,
+            (None, Some(version)) => state.own_commits.record_unknown_commits(version),
+            (None, None) => {}
+        }
         drop(state);
         handle
     }

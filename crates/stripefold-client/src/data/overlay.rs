@@ -7,6 +7,7 @@ use stripefold_protocol::{Inode, SecurityXattr};
 
 use super::BaseContent;
 use super::batch::{Batch, Change};
+use super::changed_ranges::ChangedRanges;
 use super::file::FileState;
 use super::page_merge::apply_stores;
 
@@ -20,6 +21,7 @@ enum Patch {
     Stores {
         data: Bytes,
         base: Bytes,
+        base_version: u64,
     },
 }
 
@@ -50,10 +52,23 @@ impl FileState {
 
     /// The base of a write-back of which only the stored bytes will be committed. It adds nothing to the
     /// size, since another client can have truncated the file.
-    fn find_outdated_base<'a>(&self, change: &'a Change) -> Option<&'a Bytes> {
+    fn find_outdated_base<'a>(&self, change: &'a Change) -> Option<(u64, &'a Bytes)> {
         let Change::Write { base: Some(base), .. } = change else { return None };
         let BaseContent::Bytes(bytes) = &base.content else { return None };
-        (self.get_base_version(base) < self.inode.data_version).then_some(bytes)
+        let version = self.get_base_version(base);
+        (version < self.inode.data_version).then_some((version, bytes))
+    }
+
+    /// True if a write-back in `range` can lack bytes of another client, and only its merge tells which.
+    pub fn has_outdated_write_back_without_copy(&self, range: &Range<u64>) -> bool {
+        self.iterate_changes().any(|change| {
+            let Change::Write { base: Some(base), .. } = change else { return false };
+            let written = change.get_range();
+            !matches!(base.content, BaseContent::Bytes(_))
+                && written.start < range.end
+                && range.start < written.end
+                && self.get_base_version(base) < self.inode.data_version
+        })
     }
 
     pub fn overlay_inode(&self) -> Inode {
@@ -116,7 +131,9 @@ impl FileState {
                     let part = (start - offset) as usize..(end - offset) as usize;
                     let data = batch.slice(bytes.start + part.start..bytes.start + part.end);
                     match outdated_base {
-                        Some(base) => Patch::Stores { data, base: base.slice(part) },
+                        Some((base_version, base)) => {
+                            Patch::Stores { data, base: base.slice(part), base_version }
+                        }
                         None => Patch::Data(data),
                     }
                 }
@@ -141,13 +158,27 @@ impl ReadOverlay {
         matches!(self.patches.first(), Some((patched, Patch::Data(_))) if patched == range)
     }
 
+    /// The version since which [`Self::apply`] needs the changed ranges, if it needs any.
+    pub fn find_base_version(&self) -> Option<u64> {
+        let versions = self.patches.iter().filter_map(|(_, patch)| match patch {
+            Patch::Stores { data, base, base_version } if data != base => Some(*base_version),
+            _ => None,
+        });
+        versions.min()
+    }
+
+    /// The ranges whose committed bytes have no effect.
+    pub fn list_replaced_ranges(&self) -> Vec<Range<u64>> {
+        let patches =
+            self.patches.iter().filter(|(_, patch)| !matches!(patch, Patch::Stores { .. }));
+        patches.map(|(patched, _)| patched.clone()).collect()
+    }
+
     /// The end of the last byte in `range` that the changes add to the file without setting it.
     pub fn find_gap_end(&self, range: Range<u64>) -> Option<u64> {
         let mut end = range.end.min(self.min_size);
         if end > range.start {
-            let patches =
-                self.patches.iter().filter(|(_, patch)| !matches!(patch, Patch::Stores { .. }));
-            let mut patched_ranges: Vec<_> = patches.map(|(patched, _)| patched).collect();
+            let mut patched_ranges = self.list_replaced_ranges();
             patched_ranges.sort_unstable_by_key(|patched| patched.end);
             while let Some(patched) = patched_ranges.pop_if(|patched| patched.end >= end) {
                 end = end.min(patched.start);
@@ -157,7 +188,7 @@ impl ReadOverlay {
     }
 
     /// `committed` is the result of reading `range`, so it is short if the committed file ends.
-    pub fn apply(self, range: &Range<u64>, committed: Bytes) -> Bytes {
+    pub fn apply(self, range: &Range<u64>, committed: Bytes, changed: &ChangedRanges) -> Bytes {
         let committed_end = if self.is_size_set { 0 } else { range.start + committed.len() as u64 };
         let end = committed_end.max(self.min_size).clamp(range.start, range.end);
         let length = (end - range.start) as usize;
@@ -166,14 +197,20 @@ impl ReadOverlay {
         }
         let mut output = Vec::from(committed);
         output.resize(length, 0);
+        let mut own_ranges = Vec::new();
         for (patched, patch) in self.patches {
             let get_index = |offset: u64| ((offset - range.start) as usize).min(length);
             let target = &mut output[get_index(patched.start)..get_index(patched.end)];
             match patch {
                 Patch::Zeros => target.fill(0),
                 Patch::Data(data) => target.copy_from_slice(&data[..target.len()]),
-                Patch::Stores { data, base } => _ = apply_stores(target, &data, &base),
+                Patch::Stores { data, base, base_version } => {
+                    let is_written = changed.mark_written_bytes(base_version, patched, &own_ranges);
+                    apply_stores(target, &data, &base, &is_written);
+                    continue;
+                }
             }
+            own_ranges.push(patched);
         }
         output.into()
     }

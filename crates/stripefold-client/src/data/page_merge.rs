@@ -1,8 +1,8 @@
 //! Keeps the write-back of a mapped page from undoing another client's change of that page.
 //!
 //! The shard commits a write-back only if its range is unchanged since the version that it was checked
-//! against. After a refusal, the saved bytes are kept wherever they differ from those that the page was
-//! loaded with. A store that can have been dropped for that reason fails `fsync` and `close`.
+//! against. After a refusal, the saved bytes are kept wherever another client has written them, and
+//! wherever they differ from those that the page was loaded with. A store that can have been dropped for that reason fails `fsync` and `close`.
 
 use std::ops::Range;
 use std::sync::Arc;
@@ -16,6 +16,7 @@ use xxhash_rust::xxh3::xxh3_64;
 
 use super::OpenFile;
 use super::batch::Change;
+use super::changed_ranges::ChangedRanges;
 use super::commit::Part;
 use super::file::{File, FileState};
 use super::overlay::ChangePosition;
@@ -63,18 +64,34 @@ impl WriteBase {
 impl FileState {
     /// Skips the own commits that have followed `base`, whose changes the kernel's pages have.
     pub fn get_base_version(&self, base: &WriteBase) -> u64 {
-        match self.own_versions.contains(&base.data_version) {
-            true => self.own_versions.end,
-            false => base.data_version,
-        }
+        self.own_commits.skip_commits(base.data_version)
     }
 
-    pub fn record_own_commit(&mut self, previous_version: u64, data_version: u64) {
-        if self.own_versions.end != previous_version {
-            self.own_versions.start = previous_version;
+    /// The oldest base of the write-backs in the first `batch_count` batches, and a range with all their pages.
+    fn find_write_back_span(&self, batch_count: usize) -> (u64, Range<u64>) {
+        let (mut version, mut start, mut end) = (u64::MAX, u64::MAX, 0);
+        for change in self.batches.iter().take(batch_count).flat_map(|batch| &batch.changes) {
+            if let Change::Write { base: Some(base), .. } = change {
+                let pages = align_to_pages(&change.get_range());
+                version = version.min(self.get_base_version(base));
+                (start, end) = (start.min(pages.start), end.max(pages.end));
+            }
         }
-        self.own_versions.end = data_version;
+        (version, start..end)
     }
+}
+
+/// The pages that `range` touches.
+pub(crate) fn align_to_pages(range: &Range<u64>) -> Range<u64> {
+    let page_length = PAGE_LENGTH as u64;
+    range.start - range.start % page_length..range.end.next_multiple_of(page_length)
+}
+
+struct WriteBack<'a> {
+    position: ChangePosition,
+    offset: u64,
+    page: &'a [u8],
+    base: &'a WriteBase,
 }
 
 /// How a page relates to the saved bytes that differ from its base.
@@ -88,12 +105,19 @@ pub(super) enum PageState {
     Conflicting,
 }
 
-/// Copies the bytes of `page` to `saved` wherever that still equals `base`. `saved` can be shorter.
-pub(super) fn apply_stores(saved: &mut [u8], page: &[u8], base: &[u8]) -> PageState {
+/// Copies the bytes of `page` to `saved` wherever that still equals `base`, unless `is_written` marks the
+/// byte. `saved` can be shorter.
+pub(super) fn apply_stores(
+    saved: &mut [u8],
+    page: &[u8],
+    base: &[u8],
+    is_written: &[bool],
+) -> PageState {
     let is_truncated_store = page[saved.len()..] != base[saved.len()..];
     let mut state = if is_truncated_store { PageState::Conflicting } else { PageState::Current };
-    for ((saved_byte, byte), base_byte) in saved.iter_mut().zip(page).zip(base) {
-        if saved_byte == base_byte {
+    let bytes = saved.iter_mut().zip(page).zip(base).zip(is_written);
+    for (((saved_byte, byte), base_byte), is_written) in bytes {
+        if saved_byte == base_byte && !is_written {
             *saved_byte = *byte;
         } else if saved_byte != byte {
             state = state.max(if byte == base_byte {
@@ -161,7 +185,7 @@ impl File {
             let end = change.get_range().end;
             !end.is_multiple_of(PAGE_LENGTH as u64)
                 && end < state.inode.size
-                && base.data_version < state.own_versions.start
+                && base.data_version < state.own_commits.get_last_run().start
                 && !base.is_leased
         };
         if state.batches.iter().take(batch_count).flat_map(|batch| &batch.changes).any(is_cropped) {
@@ -183,6 +207,8 @@ impl File {
     pub(super) async fn merge_write_backs(&self, parts: &mut [Part]) -> Result<()> {
         let inode = self.context.metadata.fetch_inode(self.id).await?;
         self.revalidate(&inode);
+        let (min_version, range) = self.state.lock().find_write_back_span(parts.len());
+        let mut changed = self.fetch_changed_ranges(min_version, range.clone()).await?;
         for (batch_index, part) in parts.iter_mut().enumerate() {
             // `part` can be the result of an earlier merge.
             let (changes, mut data) = {
@@ -191,41 +217,61 @@ impl File {
             };
             part.changes.clear();
             for (change_index, mut change) in changes.into_iter().enumerate() {
-                let range = change.get_range();
-                if let Change::Write { bytes, base: Some(base), .. } = &mut change {
-                    if let BaseContent::Hashes(hashes) = &base.content {
-                        let position = (batch_index, change_index);
-                        base.content =
-                            BaseContent::Bytes(self.read_base(position, &range, hashes).await?);
-                        self.state.lock().batches[batch_index].changes[change_index] =
-                            Change::Write {
-                                offset: range.start,
-                                bytes: bytes.clone(),
-                                base: Some(base.clone()),
-                            };
-                    }
-                    if let BaseContent::Bytes(base_bytes) = &base.content {
-                        let page = &mut data[bytes.clone()];
-                        if page == &base_bytes[..] && base.is_leased {
-                            continue;
+                let (position, written) = ((batch_index, change_index), change.get_range());
+                if let Change::Write { offset, bytes, base: Some(base) } = &mut change {
+                    let page = &mut data[bytes.clone()];
+                    let base_version = self.state.lock().get_base_version(base);
+                    let base_bytes = match &base.content {
+                        BaseContent::Bytes(base_bytes) => base_bytes.clone(),
+                        _ => {
+                            let pages = align_to_pages(&written);
+                            let saved = self.read_before(position, pages, &changed).await?;
+                            // An unlisted commit in `saved` would be taken for a part of the base.
+                            changed = self.fetch_changed_ranges(min_version, range.clone()).await?;
+                            let write_back = WriteBack { position, offset: *offset, page, base };
+                            let base_bytes = self.recover_base(write_back, saved, &changed).await;
+                            base.content = BaseContent::Bytes(base_bytes.clone());
+                            self.state.lock().batches[batch_index].changes[change_index] =
+                                Change::Write {
+                                    offset: *offset,
+                                    bytes: bytes.clone(),
+                                    base: Some(base.clone()),
+                                };
+                            base_bytes
                         }
-                        let mut saved =
-                            self.read_before((batch_index, change_index), range).await?;
-                        let page_state = apply_stores(&mut saved, page, base_bytes);
-                        self.check_page_state(page_state, base);
-                        if page == &base_bytes[..] || saved.is_empty() {
-                            continue;
-                        }
-                        page[..saved.len()].copy_from_slice(&saved);
-                        bytes.end = bytes.start + saved.len();
-                        base.data_version = inode.data_version;
+                    };
+                    if *page == base_bytes && base.is_leased {
+                        continue;
                     }
+                    let mut saved = self.read_before(position, written.clone(), &changed).await?;
+                    let is_written =
+                        self.mark_written_bytes(position, &changed, base_version, written);
+                    let page_state = apply_stores(&mut saved, page, &base_bytes, &is_written);
+                    self.check_page_state(page_state, base);
+                    if *page == base_bytes || saved.is_empty() {
+                        continue;
+                    }
+                    page[..saved.len()].copy_from_slice(&saved);
+                    bytes.end = bytes.start + saved.len();
+                    base.data_version = inode.data_version;
                 }
                 part.changes.push(change);
             }
             part.data = data.into();
         }
         Ok(())
+    }
+
+    /// See [`ChangedRanges::mark_written_bytes`].
+    fn mark_written_bytes(
+        &self,
+        position: ChangePosition,
+        changed: &ChangedRanges,
+        base_version: u64,
+        range: Range<u64>,
+    ) -> Vec<bool> {
+        let overlay = self.state.lock().create_commit_overlay(&range, position);
+        changed.mark_written_bytes(base_version, range, &overlay.list_replaced_ranges())
     }
 
     fn check_page_state(&self, page_state: PageState, base: &WriteBase) {
@@ -237,32 +283,48 @@ impl File {
         self.record_doubtful_store(&mut self.state.lock(), reason);
     }
 
-    /// The bytes of `range` before the change at `position`, from versions whose pages have `hashes`.
-    async fn read_base(
+    /// The base of a write-back without a copy. `saved` has its whole pages before it. A page whose base is
+    /// not found gets its own bytes, which drops its stores.
+    async fn recover_base(
         &self,
-        position: ChangePosition,
-        range: &Range<u64>,
-        hashes: &[(u64, u64)],
-    ) -> Result<Bytes> {
-        let page_length = PAGE_LENGTH as u64;
-        let indexes = range.start / page_length..range.end.div_ceil(page_length);
-        let mut pages = self
-            .read_before(position, indexes.start * page_length..indexes.end * page_length)
-            .await?;
-        pages.resize((indexes.end - indexes.start) as usize * PAGE_LENGTH, 0);
-        for (index, page) in indexes.zip(pages.chunks_mut(PAGE_LENGTH)) {
-            let is_base = |page: &[u8]| hashes.binary_search(&(index, xxh3_64(page))).is_ok();
+        WriteBack { position, offset, page: data, base }: WriteBack<'_>,
+        mut saved: Vec<u8>,
+        changed: &ChangedRanges,
+    ) -> Bytes {
+        let base_version = self.state.lock().get_base_version(base);
+        let pages = align_to_pages(&(offset..offset + data.len() as u64));
+        saved.resize((pages.end - pages.start) as usize, 0);
+        let (mut written_back, start) = (saved.clone(), (offset - pages.start) as usize);
+        written_back[start..start + data.len()].copy_from_slice(data);
+        let pairs = saved.chunks_mut(PAGE_LENGTH).zip(written_back.chunks(PAGE_LENGTH));
+        for (index, (page, written_page)) in (pages.start / PAGE_LENGTH as u64..).zip(pairs) {
+            let range = index * PAGE_LENGTH as u64..(index + 1) * PAGE_LENGTH as u64;
+            let is_base = |page: &[u8]| match &base.content {
+                BaseContent::Hashes(hashes) => {
+                    hashes.binary_search(&(index, xxh3_64(page))).is_ok()
+                }
+                _ => false,
+            };
+            if !changed.can_have_changed(base_version, range.clone()) || is_base(page) {
+                continue;
+            }
+            // The page still has the former value of each written byte, unless a store has replaced it.
+            let is_written = self.mark_written_bytes(position, changed, base_version, range);
+            let bytes = page.iter_mut().zip(written_page).zip(is_written);
+            bytes
+                .filter(|(_, is_written)| *is_written)
+                .for_each(|((byte, former), _)| *byte = *former);
             if is_base(page) {
                 continue;
             }
-            let Some(base) = self.find_outdated_page(position, index, is_base).await else {
-                tracing::error!(inode = %self.id, ?range, "another mount has changed a dirty page that cannot be merged");
-                return Err(Errno::Io.into());
-            };
-            page.copy_from_slice(&base);
+            let found = self.find_outdated_page(position, index, changed, is_base).await;
+            if found.is_none() {
+                let reason = "another mount has changed its page, of which no copy is left";
+                self.record_doubtful_store(&mut self.state.lock(), reason);
+            }
+            page.copy_from_slice(found.as_deref().unwrap_or(written_page));
         }
-        let start = (range.start % page_length) as usize;
-        Ok(Bytes::from(pages).slice(start..start + (range.end - range.start) as usize))
+        Bytes::from(saved).slice(start..start + data.len())
     }
 
     /// The newest earlier content of the page `index` that satisfies `is_base`.
@@ -270,6 +332,7 @@ impl File {
         &self,
         position: ChangePosition,
         index: u64,
+        changed: &ChangedRanges,
         is_base: impl Fn(&[u8]) -> bool,
     ) -> Option<Vec<u8>> {
         let range = index * PAGE_LENGTH as u64..(index + 1) * PAGE_LENGTH as u64;
@@ -278,7 +341,7 @@ impl File {
         for view in views {
             let Some(committed) = self.read_view(&view, &range).await else { continue };
             let overlay = self.state.lock().create_commit_overlay(&range, position);
-            let mut page = Vec::from(overlay.apply(&range, committed));
+            let mut page = Vec::from(overlay.apply(&range, committed, changed));
             page.resize(PAGE_LENGTH, 0);
             if is_base(&page) {
                 return Some(page);
@@ -288,9 +351,14 @@ impl File {
     }
 
     /// The bytes of `range` without the changes from `position` on. Short at the end of the file.
-    async fn read_before(&self, position: ChangePosition, range: Range<u64>) -> Result<Vec<u8>> {
+    async fn read_before(
+        &self,
+        position: ChangePosition,
+        range: Range<u64>,
+        changed: &ChangedRanges,
+    ) -> Result<Vec<u8>> {
         let overlay = self.state.lock().create_commit_overlay(&range, position);
-        Ok(overlay.apply(&range, self.read_committed(range.clone()).await?).into())
+        Ok(overlay.apply(&range, self.read_committed(range.clone()).await?, changed).into())
     }
 }
 
@@ -309,7 +377,7 @@ mod tests {
             ("aa", "SaaS", "Sa", PageState::Conflicting),
         ] {
             let mut saved = Vec::from(saved);
-            let state = apply_stores(&mut saved, page.as_bytes(), b"aaaa");
+            let state = apply_stores(&mut saved, page.as_bytes(), b"aaaa", &[false; 4]);
             assert_eq!((&saved[..], state), (expected.as_bytes(), expected_state), "{page}");
         }
     }

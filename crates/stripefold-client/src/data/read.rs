@@ -60,7 +60,11 @@ impl File {
             false => self.read_committed(range.clone()).await?,
         };
         self.verify_read_version().await?;
-        Ok(overlay.apply(&range, committed))
+        let changed = match overlay.find_base_version() {
+            Some(version) => self.fetch_changed_ranges(version, range.clone()).await?,
+            None => Default::default(),
+        };
+        Ok(overlay.apply(&range, committed, &changed))
     }
 
     /// Call after a read. If a lock of this client has passed on, a newer version can have half of the
@@ -90,13 +94,18 @@ impl File {
 
     /// The gap between the committed size and an uncommitted change is a hole only if that size was
     /// current after the change. Another client can have appended before it.
-    async fn create_verified_overlay(&self, range: &Range<u64>) -> Result<ReadOverlay> {
+    async fn create_verified_overlay(self: &Arc<Self>, range: &Range<u64>) -> Result<ReadOverlay> {
         let mut verified_end = range.start;
         loop {
-            let (overlay, committed_size) = {
+            let (overlay, committed_size, needs_merge) = {
                 let state = self.state.lock();
-                (state.create_read_overlay(range), state.inode.size)
+                let needs_merge = state.has_outdated_write_back_without_copy(range);
+                (state.create_read_overlay(range), state.inode.size, needs_merge)
             };
+            if needs_merge {
+                self.run_blocked_read(async { self.commit().await }).await?;
+                continue;
+            }
             match overlay.find_gap_end(verified_end.max(committed_size)..range.end) {
                 Some(end) => verified_end = end,
                 None => return Ok(overlay),

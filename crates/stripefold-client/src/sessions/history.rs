@@ -8,7 +8,7 @@ use std::sync::Arc;
 use stripefold_platform::Instant;
 use stripefold_protocol::clients::FenceReason;
 use stripefold_protocol::history::{FindLeader, get_timeline};
-use stripefold_protocol::metadata::{GetExtents, Versioned};
+use stripefold_protocol::metadata::{GetExtents, ListChangedRanges, Versioned};
 use stripefold_protocol::{Error, Request, Result, ShardId};
 
 use super::Sessions;
@@ -63,10 +63,11 @@ impl Sessions {
         R: Request<Response = Versioned<T>>,
     {
         // A fenced client still loads the pages of open files, since a failure would be a `SIGBUS`.
-        let check_fence = || match R::METHOD == GetExtents::METHOD {
-            true => self.check_restartable(),
-            false => self.check_not_fenced(),
-        };
+        let check_fence =
+            || match [GetExtents::METHOD, ListChangedRanges::METHOD].contains(&R::METHOD) {
+                true => self.check_restartable(),
+                false => self.check_not_fenced(),
+            };
         check_fence()?;
         let (mut deadline, seen_index) =
             (self.context.create_deadline(), self.cache.get_seen_index(shard));

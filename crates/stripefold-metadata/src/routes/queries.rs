@@ -4,8 +4,8 @@ use std::sync::Arc;
 
 use stripefold_protocol::clients::DirectoryLoad;
 use stripefold_protocol::metadata::*;
-use stripefold_protocol::{Entry, Inode, InodeId, Peer, Result};
-use stripefold_shard::{Exposure, Prefetch, Reader, collect_reads};
+use stripefold_protocol::{Entry, Error, Inode, InodeId, Peer, Result};
+use stripefold_shard::{Command, Exposure, Prefetch, Reader, Reply, collect_reads};
 
 use super::registry::{Routes, check_length};
 use crate::leader::{Leader, fall_back_to_image};
@@ -117,6 +117,14 @@ pub fn add_query_routes(routes: &mut Routes<'_>) {
         |request: &GetErasureVersion| request.inode.get_shard(),
         |leader, _, GetErasureVersion { inode }| async move {
             leader.query(move |reader| reader.get_erasure_version(inode)).await
+        },
+    );
+    routes.add(
+        |request: &ListChangedRanges| request.inode.get_shard(),
+        |leader, _, request| async move {
+            let output = leader.propose(Command::ListChangedRanges(request)).await?;
+            let Reply::ChangedRanges(value) = output.reply else { return Err(Error::Busy) };
+            Ok(Versioned { index: output.index, value })
         },
     );
     routes.add(

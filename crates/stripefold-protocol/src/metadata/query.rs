@@ -1,5 +1,7 @@
 //! Linearizable reads. They need no session.
 
+use std::ops::Range;
+
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
@@ -202,6 +204,35 @@ pub struct GetErasureVersion {
     pub inode: InodeId,
 }
 define_request!(6000, GetErasureVersion => Versioned<u64>, Role::ANY);
+
+/// Returns what the commits after `data_version` have changed in `range`, oldest first. The write-backs of
+/// `cache` are omitted.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ListChangedRanges {
+    pub inode: InodeId,
+    pub cache: CacheId,
+    pub data_version: u64,
+    pub range: Range<u64>,
+}
+define_request!(5900, ListChangedRanges => Versioned<Vec<ChangedRange>>, Role::ANY);
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ChangedRange {
+    pub range: Range<u64>,
+    /// No earlier than the commit that has made the change.
+    pub data_version: u64,
+    pub kind: RangeChange,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum RangeChange {
+    /// A write, truncation or hole.
+    Write,
+    /// The write-back of mapped pages, which has changed only the bytes with new values.
+    WriteBack,
+    /// A `Write` of the cache that asks.
+    OwnWrite,
+}
 
 /// Deletes names of the removed tree of `root` ahead of other trees. Returns true once `shard` has
 /// none left, and has dropped their links. Fails at an unreadable image.

@@ -120,7 +120,7 @@ fn page_whose_copy_is_evicted_is_merged_with_the_write_of_another_client() {
 }
 
 /// Merges a page without a copy in a file whose extents do not fit into its inode.
-fn merge_page_of_a_fragmented_file(has_own_commit: bool) {
+fn merge_page_of_a_fragmented_file(has_own_commit: bool, is_remote_store: bool) {
     run_test(
         1,
         |_| {},
@@ -141,8 +141,20 @@ fn merge_page_of_a_fragmented_file(has_own_commit: bool) {
             }
             evict_copies(client, create_evicting_file(fixture).await.1).await;
             (page[1], expected[1], expected[2]) = (!page[1], !page[1], !page[2]);
-            other.write(other_handle, 2, &[expected[2]]).await.unwrap();
+            if is_remote_store {
+                other.allow_mapping(other_handle).unwrap();
+                fixture.sleep_milliseconds(2000).await;
+                let mut page =
+                    other.load_pages(0, other_handle, 0, 4 * KIB).await.unwrap().to_vec();
+                page[2] = expected[2];
+                other.write_back_pages(other_handle, 0, &page).await.unwrap();
+            } else {
+                other.write(other_handle, 2, &[expected[2]]).await.unwrap();
+            }
             other.fsync(other_handle).await.unwrap();
+            // The store to the second page is saved in any case.
+            expected[5000] ^= 1;
+            page.extend(&expected[4 * KIB..8 * KIB]);
             client.write_back_pages(handle, 0, &page).await.unwrap();
             if let Err(error) = client.fsync(handle).await {
                 assert_eq!(error.to_errno(), Errno::Io);
@@ -157,13 +169,127 @@ fn merge_page_of_a_fragmented_file(has_own_commit: bool) {
 
 #[test]
 fn evicted_page_of_a_fragmented_file_is_merged() {
-    merge_page_of_a_fragmented_file(false);
+    for (has_own_commit, is_remote_store) in [(false, false), (false, true), (true, false)] {
+        merge_page_of_a_fragmented_file(has_own_commit, is_remote_store);
+    }
 }
 
 #[test]
 #[should_panic(expected = "the page was refused")]
-fn known_issue_evicted_page_of_a_fragmented_file_is_merged_after_an_own_commit() {
-    merge_page_of_a_fragmented_file(true);
+fn known_issue_evicted_page_of_a_fragmented_file_is_merged_with_remote_stores_after_an_own_commit()
+{
+    merge_page_of_a_fragmented_file(true, true);
+}
+
+/// Another client rewrites the first 8 bytes, of which only the last 4 get new values.
+async fn rewrite_first_record(fixture: &Fixture, inode: InodeId, expected: &mut [u8]) {
+    expected[4..8].iter_mut().for_each(|byte| *byte = !*byte);
+    let handle = open_file(&fixture.reader, inode).await;
+    fixture.reader.write(handle, 0, &expected[..8]).await.unwrap();
+    close_file(&fixture.reader, handle).await.unwrap();
+}
+
+#[test]
+fn store_to_a_rewritten_byte_is_refused_even_if_the_leader_has_changed() {
+    run_test(
+        2,
+        |_| {},
+        async |fixture| {
+            let client = &fixture.writer;
+            for has_failover in [false, true] {
+                let (inode, mut expected) = fixture.write_file(4 * KIB).await;
+                let handle = open_mappable_file(client, inode).await;
+                let mut page = client.load_pages(0, handle, 0, 4 * KIB).await.unwrap().to_vec();
+                (page[0], page[8]) = (!page[0], !page[8]);
+                rewrite_first_record(fixture, inode, &mut expected).await;
+                if has_failover {
+                    let nodes = fixture.cluster.get_nodes(NodeKind::Metadata);
+                    nodes.iter().for_each(|node| node.machine.kill());
+                    nodes.iter().for_each(|node| node.start());
+                } else {
+                    expected[8] = page[8];
+                }
+                client.get_attributes(inode).await.unwrap();
+                client.write_back_pages(handle, 0, &page).await.unwrap();
+                assert!(client.read(handle, 0, 4 * KIB).await.unwrap() == expected);
+                assert_eq!(client.fsync(handle).await, Err(Errno::Io.into()));
+                fixture.assert_content(inode, &expected).await;
+            }
+        },
+    );
+}
+
+#[test]
+fn store_to_an_own_write_that_has_replaced_a_remote_one_is_saved() {
+    run_test(
+        1,
+        |_| {},
+        async |fixture| {
+            let client = &fixture.writer;
+            for is_write_saved in [false, true] {
+                let (inode, mut page) = fixture.write_file(4 * KIB).await;
+                let handle = open_mappable_file(client, inode).await;
+                rewrite_first_record(fixture, inode, &mut page.clone()).await;
+                client.write_through_pages(handle, 0, &page).await.unwrap();
+                if is_write_saved {
+                    client.fsync(handle).await.unwrap();
+                }
+                page[0] = !page[0];
+                client.write_back_pages(handle, 0, &page).await.unwrap();
+                client.fsync(handle).await.unwrap();
+                fixture.assert_content(inode, &page).await;
+            }
+        },
+    );
+}
+
+#[test]
+fn partial_write_back_of_a_page_without_a_copy_does_not_make_a_remote_zero_a_store() {
+    run_test(
+        1,
+        |_| {},
+        async |fixture| {
+            let (client, other) = (&fixture.writer, &fixture.reader);
+            let (inode, mut expected) = fixture.write_file(4 * KIB).await;
+            let (handle, other_handle) =
+                (open_mappable_file(client, inode).await, open_mappable_file(other, inode).await);
+            let page = client.load_pages(0, handle, 0, 4 * KIB).await.unwrap();
+            evict_copies(client, create_evicting_file(fixture).await.1).await;
+            client.write_back_pages(handle, 0, &page[..100]).await.unwrap();
+            client.fsync(handle).await.unwrap();
+            other.load_pages(0, other_handle, 0, 4 * KIB).await.unwrap();
+            expected[100..].fill(0);
+            other.write_back_pages(other_handle, 0, &expected).await.unwrap();
+            other.fsync(other_handle).await.unwrap();
+            client.write_back_pages(handle, 0, &page).await.unwrap();
+            assert_eq!(client.fsync(handle).await, Err(Errno::Io.into()));
+            fixture.assert_content(inode, &expected).await;
+        },
+    );
+}
+
+#[test]
+fn page_that_is_loaded_again_before_its_merge_without_a_copy_has_the_remote_write() {
+    run_test(
+        1,
+        |_| {},
+        async |fixture| {
+            let (client, (inode, mut expected)) =
+                (&fixture.writer, fixture.write_file(4 * KIB).await);
+            let handle = open_mappable_file(client, inode).await;
+            let mut page = client.load_pages(0, handle, 0, 4 * KIB).await.unwrap().to_vec();
+            evict_copies(client, create_evicting_file(fixture).await.1).await;
+            rewrite_first_record(fixture, inode, &mut expected).await;
+            client.get_attributes(inode).await.unwrap();
+            for offset in [8, 9] {
+                (page[offset], expected[offset]) = (!page[offset], !page[offset]);
+                client.write_back_pages(handle, 0, &page).await.unwrap();
+                page = client.load_pages(0, handle, 0, 4 * KIB).await.unwrap().to_vec();
+                client.fsync(handle).await.unwrap();
+            }
+            fixture.assert_content(inode, &expected).await;
+        },
+    );
 }
 
 #[test]

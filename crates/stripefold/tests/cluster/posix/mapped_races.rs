@@ -91,17 +91,21 @@ fn store_to_bytes_that_another_mount_then_saves_is_refused() {
 }
 
 #[test]
-#[should_panic(expected = "mixed records")]
-fn known_issue_store_is_refused_if_another_mount_rewrites_its_bytes_with_their_old_values() {
+fn store_is_refused_if_another_mount_rewrites_its_bytes_with_their_old_values() {
     let cluster = TestCluster::start();
-    let [a, b] = cluster.get_mounts().map(|mount| mount.join("file"));
-    save_file(&a, b"AAAAAAAA").unwrap();
-    let file = open_read_write(&a);
-    let mapping = SharedMapping::new(&file, 8, true).unwrap();
-    mapping.store_bytes(0, b"CCCCAAAA");
-    save_file(&b, b"AAAABBBB").unwrap();
-    let (is_saved, content) = (is_accepted(mapping.sync_pages()), fs::read(&b).unwrap());
-    assert!(content == b"AAAABBBB" || is_saved && content == b"CCCCAAAA", "mixed records");
+    for should_truncate in [false, true] {
+        let [a, b] = cluster.get_mounts().map(|mount| mount.join(should_truncate.to_string()));
+        save_file(&a, b"AAAAAAAA").unwrap();
+        let file = open_read_write(&a);
+        let mapping = SharedMapping::new(&file, 8, true).unwrap();
+        mapping.store_bytes(0, b"CCCCAAAA");
+        let remote_file = File::options().write(true).truncate(should_truncate).open(&b).unwrap();
+        remote_file.write_all_at(b"AAAABBBB", 0).unwrap();
+        close_file(remote_file).unwrap();
+        assert_eq!(fs::read(&a).unwrap(), b"AAAABBBB");
+        assert_errno(mapping.sync_pages(), libc::EIO);
+        assert_eq!(fs::read(&b).unwrap(), b"AAAABBBB");
+    }
 }
 
 /// Repeats `change_file` with the round's index on the second mount and then on the first, beside a mapping's

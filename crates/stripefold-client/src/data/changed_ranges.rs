@@ -1,0 +1,78 @@
+//! What other clients have changed since a mapped page was loaded. Values cannot tell that, since a write
+//! can repeat them.
+
+use std::ops::Range;
+
+use stripefold_protocol::metadata::{ChangedRange, ListChangedRanges, RangeChange};
+use stripefold_protocol::{Feature, Result};
+
+use super::file::File;
+
+#[derive(Default)]
+pub(super) struct ChangedRanges {
+    ranges: Vec<ChangedRange>,
+    /// Only a comparison shows the changes since an earlier version.
+    min_version: u64,
+}
+
+impl ChangedRanges {
+    fn iterate_changes(
+        &self,
+        base_version: u64,
+        range: Range<u64>,
+    ) -> impl Iterator<Item = &ChangedRange> {
+        self.ranges.iter().filter(move |change| {
+            change.data_version > base_version
+                && change.range.start < range.end
+                && range.start < change.range.end
+        })
+    }
+
+    pub fn can_have_changed(&self, base_version: u64, range: Range<u64>) -> bool {
+        base_version < self.min_version
+            || self
+                .iterate_changes(base_version, range)
+                .any(|change| change.kind != RangeChange::OwnWrite)
+    }
+
+    /// For each byte of `range`, whether its last write is of another client and after `base_version`.
+    /// Uncommitted writes of this client have replaced `own_ranges`.
+    pub fn mark_written_bytes(
+        &self,
+        base_version: u64,
+        range: Range<u64>,
+        own_ranges: &[Range<u64>],
+    ) -> Vec<bool> {
+        let mut is_written = vec![false; (range.end - range.start) as usize];
+        let get_index = |offset: u64| (offset.clamp(range.start, range.end) - range.start) as usize;
+        let writes = self
+            .iterate_changes(base_version, range.clone())
+            .filter(|change| {
+                change.kind != RangeChange::WriteBack && base_version >= self.min_version
+            })
+            .map(|change| (&change.range, change.kind == RangeChange::Write));
+        for (written, is_remote) in writes.chain(own_ranges.iter().map(|range| (range, false))) {
+            is_written[get_index(written.start)..get_index(written.end)].fill(is_remote);
+        }
+        is_written
+    }
+}
+
+impl File {
+    /// The result includes each commit that the client has seen before the call.
+    pub(super) async fn fetch_changed_ranges(
+        &self,
+        data_version: u64,
+        range: Range<u64>,
+    ) -> Result<ChangedRanges> {
+        let metadata = &self.context.metadata;
+        if !metadata.get_cluster().get_map().supports(Feature::ChangedRanges) {
+            return Ok(ChangedRanges { ranges: Vec::new(), min_version: u64::MAX });
+        }
+        let cache = metadata.cache.get_cache_id();
+        let request = ListChangedRanges { inode: self.id, cache, data_version, range };
+        let reply = Box::pin(metadata.sessions.query_shard(self.id.get_shard(), &request)).await?;
+        let min_version = self.state.lock().own_commits.min_known_version;
+        Ok(ChangedRanges { ranges: reply.value, min_version })
+    }
+}

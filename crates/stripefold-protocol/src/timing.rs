@@ -76,6 +76,8 @@ pub const MAX_BATCH_AGE: Duration = MAX_COMMIT_DELAY.saturating_sub(Duration::fr
 pub const MAX_USAGE_DELAY: Duration = Duration::from_secs(3);
 /// How long a shard collects its own changes of usage. The rest is for forwarding them between shards.
 pub const USAGE_ROUND_INTERVAL: Duration = MAX_USAGE_DELAY.checked_div(6).unwrap();
+/// How long a busy leader holds a command that no client waits for. Each hop of a usage change has two.
+pub const MAX_DEFERRAL: Duration = USAGE_ROUND_INTERVAL.checked_div(10).unwrap();
 /// How long after its request a client may spend a quota credit.
 pub const CREDIT_LIFETIME: Duration = Duration::from_secs(1);
 /// A credit counts against its quota until whatever it was spent on has reached the usage.

@@ -8,9 +8,11 @@ use std::sync::Arc;
 use bytes::Bytes;
 use futures::future::BoxFuture;
 use stripefold_protocol::acknowledgement::Ticket;
+use stripefold_protocol::timing::MAX_DEFERRAL;
 use stripefold_protocol::{Error, Result};
 use tokio::sync::{Mutex, OwnedMutexGuard, mpsc, oneshot};
 
+use crate::deferral::{BUSY_PERIOD, Waiters};
 use crate::group::{GroupCore, receive_result};
 use crate::node::Node;
 use crate::replica::{Completion, EntryTicket, Replica, WriteSetEntry};
@@ -55,13 +57,24 @@ pub struct TicketRequest<M: Executable> {
 
 /// Holds the reply until its entry is applied, so that the caller is woken only once.
 type ReplySender<M> = oneshot::Sender<Result<<M as Executable>::Reply>>;
-type Request<M> = (<M as Executable>::Command, Option<TicketRequest<M>>, ReplySender<M>);
+type Request<M> = (<M as Executable>::Command, Urgency<M>, ReplySender<M>);
+
+pub enum Urgency<M: Executable> {
+    Immediate(Option<TicketRequest<M>>),
+    /// In a busy group it waits for the next immediate command, for at most [`MAX_DEFERRAL`].
+    Deferred,
+}
+
+fn has_immediate_request<M: Executable>(requests: &[Request<M>]) -> bool {
+    requests.iter().any(|(_, urgency, _)| matches!(urgency, Urgency::Immediate(_)))
+}
 
 /// Accepts commands for one term.
 pub struct Executor<M: Executable> {
     sender: mpsc::Sender<Request<M>>,
     /// Held while a batch is executed, and during a pause.
     batch_lock: Arc<Mutex<()>>,
+    waiters: Arc<Waiters>,
 }
 
 impl<M: Executable> Executor<M> {
@@ -70,16 +83,22 @@ impl<M: Executable> Executor<M> {
         let (sender, receiver) = mpsc::channel(MAX_QUEUE_LENGTH);
         let node = group.node.clone();
         let batch_lock = Arc::<Mutex<()>>::default();
-        let task_lock = batch_lock.clone();
+        let waiters = Arc::<Waiters>::default();
+        let (task_lock, task_waiters) = (batch_lock.clone(), waiters.clone());
         let task = node.lifecycle.supervise(async move {
             tokio::select! {
                 biased;
                 () = stop => Ok(()),
-                result = run_executor(group, term, receiver, &task_lock) => result,
+                result = run_executor(group, term, receiver, &task_lock, &task_waiters) => result,
             }
         });
         node.runtime.spawn_inline_or_on_thread("raft-execute", task);
-        Self { sender, batch_lock }
+        Self { sender, batch_lock, waiters }
+    }
+
+    /// Deferred commands are executed at once while the result exists.
+    pub fn suspend_deferral(&self) -> impl Drop {
+        self.waiters.add_waiter()
     }
 
     /// Returns once `group` has applied all executed commands. Further ones wait for the guard.
@@ -94,11 +113,11 @@ impl<M: Executable> Executor<M> {
     pub fn execute(
         &self,
         command: M::Command,
-        ticket: Option<TicketRequest<M>>,
+        urgency: Urgency<M>,
     ) -> impl Future<Output = Result<M::Reply>> + use<M> {
         let (sender, receiver) = oneshot::channel();
         let is_full = matches!(
-            self.sender.try_send((command, ticket, sender)),
+            self.sender.try_send((command, urgency, sender)),
             Err(mpsc::error::TrySendError::Full(_))
         );
         async move {
@@ -115,15 +134,23 @@ async fn run_executor<M: Executable>(
     term: u64,
     mut receiver: mpsc::Receiver<Request<M>>,
     batch_lock: &Mutex<()>,
+    waiters: &Waiters,
 ) -> Result<()> {
     let _exclusive_guard = group.core.executor_lock.lock().await;
-    let mut requests = Vec::new();
+    let (mut requests, mut busy_end, runtime) = (Vec::new(), None, &group.node.runtime);
     // A batch that the log refuses leaves the copy ahead of it, so another copy takes over.
     while let Some(mut copy) = StateCopy::create(&group).await {
         loop {
             if requests.is_empty() && receiver.recv_many(&mut requests, MAX_BATCH_LENGTH).await == 0
             {
                 return Ok(());
+            }
+            if !has_immediate_request(&requests) && Some(runtime.now()) < busy_end {
+                let receiving = receive_immediate_request(&mut receiver, &mut requests, waiters);
+                drop(runtime.run_with_timeout(MAX_DEFERRAL, receiving).await);
+            }
+            if has_immediate_request(&requests) {
+                busy_end = Some(runtime.now() + BUSY_PERIOD);
             }
             group.node.log_window.wait_for_space().await;
             let _batch_guard = batch_lock.lock().await;
@@ -134,6 +161,24 @@ async fn run_executor<M: Executable>(
         }
     }
     Ok(())
+}
+
+/// Also ends when the batch is full, or when a request can be waiting for it.
+async fn receive_immediate_request<M: Executable>(
+    receiver: &mut mpsc::Receiver<Request<M>>,
+    requests: &mut Vec<Request<M>>,
+    waiters: &Waiters,
+) {
+    let receiving = async {
+        while receiver.recv_many(requests, MAX_BATCH_LENGTH - requests.len()).await > 0
+            && !has_immediate_request(requests)
+        {}
+    };
+    tokio::select! {
+        biased;
+        () = receiving => {}
+        () = waiters.wait_for_waiter() => {}
+    }
 }
 
 struct StateCopy<M> {
@@ -203,7 +248,7 @@ impl<M: Executable> StateCopy<M> {
 
         let (mut entries, mut size, mut is_logged) = (Vec::with_capacity(requests.len()), 0, true);
         let mut remaining_requests = std::mem::take(requests).into_iter();
-        for ((command, ticket, sender), index) in remaining_requests.by_ref().zip(first_index..) {
+        for ((command, urgency, sender), index) in remaining_requests.by_ref().zip(first_index..) {
             let (reply, write_set) =
                 self.store.record_write_set(|store| self.machine.execute(index, command, store));
             let reply = reply?;
@@ -218,6 +263,7 @@ impl<M: Executable> StateCopy<M> {
                 break;
             }
             size += write_set.len();
+            let ticket = if let Urgency::Immediate(ticket) = urgency { ticket } else { None };
             let ticket = ticket.map(|TicketRequest { ticket, preview }| EntryTicket {
                 ticket,
                 response: preview.and_then(|preview| preview(&self.machine, &reply)),

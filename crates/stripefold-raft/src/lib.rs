@@ -10,6 +10,7 @@ mod change_feed;
 mod checkpoint;
 mod checksum_backfill;
 mod comparison;
+mod deferral;
 mod disk_watchdog;
 #[cfg(test)]
 mod election_tests;
@@ -50,7 +51,7 @@ mod write_set;
 pub use apply::StateMachine;
 pub use cache_misses::CacheMisses;
 pub use comparison::PREFER_LEADER_KEY;
-pub use executor::{Executable, Executor, Preview, TicketRequest};
+pub use executor::{Executable, Executor, Preview, TicketRequest, Urgency};
 pub use group::{FollowerStatus, Group, GroupStatus, Leadership, MAX_COMMAND_LENGTH};
 pub use group_store::{CapturedRange, GroupStore};
 pub use host::RaftHost;

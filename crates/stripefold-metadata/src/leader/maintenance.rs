@@ -93,7 +93,8 @@ impl Leader {
     }
 
     async fn propose_all(self: &Arc<Self>, commands: Vec<Command>) -> Result<()> {
-        let proposals = Vec::from_iter(commands.into_iter().map(|command| self.propose(command)));
+        let proposals =
+            Vec::from_iter(commands.into_iter().map(|command| self.propose_deferred(command)));
         join_all(proposals).await.into_iter().try_for_each(|result| result.map(drop))
     }
 
@@ -125,7 +126,7 @@ impl Leader {
                     .summaries
                     .iter()
                     .map(|(directory, summary)| (*directory, summary.change_count));
-                leader.propose(Command::MarkPartitionsClean(partitions.collect())).await
+                leader.propose_deferred(Command::MarkPartitionsClean(partitions.collect())).await
             });
             worker.record_result(
                 join_all(pushes).await.into_iter().try_for_each(|result| result.map(drop)),

@@ -8,7 +8,7 @@ use futures::FutureExt;
 use futures::future::BoxFuture;
 use stripefold_protocol::clients::DirectoryLoad;
 use stripefold_protocol::{Result, Timestamp};
-use stripefold_raft::TicketRequest;
+use stripefold_raft::Urgency;
 use stripefold_shard::{Command, Output, Reply, ShardState, TimedCommand};
 
 use super::Leader;
@@ -55,18 +55,26 @@ impl Leader {
         observed_time: Timestamp,
         command: Command,
     ) -> impl Future<Output = Result<Output>> + Send + use<> {
-        self.propose_command(observed_time, command, None)
+        self.propose_command(observed_time, command, Urgency::Immediate(None))
+    }
+
+    /// Like [`Self::propose`], for a command that no client waits for.
+    pub fn propose_deferred(
+        self: &Arc<Self>,
+        command: Command,
+    ) -> impl Future<Output = Result<Output>> + Send + use<> {
+        self.propose_command(Timestamp::default(), command, Urgency::Deferred)
     }
 
     pub fn propose_command(
         self: &Arc<Self>,
         observed_time: Timestamp,
         command: Command,
-        ticket: Option<TicketRequest<ShardState>>,
+        urgency: Urgency<ShardState>,
     ) -> impl Future<Output = Result<Output>> + Send + use<> {
         let time = self.node.clock.choose_time_after(observed_time);
         let command = TimedCommand { time, command };
-        let proposal = self.is_current().then(|| self.executor.execute(command, ticket));
+        let proposal = self.is_current().then(|| self.executor.execute(command, urgency));
         let leader = self.clone();
         let completion = async move {
             let mut output = proposal.ok_or_else(|| leader.create_not_leader_error())?.await?;

@@ -10,7 +10,7 @@ use stripefold_platform::Instant;
 use stripefold_protocol::acknowledgement::Ticket;
 use stripefold_protocol::metadata::{Effects, LogReply};
 use stripefold_protocol::{CacheId, Result, SessionId, Timestamp, encode};
-use stripefold_raft::{Preview, TicketRequest};
+use stripefold_raft::{Preview, TicketRequest, Urgency};
 use stripefold_shard::{Command, Outcome, Output, Progress, Reply, ShardState};
 
 use crate::leader::Leader;
@@ -76,7 +76,8 @@ impl Leader {
         let preview: Preview<ShardState> =
             Box::new(move |state, output| leader.preview_reply(state, output, session, cache));
         let request = TicketRequest { ticket, preview: is_admitted.then_some(preview) };
-        let result = self.propose_command(observed_time, command, Some(request)).await;
+        let result =
+            self.propose_command(observed_time, command, Urgency::Immediate(Some(request))).await;
         if is_admitted {
             self.commits.early_replies.finish_entry(start, self.runtime.now());
         }

@@ -9,7 +9,8 @@ use futures::channel::oneshot;
 use futures::future::{OptionFuture, Shared, join, join_all, try_join};
 use stripefold_platform::{Instant, Worker};
 use stripefold_protocol::metadata::{Effects, Mutate};
-use stripefold_protocol::{CacheId, Error, InodeId, Result, SessionId, ShardId};
+use stripefold_protocol::{CacheId, Error, InodeId, Result, SessionId, ShardId, Timestamp};
+use stripefold_raft::Urgency;
 use stripefold_shard::{
     Command, ExecuteStep, Outcome, Progress, Reply, Step, StepId, StepOutput, StepValue,
     Transaction, is_outcome_decided, merge_effects,
@@ -196,7 +197,10 @@ impl Leader {
                 _ => None,
             };
         // Proposed before the reply, so that the client's next mutation finds the source unlocked.
-        let proposal = self.propose(Command::ResumeTransaction { number, round, results });
+        let command = Command::ResumeTransaction { number, round, results };
+        let urgency =
+            if early_effects.is_some() { Urgency::Deferred } else { Urgency::Immediate(None) };
+        let proposal = self.propose_command(Timestamp::default(), command, urgency);
         let reply_early = async {
             if let Some(effects) = early_effects
                 && wait_for_revocations().await.is_ok()

@@ -48,6 +48,7 @@ impl Leader {
             let unlocked = self.reads.entry_unlocked.notified();
             match self.read_with_disk(read_state.clone(), is_long).await {
                 Err(Error::Conflict) => {
+                    let _suspension = self.executor.suspend_deferral();
                     let waiting = self.runtime.run_until(deadline, unlocked);
                     self.run_while_leading(waiting).await?.map_err(|_| Error::Busy)?;
                 }

@@ -56,7 +56,10 @@ impl Leader {
             });
             self.prefetch_changed_inodes().await;
             if (has_work || !confirmed_batches.is_empty())
-                && self.propose(Command::PropagateUsage(confirmed_batches.clone())).await.is_ok()
+                && self
+                    .propose_deferred(Command::PropagateUsage(confirmed_batches.clone()))
+                    .await
+                    .is_ok()
             {
                 for (shard, _) in confirmed_batches.drain(..) {
                     receivers.remove(&shard);
@@ -157,7 +160,7 @@ impl Leader {
     }
 
     pub async fn receive_usage(self: Arc<Self>, request: PushUsage) -> Result<()> {
-        self.propose(Command::ReceiveUsage(request.sender, request.batch)).await?;
+        self.propose_deferred(Command::ReceiveUsage(request.sender, request.batch)).await?;
         if self.read(|reader| !reader.state.usage.is_idle()) {
             self.usage.round_due.notify_one();
         }

@@ -228,7 +228,8 @@ impl Applier<'_> {
         if inode.kind != FileKind::Regular {
             return Err(Errno::InvalidArgument.into());
         }
-        if self.get_reader().get_partition(directory)?.is_read_only {
+        let mut partition = self.get_reader().get_partition(directory)?;
+        if partition.is_read_only {
             return Err(Errno::ReadOnly.into());
         }
         if is_image_id(directory) {
@@ -240,6 +241,11 @@ impl Applier<'_> {
         self.effects.inodes.clear();
         self.write_inode(record);
         self.enqueue_unlinked_inode(id);
+        // A job writes all its outputs before it names one, so they would all be in this shard.
+        if partition.shards.is_empty() && !partition.is_lazy && !self.is_format_1 {
+            self.check_split(directory, &mut partition, true);
+            self.write_partition(directory, &partition);
+        }
         Ok(())
     }
 

@@ -17,9 +17,11 @@ use super::{Applier, Reader, ShardState};
 use crate::store::define_tables;
 
 const ACTIVITY_WINDOW: Duration = Duration::from_secs(1);
-/// So many clients can overload one shard, so their directory splits while there is little to move.
-/// It takes about 44 clients to set this many bits of [`Activity::client_bits`].
-const MANY_CLIENT_BIT_COUNT: u32 = 32;
+/// So many clients can overload one shard, so their directory splits early. The inodes of moved entries
+/// stay behind, which doubles the requests of their reads and unlinks. It takes about 18 clients to set
+/// this many bits of [`Activity::client_bits`].
+const MANY_CLIENT_BIT_COUNT: u32 = 16;
+const FORMAT_1_CLIENT_BIT_COUNT: u32 = 32;
 const MANY_CLIENT_SWITCH_COUNT: u32 = 256;
 /// A partition is contended from this many client switches on, at this mean interval or less.
 const CONTENDED_SWITCH_COUNT: u32 = 16;
@@ -57,10 +59,11 @@ impl Activity {
 
     /// One client alone gains nothing from a split, since its kernel serializes its creates, and nor
     /// do a few that one shard can serve (journal/directory-lock.md).
-    fn is_hot(&self, split_entry_count: u64) -> bool {
+    fn is_hot(&self, split_entry_count: u64, is_format_1: bool) -> bool {
+        let bit_count = if is_format_1 { FORMAT_1_CLIENT_BIT_COUNT } else { MANY_CLIENT_BIT_COUNT };
         u64::from(self.client_switch_count) > split_entry_count / 2
             || (self.client_switch_count >= MANY_CLIENT_SWITCH_COUNT
-                && self.client_bits.count_ones() >= MANY_CLIENT_BIT_COUNT)
+                && self.client_bits.count_ones() >= bit_count)
     }
 }
 
@@ -152,7 +155,8 @@ impl Applier<'_> {
             self.effects.is_directory_contended = partition.activity.is_contended(self.time);
         }
         if has_new_entry && can_split && !self.is_replay {
-            let is_hot = partition.activity.is_hot(configuration.directory_split_entries);
+            let is_hot =
+                partition.activity.is_hot(configuration.directory_split_entries, self.is_format_1);
             // After a recall, the next new entry starts the split.
             if (is_hot && configuration.shard_count > 1 || partition.is_too_large(configuration))
                 && (partition.entry_count <= MAX_SPLIT_ENTRY_COUNT || self.is_format_1)
@@ -322,12 +326,13 @@ mod tests {
             (1..10_000).find(|index| {
                 let time = Timestamp::default().saturating_add(interval * *index);
                 activity.record_entry(CacheId(u64::from(*index) % client_count), time);
-                activity.is_hot(8192)
+                activity.is_hot(8192, false)
             })
         };
         let interval = Duration::from_micros(100);
         assert_eq!(count_entries_until_hot(1, interval), None);
         assert_eq!(count_entries_until_hot(4, interval), Some(4097));
+        assert_eq!(count_entries_until_hot(16, interval), Some(256));
         assert_eq!(count_entries_until_hot(100, interval), Some(256));
         assert_eq!(count_entries_until_hot(100, Duration::from_millis(10)), None);
     }

@@ -22,6 +22,8 @@ const OLD_DIRECTORY_AGE: Tunable = Tunable::from_secs(60);
 const OLD_DIRECTORY_MISS_COUNT: u64 = 2;
 /// About as many lookups cost as much as the lease of one name.
 const SUBDIRECTORY_MISS_COUNT: u32 = 3;
+/// A job uses each partition of a split directory about twice, and a lease costs more than that.
+const PARTITION_LEASE_MISS_COUNT: u64 = 8;
 const MAX_RECENT_SPLIT_COUNT: usize = 64;
 
 /// The part of a directory in one shard.
@@ -251,9 +253,12 @@ impl ShardCache {
 
     fn record_misses(&mut self, partition: Partition, new_count: u64) {
         let key = LeaseKey::Contents(partition.directory);
-        self.request_lease(key);
         let names = &mut self.ensure_scope(key).names;
-        names.misses = Some((partition, names.misses.map_or(0, |(_, count)| count) + new_count));
+        let miss_count = names.misses.map_or(0, |(_, count)| count) + new_count;
+        names.misses = Some((partition, miss_count));
+        if !partition.is_split || miss_count >= PARTITION_LEASE_MISS_COUNT {
+            self.request_lease(key);
+        }
         self.consider_listing_fetch(key);
     }
 

@@ -108,7 +108,10 @@ impl Metadata {
             cache.insert_name(directory, name, value.as_ref().map(|found| found.entry), index);
             let found = value?;
             let inode = found.inode.map(|inode| {
-                cache.request_inode_leases(&inode);
+                // `record_miss` has decided about the lease of this partition.
+                if inode.get_lease_key() != Some(LeaseKey::Contents(directory)) {
+                    cache.request_inode_leases(&inode);
+                }
                 self.insert_inode(cache, inode, index)
             });
             inode.iter().for_each(|inode| cache.install_file_lease(inode.id, lease_start));

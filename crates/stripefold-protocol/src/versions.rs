@@ -29,6 +29,8 @@ pub enum Feature {
     ConditionalChanges,
     /// Logged creates and renames of directories, and logged links.
     LoggedDirectories,
+    /// The workflow that renames a file into a partition of another shard with two serial commits.
+    EarlyMoves,
 }
 
 impl Feature {

@@ -19,6 +19,9 @@ use crate::ExecuteStep;
 pub struct TimedCommand {
     pub time: Timestamp,
     pub command: Command,
+    /// The cluster supports [`stripefold_protocol::Feature::EarlyMoves`].
+    #[serde(skip)]
+    pub has_early_moves: bool,
 }
 
 impl super::ShardState {

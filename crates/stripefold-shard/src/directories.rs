@@ -303,6 +303,13 @@ impl Applier<'_> {
         Ok(())
     }
 
+    pub(super) fn touch_partition(&mut self, directory: InodeId) -> Result<()> {
+        let mut partition = self.get_reader().get_partition(directory)?;
+        self.update_directory_attributes(directory, &mut partition)?;
+        self.write_partition(directory, &partition);
+        Ok(())
+    }
+
     fn update_directory_attributes(
         &mut self,
         directory: InodeId,

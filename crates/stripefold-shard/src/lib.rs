@@ -187,7 +187,7 @@ impl ShardState {
     fn execute_command(
         &mut self,
         index: u64,
-        TimedCommand { time, command }: TimedCommand,
+        TimedCommand { time, command, has_early_moves }: TimedCommand,
         store: &mut GroupStore,
         is_format_1: bool,
     ) -> Result<Output> {
@@ -199,7 +199,8 @@ impl ShardState {
             });
         }
         self.header.clock = time.max(Timestamp(self.header.clock.0 + 1));
-        let mut applier = Applier { is_format_1, ..Applier::new(self, store, index) };
+        let mut applier =
+            Applier { is_format_1, has_early_moves, ..Applier::new(self, store, index) };
         let reply = separate_fatal_error(applier.apply(command))?.unwrap_or_else(Reply::Refused);
         applier.start_splits()?;
         applier.revoke_implied_leases()?;
@@ -280,6 +281,7 @@ struct Applier<'a> {
     entry_time: Timestamp,
     /// The command is from a log of format 1, whose exclusive leases covered only absent names.
     is_format_1: bool,
+    has_early_moves: bool,
 
     /// The cache on whose behalf the entry changes data.
     cache: CacheId,
@@ -381,6 +383,7 @@ impl<'a> Applier<'a> {
             store,
             index,
             is_format_1: false,
+            has_early_moves: false,
 
             cache: CacheId::default(),
             effects: Effects::default(),

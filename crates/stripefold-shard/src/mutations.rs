@@ -4,9 +4,11 @@ use std::mem::take;
 
 use stripefold_protocol::image::ImageChange;
 use stripefold_protocol::metadata::{
-    FileChange, Operation, Rename, ReservedFile, check_name_not_reserved,
+    FileChange, Operation, Rename, RenameMode, ReservedFile, check_name_not_reserved,
 };
-use stripefold_protocol::{Errno, Error, FileKind, InodeId, Name, Result, SessionId, ShardId};
+use stripefold_protocol::{
+    Entry, Errno, Error, FileKind, InodeId, Name, Result, SessionId, ShardId,
+};
 
 use super::workflows::{Workflow, check_expected_inode};
 use super::{Applier, Outcome, Progress};
@@ -185,6 +187,9 @@ impl Applier<'_> {
         if let Some(target) = target {
             return Ok(Workflow::RenameOverInode { rename, target });
         }
+        if self.has_early_moves && self.is_early_move(&rename)? {
+            return Ok(Workflow::MoveFile(rename));
+        }
         let is_within_split_directory = rename.source_directory == rename.target_directory
             && !self.get_reader().get_partition(rename.source_directory)?.shards.is_empty();
         Ok(Workflow::Rename {
@@ -192,6 +197,24 @@ impl Applier<'_> {
             is_within_split_directory,
             uses_parent_locks: !self.is_format_1,
         })
+    }
+
+    /// True for a rename of a local file into another shard's partition of a split directory. Only a race
+    /// makes its target refuse it, so it can set its times first.
+    fn is_early_move(&mut self, rename: &Rename) -> Result<bool> {
+        let (shard, target_directory) = (self.state.id, rename.target_directory);
+        if rename.mode != RenameMode::Replace
+            || rename.target_shard == shard
+            || rename.source_directory != target_directory
+                && rename.target_shard == target_directory.get_shard()
+        {
+            return Ok(false);
+        }
+        let source =
+            self.read_changeable_name(rename.source_directory, rename.source_name.clone())?;
+        let is_local_file =
+            |entry: Entry| entry.kind != FileKind::Directory && entry.inode.get_shard() == shard;
+        Ok(source.record.entry.is_some_and(is_local_file))
     }
 
     /// A step for a shard that does not exist would keep its transaction's locks forever. A shard

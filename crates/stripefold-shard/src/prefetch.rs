@@ -94,6 +94,7 @@ impl Prefetch {
     pub fn list_for_step(step: &Step) -> Vec<Self> {
         match step {
             Step::LockEntry { directory, name, .. }
+            | Step::TransferEntry { directory, name, .. }
             | Step::ReceiveEntry { directory, name, .. }
             | Step::ReplaceEntry { directory, name, .. } => {
                 vec![Self::Name(*directory, name.clone())]

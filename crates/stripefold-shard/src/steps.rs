@@ -135,6 +135,19 @@ pub enum Step {
     Expiry(Box<super::expiry::ExpiryStep>),
     /// Changes nothing. Fails with `WouldBlock` if the inode has another state.
     CheckState(InodeId, ExpectedState),
+    /// Dates a change of a directory's entries that a later step makes.
+    TouchPartition(InodeId),
+    /// `ReplaceEntry` for a file that leaves another name of `directory`. It leaves the report of the new
+    /// name to a `CountName` in the file's shard, which saves a message between the two.
+    TransferEntry {
+        directory: InodeId,
+        name: Name,
+        entry: Entry,
+    },
+    CountName {
+        directory: InodeId,
+        inode: InodeId,
+    },
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -227,6 +240,14 @@ impl Applier<'_> {
                 self.mark_hard_links(directory)?;
                 return Ok(previous.map_or(StepValue::None, StepValue::Entry));
             }
+            Step::TransferEntry { directory, name, entry } => {
+                let previous = self.replace_entry(directory, name, Some(entry), None)?;
+                if previous != Some(entry) {
+                    self.count_name(directory, entry.inode, -1)?;
+                }
+                return Ok(previous.map_or(StepValue::None, StepValue::Entry));
+            }
+            Step::CountName { directory, inode } => self.count_name(directory, inode, 1)?,
             Step::CreateDirectory { parent, inode } => {
                 return Ok(StepValue::Entry(self.create_inode(parent, inode)));
             }
@@ -239,6 +260,7 @@ impl Applier<'_> {
             }
             Step::CommitCopy(copy) => self.commit_copy(*copy)?,
             Step::CheckState(inode, expected) => self.check_inode_state(inode, expected)?,
+            Step::TouchPartition(directory) => self.touch_partition(directory)?,
             Step::AddLink(target) => self.add_link(target)?,
             Step::DropLink(inode) => self.drop_link(inode)?,
             Step::TouchInode { inode, new_parent } => self.touch_inode(inode, new_parent)?,

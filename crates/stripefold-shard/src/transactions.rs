@@ -52,14 +52,17 @@ impl Transaction {
     /// True if `step` is the first one of a rename that a reader of the target name can notice, or
     /// decides its outcome.
     pub fn is_rename_target_step(&self, step: &Step) -> bool {
-        matches!(self.workflow, Workflow::Rename { .. } | Workflow::RenameOverInode { .. })
-            && matches!(
-                step,
-                Step::LockEntry { .. }
-                    | Step::ReplaceEntry { .. }
-                    | Step::ReceiveEntry { .. }
-                    | Step::CheckState(..)
-            )
+        matches!(
+            self.workflow,
+            Workflow::Rename { .. } | Workflow::RenameOverInode { .. } | Workflow::MoveFile(_)
+        ) && matches!(
+            step,
+            Step::LockEntry { .. }
+                | Step::ReplaceEntry { .. }
+                | Step::ReceiveEntry { .. }
+                | Step::TransferEntry { .. }
+                | Step::CheckState(..)
+        )
     }
 
     /// True if the outbox precedes the change of an inode that is not locked. Its steps may then count
@@ -187,10 +190,10 @@ impl Execution<'_, '_> {
     }
 
     /// Sets [`Transaction::predicted_effects`] for the next round.
-    pub fn predict_effects(&mut self, build_effects: impl FnOnce(u64) -> Effects) {
+    pub fn predict_effects(&mut self, build_effects: impl FnOnce(u64, Timestamp) -> Effects) {
         if self.next_round == self.transaction.rounds.len() {
             let outputs = self.transaction.rounds.iter().flatten().flatten();
-            let remaining_effects = build_effects(self.applier.index);
+            let remaining_effects = build_effects(self.applier.index, self.applier.entry_time);
             let effects = outputs.map(|output| output.effects.clone()).chain([remaining_effects]);
             self.transaction.predicted_effects = Some(merge_effects(effects));
         }

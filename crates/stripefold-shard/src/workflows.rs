@@ -78,6 +78,8 @@ pub enum Workflow {
         target: InodeId,
     },
     ExpireFiles(Box<super::ExpiryBatch>),
+    /// Replaces a name in another shard with a file of this one. It is answered after two log entries.
+    MoveFile(Rename),
 }
 
 /// A name and the shard that holds it.
@@ -147,7 +149,7 @@ impl Workflow {
                 let previous = execution.run_step(shard, step)?.to_entry();
                 let drop_step = build_remote_drop_step(previous, shard);
                 if drop_step.is_some() {
-                    execution.predict_effects(|_| Effects::default());
+                    execution.predict_effects(|_, _| Effects::default());
                 }
                 execution.finish(drop_step.into_iter().collect())
             }
@@ -177,6 +179,7 @@ impl Workflow {
             Self::RenameOverInode { rename, target } => {
                 execution.rename(rename, Some(target), false, true)
             }
+            Self::MoveFile(rename) => execution.move_file(rename),
             Self::Split { directory, shard_count, is_counted } => {
                 execution.split(directory, shard_count, is_counted)
             }
@@ -303,20 +306,7 @@ impl Execution<'_, '_> {
             && target.shard != source.shard
             && !matches!(mode, RenameMode::Whiteout { .. });
         if is_answered_early {
-            let Location { shard, directory, name } = source.clone();
-            let time = Default::default();
-            self.predict_effects(|index| Effects {
-                entries: vec![EntryChange {
-                    shard,
-                    index,
-                    time,
-                    directory,
-                    name,
-                    entry: None,
-                    was_directory: entry.kind == FileKind::Directory,
-                }],
-                ..Effects::default()
-            });
+            self.predict_removal(source, false);
         }
         let Location { shard, directory, name } = target.clone();
         let is_foreign = source.directory != directory && entry.inode.get_shard() != shard;
@@ -334,6 +324,49 @@ impl Execution<'_, '_> {
             steps.push(build_touch_step(entry, None));
         }
         self.finish(steps)
+    }
+
+    fn move_file(&mut self, rename: Rename) -> WorkflowResult {
+        let (shard, target_shard) = (self.get_local_shard(), rename.target_shard);
+        let source =
+            &Location { shard, directory: rename.source_directory, name: rename.source_name };
+        let (directory, name) = (rename.target_directory, rename.target_name);
+        let entry = self.lock_entry(source, Some(true))?.ok_or(Errno::NotFound)?;
+        let mut steps = Vec::new();
+        let step = if source.directory == directory {
+            steps.push((shard, Step::CountName { directory, inode: entry.inode }));
+            Step::TransferEntry { directory, name, entry }
+        } else {
+            let partition_step = (shard, Step::TouchPartition(source.directory));
+            self.run_steps(vec![build_touch_step(entry, None), partition_step])?;
+            Step::ReceiveEntry { directory, name, entry, must_exist: None }
+        };
+        self.predict_removal(source, source.directory != directory);
+        let previous = self.run_step(target_shard, step)?.to_entry();
+        if previous == Some(entry) {
+            return self.release_locks();
+        }
+        steps.push(source.build_resolve_step(None));
+        steps.extend(build_remote_drop_step(previous, target_shard));
+        self.finish(steps)
+    }
+
+    /// Unless the removal of the file's name `source` `is_dated`, the new name dates its directory.
+    fn predict_removal(&mut self, source: &Location, is_dated: bool) {
+        let Location { shard, directory, name } = source.clone();
+        self.predict_effects(|index, time| {
+            let time = if is_dated { time } else { Default::default() };
+            let change = EntryChange {
+                shard,
+                index,
+                time,
+                directory,
+                name,
+                entry: None,
+                was_directory: false,
+            };
+            Effects { entries: vec![change], ..Effects::default() }
+        });
     }
 
     fn rename_with_two_locks(
@@ -447,6 +480,9 @@ pub fn is_outcome_decided(shard: ShardId, step: &Step, value: &StepValue) -> boo
         Step::DropLink(_) => true,
         Step::ReplaceEntry { entry, .. } => {
             *entry != previous && build_remote_drop_step(previous, shard).is_none()
+        }
+        Step::ReceiveEntry { entry, .. } | Step::TransferEntry { entry, .. } => {
+            Some(*entry) != previous && build_remote_drop_step(previous, shard).is_none()
         }
         _ => false,
     }

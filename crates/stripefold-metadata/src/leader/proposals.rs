@@ -7,7 +7,7 @@ use std::task::{Context, Poll, ready};
 use futures::FutureExt;
 use futures::future::BoxFuture;
 use stripefold_protocol::clients::DirectoryLoad;
-use stripefold_protocol::{Result, Timestamp};
+use stripefold_protocol::{Feature, Result, Timestamp};
 use stripefold_raft::Urgency;
 use stripefold_shard::{Command, Output, Reply, ShardState, TimedCommand};
 
@@ -73,7 +73,8 @@ impl Leader {
         urgency: Urgency<ShardState>,
     ) -> impl Future<Output = Result<Output>> + Send + use<> {
         let time = self.node.clock.choose_time_after(observed_time);
-        let command = TimedCommand { time, command };
+        let has_early_moves = self.cluster.get_map().supports(Feature::EarlyMoves);
+        let command = TimedCommand { time, command, has_early_moves };
         let proposal = self.is_current().then(|| self.executor.execute(command, urgency));
         let leader = self.clone();
         let completion = async move {

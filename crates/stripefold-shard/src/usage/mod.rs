@@ -197,10 +197,19 @@ impl Applier<'_> {
         if !self.state.usage.is_counted(position) {
             return Ok(());
         }
+        self.count_name(InodeId(directory), inode, change)
+    }
+
+    pub(super) fn count_name(
+        &mut self,
+        directory: InodeId,
+        inode: InodeId,
+        change: i64,
+    ) -> Result<()> {
         if inode.get_shard() != self.state.id {
-            self.queue_names(inode, InodeId(directory), change);
+            self.queue_names(inode, directory, change);
         } else if let Some(mut record) = self.get_reader().find_inode(inode)? {
-            self.add_names(&mut record, InodeId(directory), change)?;
+            self.add_names(&mut record, directory, change)?;
             self.store_inode(&mut record);
         }
         Ok(())

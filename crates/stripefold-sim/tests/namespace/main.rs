@@ -26,6 +26,7 @@ mod overload;
 mod owned_trees;
 mod pauses;
 mod pins;
+mod publication;
 mod quotas;
 mod races;
 mod replays;

@@ -234,6 +234,9 @@ impl Leader {
         if transaction.is_rename_target_step(step) {
             // A mount that finds the target must not find the source in its cache afterwards.
             self.wait_for_revocations(&transaction.lease_keys, transaction.cache).await?;
+            if let Some(effects) = &transaction.predicted_effects {
+                self.wait_for_file_leases(&effects.inodes, transaction.cache).await;
+            }
             match self.cluster.call_leader(shard, &request, deadline).await {
                 Ok(result) => return result,
                 // The shard answers a known `id` with its recorded result.

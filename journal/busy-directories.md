@@ -27,5 +27,5 @@ The first draft recorded each change of a subdirectory, so that a grant could va
 between the lookup and the grant, after which the name is in another shard. The grant now validates only later lookups, which
 costs one request and needs no record.
 
-A threshold of reads before a client requests the lease of a split directory's partition was considered and dropped: the
-leader knows better whether the partition is busy, and its refusal costs no log entry.
+A threshold of reads before a client requests the lease of a split directory's partition was first dropped, because a refusal
+seemed to cost no log entry. That was [wrong](publication.md#from-the-unlanded-tree).

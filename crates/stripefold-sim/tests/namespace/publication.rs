@@ -1,7 +1,7 @@
 //! Renames from temporary names into split directories.
 
 use stripefold_protocol::metadata::RenameMode;
-use stripefold_protocol::timing::MAX_DEFERRAL;
+use stripefold_protocol::timing::{MAX_DEFERRAL, MAX_USAGE_DELAY};
 use stripefold_protocol::{NodeKind, get_entry_shard};
 use stripefold_sim::checks::{check_namespace, check_usage};
 use stripefold_sim::{SimulatedNode, describe_new_inode};
@@ -36,6 +36,7 @@ fn run_rename_scenarios(test: impl AsyncFn(&Scenario, &Location, &Location)) {
                 (0..100).map(|index| create_location(output.id, format!("{index}.o")));
             test(scenario, &source, &targets.find(is_remote).unwrap()).await;
             check_namespace(cluster, b).await.unwrap();
+            scenario.sleep(MAX_USAGE_DELAY).await;
             check_usage(cluster, b).await.unwrap();
         });
     }

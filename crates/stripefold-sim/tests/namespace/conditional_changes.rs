@@ -127,7 +127,9 @@ fn chmod_of_an_isolated_mount_fails_and_replaces_no_later_one() {
         let chmod = a.client.set_attributes(file.inode, None, create_mode_change(0o600));
         let (result, duration) = scenario.measure_duration(chmod).await;
         assert!(result.is_err());
-        assert!(duration <= Settings::default().request_timeout, "chmod took {duration:?}");
+        // The simulator's timers fire a few milliseconds late.
+        let timeout = Settings::default().request_timeout + Duration::from_millis(100);
+        assert!(duration < timeout, "chmod took {duration:?}");
         scenario.sleep(AFTER_SESSION_TIMEOUT).await;
         change_mode(b, file.inode, 0o400).await;
         cluster.get_world().get_network().heal_partitions();

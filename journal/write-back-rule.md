@@ -74,6 +74,24 @@ In the last two cases the mount cannot tell its own commits from others, and wou
   went to the pool first. The cause is inferred from the code, since no stack of the stall was captured.
 - **Zeroing the padding in each write-back of the kernel model.** That lost cached writes in 1 of 24 seeds. Linux 7.3 lost none of 3,990 beside `sync_file_range`.
 
+## Telling a deadlock from a slow thread
+
+The first version took 20 ms without the inode lock, or 50 ms of a truncation's commit, for a deadlock, and failed the page's stores. With four
+clusters on three cores, 1 of 24 runs of `growing_file_keeps_every_byte_…` failed for the second reason.
+
+| Wait | Evidence now | Options that were rejected |
+|---|---|---|
+| A revocation waits for an own commit | Both mounts report it, and the shard sees the reports alternate | A longer timeout stalls each real deadlock. Ordering by the log index still gives up without a deadlock. Answering the truncation early would show other mounts the old size after it has returned |
+| A READ of a grown file waits for the inode lock | None is needed: the size rises without the lock, and the holder's request shows afterwards whether it has zeroed anything | A padded page hides every store beyond the size, so each of its write-backs has to fail. A failed READ is repeated only once or twice, and then raises `SIGBUS` |
+| The holder has an unapplied reply to a SETATTR | `statx` without a request shows the reply's ctime once it is applied, also for hidden callers | A marker in `st_blksize` would be visible. A READ of the same thread proves nothing, since readahead is queued and can be older |
+| The helper does not get the lock | Its state is sampled again each time, and the kernel's queue has been read | The first sample alone stayed true while the woken helper waited for a CPU |
+
+The first barrier for that queue waited for a reader thread that was sending an inline notification, and that for the READ. Five tests stalled.
+
+One reading of `/proc` remains: a notification counts as applied once its thread sleeps, if a write's reply sets the same size. No other evidence exists.
+`fuse_notify_store` has no effect once the size is reached, a store of 0 bytes sets no size, and a file of one page has no other page to lock.
+Waiting for its end deadlocks with a truncation whose suspended write-back keeps the page locked.
+
 ## What remains
 
 | Case | Why |
@@ -81,7 +99,8 @@ In the last two cases the mount cannot tell its own commits from others, and wou
 | A direct read into a mapping loses its bytes if the mapped file's pages are dropped | `invalidate_inode_pages2` ignores pinned pages, and `fuse_do_setattr` calls it at each new size. A READ does not name its buffer, and can be another file system's |
 | `RWF_APPEND` of a hidden caller is a write at the kernel's size | `fuse_write_flags` sends only the descriptor's flags, and no total length. The request equals that of a `pwrite`, so only refusing those would refuse it |
 | A preempted `read` of a hidden caller can return padding | Nothing shows when it leaves `filemap_read`. Only direct I/O for all hidden callers would prevent it |
-| A hidden `read` can be short if a starved `chmod` or `truncate` applies its size just then | Its GETATTR equals that of `SEEK_END`, which holds the lock and must be answered. Stores to the new bytes fail |
+| A hidden `read` can be short if a starved `chmod` or `truncate` applies its size just then, and the kernel has taken other attributes since that reply | Its ctime then shows nothing, and its GETATTR equals that of `SEEK_END`, which holds the lock and must be answered. Stores to the new bytes fail |
+| A READ fails after 1.5 s if a write waits for its page, another mount has shortened the file, and the earlier version is gone | The writer raises the size as soon as it has passed the page, so a short page would show its padding. Nothing saved is lost |
 | A running `read` can see the old bytes of a cached write's last page if that page is dirty and its write-back takes 100 ms | The sleeping invalidation looks like one that waits for the writer's lock, and only `FUSE_NOTIFY_RETRIEVE` would tell. Later reads drop the page, and stores to it fail |
 | A reply from before the file's first open could zero a page later | Its thread would have to lose its CPU within `fuse_change_attributes` for a whole open, append and load. Known only by reading |
 

@@ -42,6 +42,7 @@ pub struct Helper {
     is_refresh: bool,
     /// It can hold a duplicate of a program's descriptor.
     can_hold_descriptor: bool,
+    takes_inode_lock: bool,
     thread: OnceLock<HelperThread>,
     has_sent_getattr: AtomicBool,
     has_looked_up_name: AtomicBool,
@@ -132,6 +133,19 @@ impl Coherence {
         holders.map(|(thread, _)| *thread).collect()
     }
 
+    /// The directory in `/proc` of the helper `thread`.
+    pub fn find_helper_path(&self, thread: ThreadId) -> Option<String> {
+        Some(self.0.helpers.read().get(&thread)?.thread.get()?.proc_path.clone())
+    }
+
+    /// The running helpers of [`Self::lock_inode`] and [`Self::confirm_free_lock`] for `id`.
+    pub fn list_lock_helpers(&self, id: KernelId) -> Vec<ThreadId> {
+        let helpers = self.0.helpers.read();
+        let locking =
+            helpers.iter().filter(|(_, helper)| helper.target == id && helper.takes_inode_lock);
+        locking.map(|(thread, _)| *thread).collect()
+    }
+
     /// Runs `action` on the regular file `id` to its end, even if the result is dropped.
     pub fn start_file_action(
         &self,
@@ -208,6 +222,7 @@ impl Coherence {
                     | HelperAction::SetTimes
             ),
             can_hold_descriptor: matches!(&action, HelperAction::WriteBack(call) if !call.thread_ids.is_empty()),
+            takes_inode_lock: matches!(action, HelperAction::LockInode),
             thread: OnceLock::new(),
             has_sent_getattr: false.into(),
             has_looked_up_name: false.into(),

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use stripefold_platform::{BoxFuture, Instant};
-use stripefold_protocol::{InodeId, Name};
+use stripefold_protocol::{InodeId, Name, Timestamp};
 
 /// The kernel's id of an inode. It equals the [`InodeId`], except for the alias of a moved directory.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -52,8 +52,8 @@ pub enum HelperAction {
     SetTimes,
     /// Takes and releases the inode lock.
     LockInode,
-    /// Stores the kernel's size of the file, without a request.
-    ReadSize(Arc<OnceLock<u64>>),
+    /// Stores the kernel's size and ctime of the file, without a request.
+    ReadSize(Arc<OnceLock<(u64, Timestamp)>>),
     /// Writes the dirty pages back.
     WriteBack(Arc<WriteBack>),
 }

@@ -526,6 +526,7 @@ impl Filesystem for RequestHandler {
         let (mut call, length) = (self.begin_copy(Opcode::Write, request, inode, data.len()), data.len());
         let (inode, handle) = (to_id(inode), to_handle(handle));
         let request = WriteRequest { request_id: call.caller.request_id, caller: get_caller_ids(request), inode, handle, offset, write_flags, open_flags, call: None };
+        self.0.check_unlocked_loads(request, data);
         if !request.is_write_back() {
             call = call.with_inode_lock(inode, LockSharing::None);
         }

@@ -173,6 +173,8 @@ impl Handover {
     /// Only the state of a paused mount can be resumed.
     pub fn save_state(&self, should_end_fence: bool) -> SavedMount {
         let adapter = &self.adapter;
+        let mappable_files = adapter.client.list_mappable_files();
+        mappable_files.into_iter().for_each(|inode| adapter.reject_unlocked_loads(inode));
         SavedMount {
             protocol: *adapter.protocol.wait(),
             root: InodeId(adapter.invalidator.to_kernel_id(INodeNo::ROOT).0),

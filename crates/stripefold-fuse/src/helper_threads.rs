@@ -9,7 +9,7 @@ use fuser::INodeNo;
 use rustix::fs::{AtFlags, Mode, OFlags, ResolveFlags, Statx, StatxFlags, Timespec, Timestamps};
 use rustix::thread::CapabilitySet;
 use stripefold_coherence::{HelperAction, HelperCall, HelperThread};
-use stripefold_protocol::Name;
+use stripefold_protocol::{Name, Timestamp};
 
 use crate::foreign_descriptors::duplicate_descriptor;
 use crate::helper_directory;
@@ -107,7 +107,10 @@ fn run_action(inode: &OwnedFd, action: HelperAction) -> io::Result<()> {
             if replied? == cached? { Ok(()) } else { Err(io::ErrorKind::WouldBlock.into()) }
         }
         HelperAction::ReadSize(size) => {
-            let _ = size.set(read_status(inode, AtFlags::STATX_DONT_SYNC)?.stx_size);
+            let Statx { stx_size, stx_ctime: ctime, .. } =
+                read_status(inode, AtFlags::STATX_DONT_SYNC)?;
+            let nanoseconds = i128::from(ctime.tv_sec) * 1_000_000_000 + i128::from(ctime.tv_nsec);
+            let _ = size.set((stx_size, Timestamp(nanoseconds)));
             Ok(())
         }
         HelperAction::WriteBack(call) => {

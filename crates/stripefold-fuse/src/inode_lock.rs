@@ -88,8 +88,14 @@ impl Adapter {
         holder: LockHolder,
         is_write: bool,
     ) -> InodeLock {
+        // A truncation or a `fallocate` can zero pages before its request.
+        if !is_write && holder.sharing == LockSharing::None {
+            self.reject_unlocked_loads(inode);
+        }
         self.update_size(inode, |kernel| {
             kernel.confirm_reply(is_write);
+            kernel.changes.holder_count += 1;
+            kernel.changes.unlocked_loads.clear();
             (kernel.changes.holder, kernel.changes.write_end) = (Some(holder), 0);
             if !is_write && !kernel.changes.can_lower {
                 kernel.changes.unlocked_size = None;

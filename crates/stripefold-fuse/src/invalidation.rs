@@ -154,7 +154,9 @@ impl Invalidator {
         size: u64,
         thread_path: Arc<OnceLock<String>>,
     ) -> io::Result<()> {
-        let notification = Notification::RaiseSize { node: INodeNo(inode.0), size };
+        // A byte would overwrite a concurrent write or store to that page.
+        let last_byte = None;
+        let notification = Notification::RaiseSize { node: INodeNo(inode.0), size, last_byte };
         let notifications = vec![Notification::RecordThread(thread_path), notification];
         self.send_notifications(Gate::PageInvalidations, notifications).await
     }

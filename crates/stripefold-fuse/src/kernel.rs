@@ -21,10 +21,11 @@ pub enum Notification {
     },
     /// Sets the directory in `/proc` of the thread that sends the following notifications.
     RecordThread(Arc<OnceLock<String>>),
-    /// Raises the size of a file to `size` if it is less, and changes no byte in its pages.
+    /// Raises the size of a file to `size` if it is less, and then stores `last_byte` to its page.
     RaiseSize {
         node: INodeNo,
         size: u64,
+        last_byte: Option<u8>,
     },
     InvalidateName {
         directory: INodeNo,

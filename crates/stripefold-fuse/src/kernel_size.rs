@@ -4,12 +4,14 @@
 //! while a file has readers, only [`crate::resizing`] and the holder of that lock change its size. The
 //! kernel is made to ignore each other reply with a different size.
 
+use std::collections::BTreeMap;
 use std::ops::Range;
 use std::sync::{Arc, Weak};
 
+use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use stripefold_coherence::KernelId;
-use stripefold_protocol::{FileKind, Inode, InodeId};
+use stripefold_protocol::{FileKind, Inode, InodeId, Timestamp};
 use tokio::sync::Notify;
 
 use crate::adapter::Adapter;
@@ -38,7 +40,13 @@ pub struct SizeChanges {
     /// Rises with each reply or notification that can change the size.
     pub version: u64,
     pub holder: Option<LockHolder>,
+    /// Counts the requests that have held the inode lock.
+    pub holder_count: u64,
     pub lock_helper: LockHelper,
+    /// The latest ctime that a reply can have given the kernel.
+    pub max_ctime: Option<Timestamp>,
+    /// See [`crate::unlocked_loads`]. Each offset has bytes up to the end of its page at most.
+    pub unlocked_loads: BTreeMap<u64, Bytes>,
     /// The last reply to a holder of the inode lock, until that lock is known to have been released.
     pub reply: Option<SizeReply>,
     /// The range that the caller of `reply` zeroes, and the size before that call.
@@ -78,6 +86,10 @@ pub struct SizeReply {
     pub is_exact: bool,
     /// Nothing else gives the kernel this size, so reading it there shows that the reply is applied.
     pub is_unique: bool,
+    /// Set while the kernel has this ctime if and only if it has applied the reply.
+    pub unique_ctime: Option<Timestamp>,
+    /// The size equals the kernel's, so the caller touches no page.
+    pub is_unchanged: bool,
     pub is_applied: bool,
     /// The size can have changed since, without the inode lock.
     pub is_overtaken: bool,
@@ -114,7 +126,33 @@ impl KernelSize {
 
     fn create_reply(&self, thread_id: u32, size: u64, is_exact: bool) -> SizeReply {
         let is_unique = size > self.max_size || is_exact && size < self.min_size;
-        SizeReply { thread_id, size, is_exact, is_unique, is_applied: false, is_overtaken: false }
+        SizeReply {
+            thread_id,
+            size,
+            is_exact,
+            is_unique,
+            unique_ctime: None,
+            is_unchanged: self.min_size == size && self.has_size(size),
+            is_applied: false,
+            is_overtaken: false,
+        }
+    }
+
+    /// Call before a reply with `ctime` that the kernel can apply. Returns true if no earlier one had it.
+    fn record_ctime(&mut self, ctime: Timestamp) -> bool {
+        let changes = &mut self.changes;
+        changes.reply.iter_mut().for_each(|reply| reply.unique_ctime = None);
+        let previous = changes.max_ctime;
+        changes.max_ctime = previous.max(Some(ctime));
+        previous.is_some_and(|previous| previous < ctime)
+    }
+
+    /// True if the caller of the last reply has not been seen to apply it, would be seen, and waits for no page
+    /// until then. An extending truncation zeroes first.
+    pub fn has_late_reply(&self) -> bool {
+        self.changes.reply.is_some_and(|reply| {
+            reply.unique_ctime.is_some() && !reply.is_applied && self.changes.hole.is_none()
+        })
     }
 
     /// Call before a reply to the holder of the inode lock that raises the size to `size`.
@@ -124,8 +162,9 @@ impl KernelSize {
         self.changes.version += 1;
     }
 
-    fn record_exact_reply(&mut self, thread_id: u32, size: u64) {
-        let reply = self.create_reply(thread_id, size, true);
+    fn record_exact_reply(&mut self, thread_id: u32, size: u64, ctime: Timestamp) {
+        let unique_ctime = self.record_ctime(ctime).then_some(ctime);
+        let reply = SizeReply { unique_ctime, ..self.create_reply(thread_id, size, true) };
         if self.padding_start < size {
             // The caller zeroes the new bytes after it has set the size.
             self.changes.hole = Some((self.padding_start..size, self.min_size));
@@ -166,11 +205,23 @@ impl KernelSize {
         (changes.hole, changes.refused_offset, changes.unlocked_raise) = (None, None, 0);
     }
 
-    /// A helper has read `size` from the kernel's inode, and `version` has not changed since it started.
-    pub fn record_observation(&mut self, size: u64) {
+    /// A helper has read `size` and `ctime` from the kernel's inode, and `version` has not changed since it
+    /// started.
+    pub fn record_observation(&mut self, size: u64, ctime: Timestamp) {
+        // The kernel sets the ctime first, under a spinlock that each later change of the size needs.
+        let has_ended = |reply: SizeReply| {
+            reply.is_unchanged && !reply.is_overtaken && reply.unique_ctime == Some(ctime)
+        };
+        if self.changes.reply.is_some_and(has_ended) {
+            self.confirm_reply(false);
+        }
         let changes = &mut self.changes;
         if let Some(reply) = &mut changes.reply {
             reply.is_applied |= reply.is_unique && reply.size == size;
+            if reply.unique_ctime == Some(ctime) {
+                reply.is_applied |= reply.size == size;
+                reply.unique_ctime = None;
+            }
         }
         let reply = changes.reply.filter(|reply| !reply.is_applied);
         let pending_sizes =
@@ -257,56 +308,59 @@ impl Call {
         if inode.kind != FileKind::Regular || id != inode.id.into() {
             return size;
         }
-        let has_readers = || adapter.client.has_page_readers(inode.id);
         if matches!(self.opcode, Opcode::Setattr | Opcode::Link) {
-            let should_keep_size = !self.is_truncation && has_readers();
+            let should_keep_size = !self.is_truncation && adapter.client.has_page_readers(inode.id);
             return adapter.update_size(inode.id, |kernel| {
                 let is_known = kernel.has_size(kernel.padding_start);
                 let size = if should_keep_size && is_known { kernel.max_size } else { size };
-                kernel.record_exact_reply(thread_id, size);
+                kernel.record_exact_reply(thread_id, size, inode.ctime);
                 size
             });
         }
+        let accepted_size = self.choose_accepted_size(inode);
+        match accepted_size {
+            Some(_) => _ = adapter.access_size(inode.id, |kernel| kernel.record_ctime(inode.ctime)),
+            // The kernel then passes the reply only to `stat`.
+            None => drop(adapter.invalidator.drop_attributes(inode.id)),
+        }
+        accepted_size.unwrap_or(size)
+    }
+
+    /// For a reply that the kernel can be made to ignore. `None` if it must.
+    fn choose_accepted_size(&self, inode: &Inode) -> Option<u64> {
+        let (adapter, thread_id, size) = (&self.adapter, self.caller.thread_id, inode.size);
+        let has_readers = || adapter.client.has_page_readers(inode.id);
         let is_helper = matches!(self.opcode, Opcode::Getattr)
             && adapter.coherence.is_refreshing_helper(thread_id);
         let (has_size, can_lower) = adapter
             .access_size(inode.id, |kernel| (kernel.has_size(size), kernel.changes.can_lower));
         if is_helper && can_lower {
             // At a new mtime it would wait for the pages of READs, even without a smaller size.
-            if !adapter
+            return adapter
                 .update_size(inode.id, |kernel| kernel.record_lowering_reply(thread_id, size))
-            {
-                drop(adapter.invalidator.drop_attributes(inode.id));
-            }
-            return size;
+                .then_some(size);
         }
         if has_size {
-            return size;
+            return Some(size);
         }
         if matches!(self.opcode, Opcode::Create) {
             // No other call can use the inode before the kernel has applied this reply.
             adapter.update_size(inode.id, |kernel| {
                 (kernel.min_size, kernel.padding_start, kernel.max_size) = (size, size, size)
             });
-            return size;
+            return Some(size);
         }
         if !has_readers() {
             adapter.update_size(inode.id, |kernel| kernel.include_size(size));
         }
         // In this order, either an open finds the new size, or this finds its reader.
         if !has_readers() {
-            return size;
+            return Some(size);
         }
         // The kernel must apply the permissions in the reply to a helper.
         let get_exact_size = |kernel: &mut KernelSize| {
             (kernel.min_size == kernel.max_size).then_some(kernel.max_size)
         };
-        is_helper.then(|| adapter.access_size(inode.id, get_exact_size)).flatten().unwrap_or_else(
-            || {
-                // The kernel then passes the reply only to `stat`.
-                drop(adapter.invalidator.drop_attributes(inode.id));
-                size
-            },
-        )
+        is_helper.then(|| adapter.access_size(inode.id, get_exact_size)).flatten()
     }
 }

@@ -49,6 +49,7 @@ mod snapshot_server;
 mod split_appends;
 mod suspend;
 mod syncfs;
+mod unlocked_loads;
 mod watchdog;
 
 pub use filesystem::RequestHandler;

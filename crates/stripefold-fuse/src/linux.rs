@@ -69,9 +69,14 @@ struct StoreHeader {
     padding: u32,
 }
 
-/// Only a store sets the size, but its byte would overwrite a concurrent write to that page.
-/// `fuse_notify_store` sets the size before it copies the data, so this passes an unreadable address.
-fn raise_size(descriptor: &OwnedFd, node: INodeNo, size: u64) -> io::Result<()> {
+/// Only a store of at least one byte sets the size. `fuse_notify_store` does that before it copies the data, so
+/// without `last_byte` this passes an unreadable address.
+fn raise_size(
+    descriptor: &OwnedFd,
+    node: INodeNo,
+    size: u64,
+    mut last_byte: Option<u8>,
+) -> io::Result<()> {
     let mut header = StoreHeader {
         message_length: size_of::<StoreHeader>() as u32 + 1,
         code: FUSE_NOTIFY_STORE,
@@ -81,9 +86,10 @@ fn raise_size(descriptor: &OwnedFd, node: INodeNo, size: u64) -> io::Result<()> 
         data_length: 1,
         padding: 0,
     };
+    let data = last_byte.as_mut().map_or(std::ptr::null_mut(), std::ptr::from_mut);
     let parts = [
         libc::iovec { iov_base: (&raw mut header).cast(), iov_len: size_of::<StoreHeader>() },
-        libc::iovec { iov_base: std::ptr::null_mut(), iov_len: 1 },
+        libc::iovec { iov_base: data.cast(), iov_len: 1 },
     ];
     // SAFETY: the call only reads, and the kernel checks both addresses.
     let result = unsafe { libc::writev(descriptor.as_raw_fd(), parts.as_ptr(), 2) };
@@ -108,7 +114,9 @@ fn write_notification(
             path.get_or_init(|| link.display().to_string());
             Ok(())
         }
-        Notification::RaiseSize { node, size } => raise_size(descriptor, node, size),
+        Notification::RaiseSize { node, size, last_byte } => {
+            raise_size(descriptor, node, size, last_byte)
+        }
         Notification::InvalidateName { directory, name, invalidation } => {
             let name = OsStr::from_bytes(name.as_bytes());
             if name.as_bytes().starts_with(TEMPORARY_NAME_PREFIX.as_bytes()) {

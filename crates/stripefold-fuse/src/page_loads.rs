@@ -151,6 +151,16 @@ impl Adapter {
                     self.client.record_doubtful_range(inode, size.max(pages.start)..pages.end);
                     return Ok(data);
                 }
+                SizeConflict::Grown(_)
+                    if state == LockState::Blocked
+                        && has_helpers
+                        && self.access_size(inode, |kernel| kernel.can_load_unlocked()) =>
+                {
+                    if self.load_unlocked(inode, &pages, &data) {
+                        return Ok(data);
+                    }
+                    state = LockState::Progressing;
+                }
                 SizeConflict::Grown(offset) if is_blocked => {
                     if let Some(data) = self.limit_load(inode, &pages, &data, offset) {
                         return Ok(data);
@@ -180,17 +190,16 @@ impl Adapter {
             if is_blocked && !is_early && conflict == SizeConflict::Shrunk {
                 self.start_resize(inode, true);
             }
-            let is_blocked_by_load = |kernel: &KernelSize| {
+            let has_growing_task = |kernel: &mut KernelSize| {
                 let changes = &kernel.changes;
-                match conflict {
-                    SizeConflict::Shrunk => {
-                        changes
-                            .holder
-                            .is_some_and(|holder| matches!(holder.sharing, LockSharing::Growth(_)))
-                            || !changes.raised_sizes.is_empty()
-                    }
-                    _ => !changes.lowering_threads.is_empty(),
-                }
+                changes
+                    .holder
+                    .is_some_and(|holder| matches!(holder.sharing, LockSharing::Growth(_)))
+                    || !changes.raised_sizes.is_empty()
+            };
+            let is_blocked_by_load = || match conflict {
+                SizeConflict::Shrunk => self.access_size(inode, has_growing_task),
+                _ => self.is_lowering_blocked(inode),
             };
             state = wait.advance_wait(change, is_blocked_by_load).await?;
         }
@@ -208,6 +217,25 @@ impl Adapter {
         });
         let Some(size) = size else { return Ok(()) };
         self.notify_size(inode, size, false).await
+    }
+
+    /// Returns true if the kernel may get `data` without the inode lock. Otherwise starts to raise its size.
+    fn load_unlocked(self: &Arc<Self>, inode: InodeId, pages: &Range<u64>, data: &Bytes) -> bool {
+        let end = pages.start + data.len() as u64;
+        let is_ready = self.access_size(inode, |kernel| {
+            let is_ready = kernel.can_load_unlocked()
+                && end <= kernel.min_size
+                && find_conflict(kernel, pages, data, false).is_none();
+            if is_ready {
+                kernel.record_unlocked_load(pages.start, data);
+                end_load_wait(kernel, pages);
+            }
+            is_ready
+        });
+        if !is_ready {
+            self.start_resize(inode, true);
+        }
+        is_ready
     }
 
     /// Ends `data` at the kernel's size, which cannot rise now. The kernel can zero the bytes from `offset`
@@ -276,7 +304,15 @@ impl Adapter {
         {
             return Err(Errno::WouldBlock.into());
         }
-        if blocked_duration < STALL_TIMEOUT { Ok(()) } else { Err(self.report_stall(inode)) }
+        // An attempt to change the size without the lock can still succeed.
+        let is_resizing = self.access_size(inode, |kernel| {
+            kernel.changes.is_resize_exclusive == Some(false) && kernel.changes.holder.is_none()
+        }) && !self.is_lowering_blocked(inode);
+        if blocked_duration < STALL_TIMEOUT || is_resizing {
+            Ok(())
+        } else {
+            Err(self.report_stall(inode))
+        }
     }
 
     /// Fails if a helper can zero a part of `data`, a cached write at `offset`, or has done so.

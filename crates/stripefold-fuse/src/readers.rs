@@ -59,6 +59,8 @@ struct State {
     concurrency_end: u64,
     /// How many handlers each thread has completed.
     handler_counts: Vec<u64>,
+    /// The thread that sends the notifications of its handler, which can block.
+    notifying_index: Option<usize>,
     backlog_count: u32,
     /// The calling thread of the last request, if that was a WRITE.
     last_writer: Option<u32>,
@@ -173,6 +175,7 @@ impl Readers {
             let has_backlog = self.has_request();
             let mut state = self.state.lock();
             thread.index.into_iter().for_each(|index| state.handler_counts[index] += 1);
+            state.notifying_index.take_if(|index| Some(*index) == thread.index);
             state.backlog_count = if has_backlog { state.backlog_count + 1 } else { 0 };
             if state.backlog_count >= CONCURRENT_BACKLOG_COUNT {
                 state.concurrency_end = state.request_count + CONCURRENT_REQUEST_COUNT;
@@ -209,7 +212,11 @@ impl Readers {
         }
         let (runtime, mut is_answered) = (&self.runtime, false);
         // The first replacement can block in a handler too.
-        let can_block = || self.state.lock().parked.len() >= 2;
+        let can_block = || {
+            let mut state = self.state.lock();
+            state.notifying_index = THREAD.with_borrow(|thread| thread.as_ref()?.index);
+            state.parked.len() >= 2
+        };
         let has_notified = self.notifications.run_handler(runtime, can_block, || {
             runtime.run_woken_tasks(|| is_answered = runtime.poll_then_spawn(task));
         });
@@ -225,6 +232,11 @@ impl Readers {
 
     pub fn get_handler_counts(&self) -> Vec<u64> {
         self.state.lock().handler_counts.clone()
+    }
+
+    /// The index of a thread whose request has been through its handler, although it is not counted yet.
+    pub fn find_notifying_thread(&self) -> Option<usize> {
+        self.state.lock().notifying_index
     }
 
     /// Also true after the connection has ended.

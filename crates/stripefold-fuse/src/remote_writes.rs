@@ -1,12 +1,15 @@
 //! Brings the commits of other mounts into the kernel's pages and size of an open file.
 
 use std::future::ready;
+use std::pin::pin;
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use futures::channel::oneshot;
+use futures::future::select;
 use futures::{FutureExt, StreamExt};
 use stripefold_client::{AttributeReply, FileHandle, RevalidationCause};
+use stripefold_platform::Instant;
 use stripefold_protocol::timing::Tunable;
 use stripefold_protocol::{Error, FileKind, Inode, InodeId, Result};
 
@@ -19,12 +22,18 @@ use crate::resizing::SizeGoal;
 
 const POLL_INTERVAL: Tunable = Tunable::from_millis(500);
 const MAX_CONCURRENT_POLLS: usize = 16;
-/// A commit that keeps the kernel from dropping pages can be waiting for another mount that
-/// is in the same state. So a revocation does not wait for a longer one. The write-back of a page that
-/// the other mount has changed then fails.
-const BLOCKING_COMMIT_TIMEOUT: Duration = Duration::from_millis(50);
-/// Limits the delay of calls after a restart while a shard is unavailable.
+/// How often a revocation that waits for an own commit asks the shard whether that is a deadlock.
+const DEADLOCK_POLL_INTERVAL: Tunable = Tunable::from_millis(10);
+/// Limits the delay of calls after a restart while a shard is unavailable. No result depends on it: a
+/// read revalidates its file, and a write-back checks its own lease.
 const ADOPTION_TIMEOUT: Duration = Duration::from_secs(2);
+
+/// Identifies a wait that keeps the kernel from dropping pages.
+#[derive(Clone, Copy, PartialEq)]
+enum Blocker {
+    Commit(Instant),
+    Request(u64),
+}
 
 impl Adapter {
     /// A GETATTR with a handle, which precedes each `read` unless a lease covers the attributes.
@@ -56,7 +65,11 @@ impl Adapter {
         if let Some(lock) = lock {
             lock.end_sharing().await?;
         }
-        self.client.record_read_size(inode, self.access_size(inode, |kernel| kernel.max_size));
+        // The client's size can include a pending append, and equal the kernel's only by chance.
+        let size = self.access_size(inode, |kernel| {
+            kernel.changes.holder.is_none().then_some(kernel.max_size)
+        });
+        size.inspect(|size| self.client.record_read_size(inode, *size));
         self.client.get_read_attributes(handle)
     }
 
@@ -83,7 +96,7 @@ impl Adapter {
             if !adapter.client.is_mappable(inode) {
                 return Box::pin(async {});
             }
-            let (client, (sender, mut receiver)) = (adapter.client.clone(), oneshot::channel());
+            let (client, (sender, receiver)) = (adapter.client.clone(), oneshot::channel());
             let observer = adapter.clone();
             // It continues after the caller's timeout. The calls fail only after the unmount.
             client.get_runtime().spawn(async move {
@@ -97,28 +110,37 @@ impl Adapter {
                 drop(sender.send(adapter.drop_all_pages(inode).await));
             });
             Box::pin(async move {
-                let (runtime, interval) = (client.get_runtime(), BLOCKING_COMMIT_TIMEOUT / 5);
-                // A READ can wait for a request that changes the size, and that for its commit.
-                let has_blocked_load = |kernel: &mut KernelSize| {
-                    !kernel.changes.waiting_loads.is_empty()
-                        && kernel
-                            .changes
-                            .holder
-                            .is_some_and(|holder| holder.sharing == LockSharing::None)
-                        && kernel.changes.is_resize_exclusive.is_none()
-                };
-                let mut unblocked_time = runtime.now();
-                while runtime.run_with_timeout(interval, &mut receiver).await.is_err() {
-                    if !observer.access_size(inode, has_blocked_load) {
-                        let commit_start = client.find_blocking_commit_start(inode);
-                        unblocked_time = unblocked_time.max(commit_start.unwrap_or(runtime.now()));
-                    }
-                    if runtime.now() - unblocked_time >= BLOCKING_COMMIT_TIMEOUT {
-                        return;
-                    }
-                }
+                select(receiver, pin!(observer.wait_for_commit_deadlock(inode))).await;
             })
         });
+    }
+
+    /// Returns when an own commit keeps the kernel from dropping the pages of `inode`, and another mount is in
+    /// the same state. The write-back of a page that the other mount has changed then fails.
+    async fn wait_for_commit_deadlock(&self, inode: InodeId) {
+        // A READ can wait for a request that changes the size, and that for its commit.
+        let find_blocking_request = |kernel: &mut KernelSize| {
+            let changes = &kernel.changes;
+            let has_load =
+                !changes.waiting_loads.is_empty() && changes.is_resize_exclusive.is_none();
+            let holder = changes.holder.filter(|holder| holder.sharing == LockSharing::None)?;
+            has_load.then_some(holder.request_id)
+        };
+        let find_blocker = || match self.client.find_blocking_commit_start(inode) {
+            Some(start) => Some(Blocker::Commit(start)),
+            None => self.access_size(inode, find_blocking_request).map(Blocker::Request),
+        };
+        let mut reported_blocker = None;
+        loop {
+            self.client.get_runtime().sleep(DEADLOCK_POLL_INTERVAL.get_value()).await;
+            let Some(blocker) = find_blocker() else { continue };
+            let is_repeated = reported_blocker == Some(blocker);
+            let result = Box::pin(self.client.report_blocked_revocation(inode, is_repeated)).await;
+            if result == Ok(true) && find_blocker() == Some(blocker) {
+                return;
+            }
+            reported_blocker = result.is_ok().then_some(blocker);
+        }
     }
 
     /// A mapping, `splice`, `sendfile` and `copy_file_range` use the pages and the size without a request.

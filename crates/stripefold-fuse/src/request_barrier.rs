@@ -57,8 +57,11 @@ impl RequestBarrier {
         });
         let states =
             Vec::from_iter(list_reader_threads().map(|thread| (thread.index, thread.is_sleeping)));
+        let notifying_index = readers.find_notifying_thread();
         threads.retain(|&(index, count)| {
-            handler_counts[index] == count && !states.contains(&(index, true))
+            handler_counts[index] == count
+                && !states.contains(&(index, true))
+                && notifying_index != Some(index)
         });
         threads.is_empty() || states.is_empty() && start.elapsed() >= UNOBSERVED_DELAY
     }

@@ -26,7 +26,7 @@ const MAX_POLL_INTERVAL: Tunable = Tunable::from_millis(10);
 /// A holder of the inode lock that has sent no request for this long can be waiting for the request that
 /// needs the lock. That request then continues in a way that is right without it.
 const BLOCKED_LOCK_TIMEOUT: Duration = Duration::from_millis(20);
-/// A request fails after it and a task that it waits for have blocked each other for this long.
+/// A request without such a way fails after a thread that it waits for has slept on a lock for this long.
 pub const STALL_TIMEOUT: Duration = Duration::from_millis(1500);
 const MAX_UNLOCKED_ATTEMPTS: usize = 4;
 
@@ -67,6 +67,8 @@ pub struct SizeWait<'a> {
     inode: InodeId,
     start: Instant,
     blocked_since: Option<Instant>,
+    /// [`crate::kernel_size::SizeChanges::holder_count`] at the last step.
+    holder_count: u64,
     step_count: usize,
     has_requested_lock: bool,
 }
@@ -79,6 +81,7 @@ impl<'a> SizeWait<'a> {
             inode,
             start,
             blocked_since: None,
+            holder_count: 0,
             step_count: 0,
             has_requested_lock: false,
         }
@@ -94,7 +97,7 @@ impl<'a> SizeWait<'a> {
     pub async fn advance_wait(
         &mut self,
         change: impl Future<Output = ()>,
-        is_blocked: impl FnOnce(&KernelSize) -> bool,
+        is_blocked: impl Fn() -> bool,
     ) -> Result<LockState> {
         let (adapter, inode, runtime) =
             (self.adapter, self.inode, self.adapter.client.get_runtime());
@@ -126,14 +129,37 @@ impl<'a> SizeWait<'a> {
         }
         self.step_count += 1;
         drop(runtime.run_with_timeout(adapter.get_poll_interval(self.start), change).await);
-        let is_blocked = adapter.access_size(inode, |kernel| {
+        if !self.has_stayed_blocked(&is_blocked) {
+            return Ok(LockState::Progressing);
+        }
+        // The holder can be waiting for a CPU, or for a reader thread to take its request.
+        let has_late_reply = || adapter.access_size(inode, |kernel| kernel.has_late_reply());
+        if has_late_reply() && adapter.observe_size(inode).await.is_some() && has_late_reply() {
+            self.blocked_since = None;
+            return Ok(LockState::Progressing);
+        }
+        adapter.wait_for_unread_requests().await;
+        let is_blocked = self.has_stayed_blocked(is_blocked);
+        Ok(if is_blocked { LockState::Blocked } else { LockState::Progressing })
+    }
+
+    /// Takes a sample. True if each has been blocked by one holder for [`BLOCKED_LOCK_TIMEOUT`].
+    fn has_stayed_blocked(&mut self, is_blocked: impl FnOnce() -> bool) -> bool {
+        let (adapter, inode) = (self.adapter, self.inode);
+        let (holder_count, is_lock_busy) = adapter.access_size(inode, |kernel| {
             let changes = &kernel.changes;
-            changes.lock_helper == LockHelper::Blocked && changes.holder.is_none()
-                || is_blocked(kernel)
+            let is_busy = changes.lock_helper == LockHelper::Blocked && changes.holder.is_none();
+            (changes.holder_count, is_busy)
         });
-        self.blocked_since = self.blocked_since.or(Some(runtime.now())).filter(|_| is_blocked);
-        let has_timed_out = self.get_blocked_duration() >= BLOCKED_LOCK_TIMEOUT;
-        Ok(if has_timed_out { LockState::Blocked } else { LockState::Progressing })
+        let is_blocked = is_lock_busy
+            && adapter.is_any_helper_blocked(adapter.coherence.list_lock_helpers(inode.into()))
+            || is_blocked();
+        let has_same_holder =
+            std::mem::replace(&mut self.holder_count, holder_count) == holder_count;
+        let start = self.blocked_since.filter(|_| has_same_holder);
+        self.blocked_since =
+            is_blocked.then(|| start.unwrap_or(adapter.client.get_runtime().now()));
+        self.get_blocked_duration() >= BLOCKED_LOCK_TIMEOUT
     }
 }
 
@@ -152,6 +178,25 @@ impl Adapter {
             (self.client.find_open_size(inode), self.access_size(inode, |kernel| kernel.clone()));
         tracing::warn!(%inode, size, ?kernel, "a call cannot wait longer for the kernel's size");
         Errno::Io.into()
+    }
+
+    /// False if `/proc` shows that none of these helpers sleeps on a lock, or if they have ended.
+    fn is_any_helper_blocked(&self, thread_ids: Vec<u32>) -> bool {
+        let mut paths = thread_ids.into_iter().filter_map(|id| self.coherence.find_helper_path(id));
+        paths.any(|path| !self.processes.is_unblocked(&path))
+    }
+
+    /// True if a helper that has lowered the size of `inode` can be waiting for a page or its write-back.
+    pub fn is_lowering_blocked(&self, inode: InodeId) -> bool {
+        self.is_any_helper_blocked(self.access_size(inode, |kernel| {
+            kernel.changes.lowering_threads.iter().map(|(id, _)| *id).collect()
+        }))
+    }
+
+    /// The queue of a busy mount need not become empty.
+    async fn wait_for_unread_requests(&self) {
+        let requests = self.invalidator.get_device().wait_for_queued_requests();
+        drop(self.client.get_runtime().run_with_timeout(STALL_TIMEOUT / 3, requests).await);
     }
 
     fn get_poll_interval(&self, start: Instant) -> Duration {
@@ -232,7 +277,7 @@ impl Adapter {
                     self.start_resize(inode, true);
                     has_skipped_lock = true;
                 }
-                let state = wait.advance_wait(change, |_| false).await?;
+                let state = wait.advance_wait(change, || false).await?;
                 should_skip_lock =
                     state == LockState::Unavailable || state == LockState::Blocked && can_hold_lock;
             }
@@ -306,8 +351,20 @@ impl Adapter {
     /// the caller's page, or for a write-back that a truncation suspends.
     pub async fn wait_for_unlocked_resize(&self, inode: InodeId) -> Result<()> {
         let has_ended = |kernel: &mut KernelSize| kernel.changes.is_resize_exclusive != Some(false);
-        let wait = self.wait_until_size(inode, has_ended);
-        Box::pin(self.client.get_runtime().run_with_timeout(STALL_TIMEOUT, wait)).await?
+        if !self.access_size(inode, |kernel| !has_ended(kernel)) {
+            return Ok(());
+        }
+        let (runtime, mut wait) =
+            (self.client.get_runtime(), Box::pin(self.wait_until_size(inode, has_ended)));
+        let mut unblocked_time = runtime.now();
+        while runtime.now() - unblocked_time < STALL_TIMEOUT {
+            match runtime.run_with_timeout(MAX_POLL_INTERVAL.get_value(), &mut wait).await {
+                Ok(result) => return result,
+                Err(_) if self.is_lowering_blocked(inode) => {}
+                Err(_) => unblocked_time = runtime.now(),
+            }
+        }
+        Err(Error::Timeout)
     }
 
     /// Runs `change` as `resize`, whose request changes the size itself. Does nothing if that has been answered.
@@ -366,7 +423,16 @@ impl Adapter {
                 return result;
             }
         }
-        self.notify_size(inode, size, is_unique).await?;
+        let has_size = self.update_size(inode, |kernel| {
+            let has_size = size <= kernel.min_size;
+            if has_size {
+                remove_size(&mut kernel.changes.raised_sizes, size);
+            }
+            has_size
+        });
+        if !has_size {
+            self.notify_size(inode, size, is_unique).await?;
+        }
         self.update_size(inode, |kernel| {
             // Otherwise a call that has read the previous size can still zero the new bytes.
             if kernel.changes.is_resize_exclusive == Some(true)
@@ -523,6 +589,10 @@ impl Adapter {
         while runtime.run_with_timeout(MAX_NOTIFICATION_DELAY / 2, &mut invalidation).await.is_err()
         {
             // It also sleeps during the write-back of a page that is loaded.
+            let requests = pin!(self.wait_for_unread_requests());
+            if let Either::Left(_) = select(&mut invalidation, requests).await {
+                return;
+            }
             let writes = self
                 .pending_requests
                 .list_requests(|request| matches!(request, (Opcode::Write, id) if id == inode));
@@ -541,10 +611,10 @@ impl Adapter {
         let size = Arc::new(OnceLock::new());
         let action = HelperAction::ReadSize(size.clone());
         drop(self.coherence.start_file_action(inode.into(), action).await);
-        let size = *size.get()?;
+        let (size, ctime) = *size.get()?;
         self.update_size(inode, |kernel| {
             if kernel.changes.version == version {
-                kernel.record_observation(size);
+                kernel.record_observation(size, ctime);
             }
         });
         Some(size)

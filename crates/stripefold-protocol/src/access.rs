@@ -135,6 +135,8 @@ pub fn list_accesses(request: &impl Request) -> Option<Vec<Access>> {
         | PollLockRecalls | AcknowledgeLockRecall | ListAccessTimes => vec![],
         // Their handlers authorize each directory, so that one refusal does not fail the batch.
         AcquireLeases | ReadTree => vec![],
+        // Its handler ignores a session that has no revoked lease of the file.
+        ReportBlockedRevocation => vec![],
         Lookup => vec![Inode(request.directory, Search)],
         LookupAndLease | GetInodesAndLease | ReadCommittedDirectory => list_accesses(&request.0)?,
         ReadDirectory | FindLazyDirectory | FindImageTree => vec![Inode(request.directory, Read)],

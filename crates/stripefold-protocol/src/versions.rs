@@ -24,6 +24,8 @@ pub enum Feature {
     ChangedRanges,
     /// `PollChanges`, and the reads of committed state.
     Watches,
+    /// `ReportBlockedRevocation`.
+    BlockedRevocations,
     /// `FileChange::RequireOwners`, `XattrCondition::OwnedBy`, `RenameMode::ReplaceUnchanged` and
     /// `GetErasureVersion`.
     ConditionalChanges,

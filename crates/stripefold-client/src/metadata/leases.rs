@@ -181,7 +181,9 @@ impl Metadata {
                     // timeout, the write-back of a page that the change has outdated fails.
                     let timeout = metadata.context.cluster.get_settings().lease_term / 2;
                     let release = metadata.release_file_data(id);
-                    drop(metadata.get_runtime().run_with_timeout(timeout, release).await);
+                    if metadata.get_runtime().run_with_timeout(timeout, release).await.is_err() {
+                        tracing::warn!(inode = %id, "the kernel has not dropped its pages in time");
+                    }
                 }
                 revocation
             }

@@ -34,6 +34,13 @@ pub fn add_session_routes(routes: &mut Routes<'_>) {
         },
     );
     routes.add(
+        |request: &ReportBlockedRevocation| request.session.shard,
+        |leader, peer, request| async move {
+            leader.authorize(request.session.id, peer.certificate_id).await?;
+            Ok(leader.report_blocked_revocation(&request))
+        },
+    );
+    routes.add(
         |request: &AcquireLeases| request.session.shard,
         |leader, peer, request| async move {
             check_length("keys", request.keys.len(), MAX_BATCH_LENGTH)?;

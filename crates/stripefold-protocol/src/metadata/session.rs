@@ -137,6 +137,18 @@ pub struct AcknowledgeRevocations {
 }
 define_request!(104, AcknowledgeRevocations => (), Role::ANY);
 
+/// The client cannot drop its pages of `inode` before its own commit to that file has returned. It repeats
+/// this while that lasts. Returns true if another session has reported the same since its previous report,
+/// so that each commit waits for the other client's acknowledgement.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ReportBlockedRevocation {
+    pub session: SessionHandle,
+    pub inode: InodeId,
+    /// False in the first report, which never returns true.
+    pub is_repeated: bool,
+}
+define_request!(5950, ReportBlockedRevocation => bool, Role::ANY);
+
 /// Returns `None` for a lease that is refused because other clients are changing its data.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct AcquireLeases {

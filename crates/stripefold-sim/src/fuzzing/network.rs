@@ -103,7 +103,7 @@ pub fn decode_response(mut input: &[u8]) -> bool {
         )*};
     }
     decode_as!(GetClusterMap, GetClusterStatus, OpenSession, RenewSessions, PollRevocations);
-    decode_as!(LookupAndLease, GetInodesAndLease);
+    decode_as!(LookupAndLease, GetInodesAndLease, ReportBlockedRevocation);
     decode_as!(RenewSessions, PollLeaders, GetCompactClusterMap, GetCapacity);
     decode_as!(AcquireLeases, Lookup, GetInodes, GetExtents, ReadDirectory, GetXattrs, Mutate);
     decode_as!(RequestLock, ReturnLocks, ClaimMappedRange, PollLockRecalls, AcknowledgeLockRecall);

@@ -61,7 +61,9 @@ impl Thread {
                 let replied = self.run_system_call((libc::SYS_statx, 0), getattr).await?;
                 return Ok(replied.mode == inode.get_attributes().mode);
             }
-            HelperAction::ReadSize(size) => _ = size.set(inode.get_size() as u64),
+            HelperAction::ReadSize(size) => {
+                _ = size.set((inode.get_size() as u64, inode.get_attributes().ctime))
+            }
             HelperAction::WriteBack(call) => {
                 let open = self.open_inode(&inode, libc::O_RDONLY);
                 let _file = self.run_system_call((libc::SYS_openat, 0), open).await?;
@@ -69,9 +71,12 @@ impl Thread {
                 self.kernel.write_back_pages(&inode, ALL_BYTES).await?;
             }
             HelperAction::LockInode => {
-                let _lock = self.wait_in_function("vfs_removexattr", inode.lock.write()).await;
-                let message = Message::new(Opcode::Removexattr, inode.id, &[]);
-                self.send_request(message.add_bytes(b"system.stripefold.unsupported\0")).await?;
+                let remove_xattr = async {
+                    let _lock = self.wait_in_function("vfs_removexattr", inode.lock.write()).await;
+                    let message = Message::new(Opcode::Removexattr, inode.id, &[]);
+                    self.send_request(message.add_bytes(b"system.stripefold.unsupported\0")).await
+                };
+                self.run_system_call((libc::SYS_removexattr, 0), remove_xattr).await?;
             }
             HelperAction::SetTimes => {
                 let setattr = self.set_attributes(&inode, None, None);

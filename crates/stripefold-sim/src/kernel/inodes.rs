@@ -54,7 +54,14 @@ pub struct KernelInode {
 impl KernelInode {
     pub(super) fn new(id: KernelId, inode: InodeId, kind: FileKind) -> Arc<Self> {
         let state = Mutex::new(InodeState {
-            attributes: Attributes { inode, kind, mode: 0, size: 0, mtime: (0, 0) },
+            attributes: Attributes {
+                inode,
+                kind,
+                mode: 0,
+                size: 0,
+                mtime: (0, 0),
+                ctime: Default::default(),
+            },
             valid_until: Instant::default(),
             invalid_mask: ALL_ATTRIBUTES,
             attribute_version: 0,

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use bytes::{Buf, Bytes};
 use stripefold_coherence::{KernelId, ThreadId};
-use stripefold_protocol::{FileKind, InodeId, Name};
+use stripefold_protocol::{FileKind, InodeId, Name, Timestamp};
 
 const REQUEST_HEADER_BYTES: usize = 40;
 
@@ -80,12 +80,13 @@ pub struct Attributes {
     pub mode: u16,
     pub size: usize,
     pub mtime: (u64, u32),
+    pub ctime: Timestamp,
 }
 
 impl Attributes {
     fn decode_fields(reply: &mut Bytes) -> Self {
-        let [inode, size, _, _, seconds, _] = [(); 6].map(|()| reply.get_u64_le());
-        let [_, nanoseconds, _, mode, ..] = [(); 10].map(|()| reply.get_u32_le());
+        let [inode, size, _, _, seconds, ctime_seconds] = [(); 6].map(|()| reply.get_u64_le());
+        let [_, nanoseconds, ctime_nanoseconds, mode, ..] = [(); 10].map(|()| reply.get_u32_le());
         let is_directory = mode & libc::S_IFMT == libc::S_IFDIR;
         Self {
             inode: InodeId(inode),
@@ -93,6 +94,8 @@ impl Attributes {
             mode: (mode & !libc::S_IFMT) as u16,
             size: size as usize,
             mtime: (seconds, nanoseconds),
+            ctime: Timestamp::default()
+                .saturating_add(Duration::new(ctime_seconds, ctime_nanoseconds)),
         }
     }
 

@@ -64,14 +64,15 @@ impl Kernel {
                 self.invalidate_pages(&inode, offset as usize..end).await;
             }
             Notification::RecordThread(path) => _ = path.set("unknown".to_owned()),
-            // `fuse_notify_store`, which fails to copy the data.
-            Notification::RaiseSize { node, size } => {
+            // `fuse_notify_store`.
+            Notification::RaiseSize { node, size, last_byte } => {
                 self.preempt_thread().await;
                 let Some(inode) = self.find_inode(node) else { return Ok(()) };
                 if size as usize > inode.get_size() {
                     self.raise_size(&inode, size as usize);
                 }
-                drop(inode.grab_page(size as usize - 1).await);
+                let (page, _lock) = inode.grab_page(size as usize - 1).await;
+                page.write_bytes(size as usize - 1, last_byte.as_slice());
             }
             Notification::InvalidateName { directory, name, invalidation } => {
                 let Some(directory) = self.find_inode(directory) else { return Ok(()) };

@@ -3,8 +3,9 @@
 use std::cell::Cell;
 use std::time::Duration;
 
+use stripefold_client::FileHandle;
 use stripefold_protocol::{Errno, InodeId};
-use stripefold_sim::kernel::{KernelOptions, PAGE_SIZE, Path, Thread, Visibility};
+use stripefold_sim::kernel::{KernelFile, KernelOptions, PAGE_SIZE, Path, Thread, Visibility};
 use stripefold_sim::{ClusterOptions, SimulatedCluster, SimulatedMount, create_location};
 use stripefold_sim_platform::Simulation;
 
@@ -240,21 +241,6 @@ fn write_at_the_end_does_not_wait_for_a_first_read_that_another_mount_has_made_s
 
 #[test]
 fn late_reply_to_a_setattr_keeps_the_append_of_another_mount() {
-    check_late_reply_to_a_setattr(|visibility| matches!(visibility, Visibility::Full));
-}
-
-#[test]
-fn known_issue_sometimes_hidden_read_beside_a_late_setattr_is_complete() {
-    match std::panic::catch_unwind(|| check_late_reply_to_a_setattr(|_| true)) {
-        Ok(()) => println!("the known issue did not show"),
-        Err(panic) => {
-            assert!(panic.downcast_ref::<String>().is_some_and(|text| text.contains("short read")));
-        }
-    }
-}
-
-/// Only the read that overlaps the reply may lack the append, unless `requires_append`.
-fn check_late_reply_to_a_setattr(requires_append: fn(Visibility) -> bool) {
     for seed in 0..8 {
         Simulation::new(seed).run(|world| async move {
             let cluster = SimulatedCluster::start(&world, ClusterOptions::default()).await;
@@ -275,9 +261,7 @@ fn check_late_reply_to_a_setattr(requires_append: fn(Visibility) -> bool) {
                 world.sleep(Duration::from_millis(200)).await;
                 other.client.write(remote_file.handle, 100, &[1; 100]).await.unwrap();
                 other.client.fsync(remote_file.handle).await.unwrap();
-                let data = reader.read_range(&file, ALL_BYTES).await.unwrap();
-                assert!(data == [1; 200] || data == [1; 100], "wrong bytes: {data:?}");
-                assert!(data.len() == 200 || !requires_append(visibility), "short read");
+                assert_eq!(reader.read_range(&file, ALL_BYTES).await.unwrap(), [1; 200]);
             };
             futures::join!(preempted.truncate_file(&file, 100), grow_file).0.unwrap();
             assert_eq!(reader.seek_to_end(&file).await.unwrap(), 200);
@@ -451,6 +435,152 @@ fn seek_after_a_remote_truncation_succeeds_on_a_slow_network() {
                 is_done.set(true);
             };
             futures::join!(append_bytes, check_size);
+        });
+    }
+}
+
+/// Runs `test` with a thread that has mapped a file of 100 ones, and another mount's handle of it.
+fn run_on_mapped_file(
+    seed: u64,
+    test: impl AsyncFn((&Thread, &KernelFile), (&SimulatedMount, FileHandle)),
+) {
+    let test = &test;
+    Simulation::new(seed).run(|world| async move {
+        let cluster = SimulatedCluster::start(&world, ClusterOptions::default()).await;
+        let other = cluster.add_mount("other").await;
+        let location = create_location(InodeId::ROOT, "file");
+        let inode = other.write_file(&location, &[1; 100]).await.unwrap();
+        let remote_file = other.open_for_writing(inode).await.unwrap();
+        let visibility = [Visibility::Full, Visibility::OtherNamespace][seed as usize % 2];
+        let options = KernelOptions { visibility, ..KernelOptions::HEALTHY };
+        let mount = cluster.with_kernel(Some(options)).add_mount("mount").await;
+        let thread = Thread::new(mount.get_kernel());
+        let path = Path::new(&mount.get_kernel().root, "file");
+        let file = thread.open_file(&path, libc::O_RDWR).await.unwrap();
+        thread.map_file(&file).await;
+        test((&thread, &file), (&other, remote_file.handle)).await;
+        thread.close_file(file).await.unwrap();
+    });
+}
+
+#[test]
+fn starved_holder_of_the_inode_lock_fails_no_store_beside_a_remote_append() {
+    for seed in 0..6 {
+        run_on_mapped_file(seed, async |(thread, file), (other, handle)| {
+            let (holder, world) = (Thread::new(&thread.kernel), &thread.kernel.world);
+            holder.delay_next_reply(Duration::from_secs(3));
+            let hold_lock = async {
+                match seed / 2 {
+                    0 => holder.sync_file(file).await,
+                    1 => holder.truncate_file(file, 100).await,
+                    _ => holder.write_range(file, 5, &[1]).await,
+                }
+            };
+            let store_byte = async {
+                world.sleep(Duration::from_millis(200)).await;
+                other.client.write(handle, 100, &[2; 100]).await.unwrap();
+                other.client.fsync(handle).await.unwrap();
+                assert!(thread.store_range(file, 0, &[3]).await.unwrap());
+            };
+            futures::join!(hold_lock, store_byte).0.unwrap();
+            thread.sync_file(file).await.unwrap();
+            let data = thread.read_range(file, ALL_BYTES).await.unwrap();
+            assert_eq!(data, [&[3][..], &[1; 99], &[2; 100]].concat());
+        });
+    }
+}
+
+#[test]
+fn slow_truncation_fails_no_store_beside_a_remote_overwrite() {
+    for seed in 0..4 {
+        run_on_mapped_file(seed, async |(thread, file), (other, handle)| {
+            let (world, latency) = (&thread.kernel.world, Duration::from_millis(80));
+            assert!(thread.store_range(file, 99, &[3]).await.unwrap());
+            world.get_network().set_latency(latency..=latency);
+            other.client.write(handle, 0, &[2]).await.unwrap();
+            let extend_file = async {
+                world.sleep(latency * 2 * seed as u32).await;
+                thread.truncate_file(file, 200).await
+            };
+            futures::try_join!(other.client.fsync(handle), extend_file).unwrap();
+            thread.sync_file(file).await.unwrap();
+            let data = thread.read_range(file, ALL_BYTES).await.unwrap();
+            assert_eq!(data, [&[2][..], &[1; 98], &[3], &[0; 100]].concat());
+        });
+    }
+}
+
+#[test]
+fn truncations_of_two_mounts_with_dirty_pages_do_not_wait_for_a_revocation_timeout() {
+    Simulation::new(0).run(|world| async move {
+        let cluster = SimulatedCluster::start(&world, ClusterOptions::default()).await;
+        let cluster = cluster.with_kernel(Some(KernelOptions::HEALTHY));
+        let mounts = [cluster.add_mount("first").await, cluster.add_mount("second").await];
+        let mut files = Vec::new();
+        for mount in &mounts {
+            let (thread, root) = (Thread::new(mount.get_kernel()), &mount.get_kernel().root);
+            let flags = libc::O_RDWR | libc::O_CREAT;
+            let file = thread.open_file(&Path::new(root, "file"), flags).await.unwrap();
+            thread.truncate_file(&file, 100).await.unwrap();
+            thread.sync_file(&file).await.unwrap();
+            thread.map_file(&file).await;
+            files.push((thread, file));
+        }
+        for (offset, (thread, file)) in files.iter().enumerate() {
+            assert!(thread.store_range(file, offset, &[1]).await.unwrap());
+        }
+        let start = world.get_runtime().now();
+        let truncations = files.iter().map(|(thread, file)| thread.truncate_file(file, 200));
+        futures::future::try_join_all(truncations).await.unwrap();
+        assert!(world.get_runtime().now() - start < Duration::from_millis(500), "deadlock");
+        let mut saved_count = 0;
+        for (offset, (thread, file)) in files.iter().enumerate() {
+            if thread.sync_file(file).await.is_ok() {
+                assert_eq!(thread.read_range(file, offset..offset + 1).await.unwrap(), [1]);
+                saved_count += 1;
+            }
+        }
+        assert!(saved_count > 0, "both mounts have refused their store");
+    });
+}
+
+/// The scenario of `journal/bugs/untraced-seeds.md`.
+#[test]
+fn slow_read_restores_no_bytes_of_a_page_that_is_shortened_and_extended() {
+    for seed in 0..12 {
+        run_on_mapped_file(seed, async |(thread, file), _| {
+            let (reader, world) = (Thread::new(&thread.kernel), &thread.kernel.world);
+            let generate_delay =
+                || world.generate_duration(Duration::ZERO..=Duration::from_millis(4));
+            for round in 0..ROUND_COUNT {
+                thread.truncate_file(file, 22_321).await.unwrap();
+                assert!(thread.store_range(file, 22_221, &[2; 100]).await.unwrap());
+                if round % 4 > 0 {
+                    thread.sync_file(file).await.unwrap();
+                    thread.kernel.reclaim_memory(1.0);
+                }
+                let read_slowly = async {
+                    world.sleep(generate_delay()).await;
+                    reader.delay_next_reply(generate_delay() * [1, 100][round % 2]);
+                    reader.splice_range(file, 20_000..30_000).await.unwrap();
+                };
+                let resize_file = async {
+                    world.sleep(generate_delay()).await;
+                    thread.truncate_file(file, 22_304).await.unwrap();
+                    assert!(thread.store_range(file, 22_300, &[3; 4]).await.unwrap());
+                    match seed / 4 {
+                        0 => thread.truncate_file(file, 22_316).await,
+                        1 => thread.allocate_range(file, 22_304..22_316, false).await,
+                        _ => thread.write_range(file, 22_315, &[0]).await,
+                    }
+                    .unwrap();
+                    thread.read_range(file, 22_300..30_000).await.unwrap()
+                };
+                let data = futures::join!(read_slowly, resize_file).1;
+                assert_eq!(data, [&[3; 4][..], &[0; 12]].concat(), "round {round}");
+                thread.sync_file(file).await.unwrap();
+                assert_eq!(thread.read_range(file, 22_300..30_000).await.unwrap(), data);
+            }
         });
     }
 }

@@ -1,6 +1,7 @@
 //! Decides which leases to grant, and recalls write leases.
 
 mod contention;
+mod deadlocks;
 mod file_leases;
 mod grants;
 mod write_leases;
@@ -14,6 +15,7 @@ use stripefold_protocol::{CacheId, InodeId};
 use stripefold_shard::Events;
 
 use self::contention::ContentionTracker;
+use self::deadlocks::BlockedRevocations;
 use self::file_leases::FileLeases;
 
 pub struct Leases {
@@ -21,12 +23,14 @@ pub struct Leases {
     /// The directories whose write lease is being recalled.
     recalls: Mutex<BTreeSet<InodeId>>,
     file_leases: FileLeases,
+    blocked_revocations: BlockedRevocations,
 }
 
 impl Leases {
     pub fn new(last_inode_id: InodeId, now: Instant) -> Self {
         let file_leases = FileLeases::new(last_inode_id, now);
-        Self { contention: Mutex::default(), recalls: Mutex::default(), file_leases }
+        let (contention, recalls, blocked_revocations) = Default::default();
+        Self { contention, recalls, file_leases, blocked_revocations }
     }
 
     pub fn handle_events(&self, events: &Events, runtime: &Runtime) {
@@ -53,5 +57,6 @@ impl Leases {
     pub fn remove_expired(&self, now: Instant) {
         self.contention.lock().remove_idle_keys(now);
         self.file_leases.remove_expired(now);
+        self.blocked_revocations.remove_expired(now);
     }
 }

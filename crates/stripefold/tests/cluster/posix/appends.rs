@@ -15,7 +15,7 @@ use rustix::io::ReadWriteFlags;
 
 use super::shared_mapping::{SharedMapping, is_accepted};
 use super::support::*;
-use crate::harness::{TestCluster, run_known_issue};
+use crate::harness::TestCluster;
 
 const RECORD_LENGTH: usize = 3000;
 
@@ -336,9 +336,10 @@ pub fn append_during_remote_truncations<T>(
         match thread_index {
             0 => (&appender).write_all(&[2; 100]).unwrap(),
             _ => {
-                // A read fails if the mount no longer has the version from before a truncation.
                 let mut data = vec![1; 1 << 16];
-                is_accepted(reader.read_at(&mut data, 0).map(drop));
+                // Only a deadlock with the appender fails it, if the version from before a truncation is gone.
+                let is_read = is_accepted(reader.read_at(&mut data, 0).map(drop));
+                assert!(is_read || start.elapsed().as_secs() >= 1, "the read has failed at once");
                 assert!(!data.contains(&0), "the read has returned zeros");
             }
         }
@@ -372,18 +373,6 @@ fn appender_of_a_restarted_mount_does_not_wait_for_a_read_needs_linux_6_9() {
 
 #[test]
 fn change_of_attributes_keeps_the_appends_of_another_mount() {
-    check_attribute_changes_beside_appends(|_| {});
-}
-
-#[test]
-fn known_issue_sometimes_fchmod_beside_remote_appends_refuses_no_store() {
-    run_known_issue("refused store", || {
-        check_attribute_changes_beside_appends(|is_saved| assert!(is_saved, "refused store"))
-    });
-}
-
-/// `check_sync` learns whether the `fsync` of a round with `fchmod` has succeeded.
-fn check_attribute_changes_beside_appends(check_sync: impl Fn(bool)) {
     let cluster = TestCluster::start();
     for index in 0..6 {
         let [a, b] = cluster.get_mounts().map(|mount| mount.join(index.to_string()));
@@ -399,11 +388,8 @@ fn check_attribute_changes_beside_appends(check_sync: impl Fn(bool)) {
             sleep(Duration::from_micros(200));
         };
         repeat_during(2, access_file, || (0..100).for_each(|_| append_and_close(&b, &[1])));
-        let is_saved = is_accepted(file.sync_all());
+        assert!(is_accepted(file.sync_all()) || index % 3 == 0, "`fchmod` has refused a store");
         assert_eq!(fs::read(&b).unwrap(), [1; 101], "round {index}");
-        if index % 3 != 0 {
-            check_sync(is_saved);
-        }
     }
 }
 

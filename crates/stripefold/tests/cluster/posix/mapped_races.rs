@@ -242,3 +242,37 @@ fn changes_in_turn_through_old_descriptors_are_all_saved_beside_readers() {
         }
     });
 }
+
+#[test]
+fn two_mounts_that_extend_a_file_keep_their_stores_to_its_last_page() {
+    const SLOT_LENGTH: usize = 24;
+    const SLOT_COUNT: usize = 200;
+    let extensions: [fn(&File, u64); 2] = [
+        |file, offset| file.write_all_at(&[9; SLOT_LENGTH], offset).unwrap(),
+        |file, offset| {
+            fallocate(file, FallocateFlags::empty(), offset, SLOT_LENGTH as u64).unwrap()
+        },
+    ];
+    let cluster = TestCluster::start();
+    for (index, extend_file) in extensions.into_iter().enumerate() {
+        let paths = cluster.get_mounts().map(|mount| mount.join(index.to_string()));
+        save_file(&paths[0], []).unwrap();
+        let fill_slots = |mount_index: usize| {
+            let file = open_read_write(&paths[mount_index]);
+            let mapping = SharedMapping::new(&file, SLOT_COUNT * SLOT_LENGTH, true).unwrap();
+            for slot in (mount_index..SLOT_COUNT).step_by(2) {
+                extend_file(&file, (slot * SLOT_LENGTH) as u64);
+                mapping.store_bytes(slot * SLOT_LENGTH, &[slot as u8; SLOT_LENGTH]);
+                if slot % 6 < 4 {
+                    file.sync_all().unwrap();
+                }
+            }
+            file.sync_all().unwrap();
+        };
+        run_concurrently(|| fill_slots(0), || fill_slots(1));
+        let expected = (0..SLOT_COUNT).flat_map(|slot| [slot as u8; SLOT_LENGTH]);
+        let content = fs::read(&paths[0]).unwrap();
+        let wrong_offset = content.iter().zip(expected).position(|(left, right)| *left != right);
+        assert_eq!((content.len(), wrong_offset), (SLOT_COUNT * SLOT_LENGTH, None), "{index}");
+    }
+}

@@ -177,6 +177,11 @@ impl Guard {
 
     /// For a file that was in the scope once. Fails with `Stale` if all its names have left.
     async fn check_file(&self, scope: Scope, id: InodeId, permission: Permission) -> Result<()> {
+        // The capability of reserved numbers also covers the directories that have got one of them.
+        let check_directory = async || self.check_directory(scope, id, permission).await.map(drop);
+        if self.directories.lock().contains_key(&id) {
+            return check_directory().await;
+        }
         let (runtime, mut backoff) = (self.cluster.get_runtime(), Backoff::FOREGROUND);
         // A new name in another shard reaches the file's own shard with a delay.
         let deadline = runtime.now() + MAX_USAGE_DELAY;
@@ -185,6 +190,9 @@ impl Guard {
             let is_last_attempt = runtime.now() >= deadline;
             // An absent file is deleted, or has a number that is reserved for this client.
             let Some((file, names)) = self.read_inode(id).await? else { return Ok(()) };
+            if file.kind == FileKind::Directory {
+                return check_directory().await;
+            }
             if !has_known_names(&names) {
                 return scope.check_permission(&file, permission);
             }

@@ -235,7 +235,7 @@ impl DiskSpaces {
         let repeated_count = request.report_start.saturating_sub(request.start) as usize;
         for operation in request.operations.iter().skip(repeated_count) {
             match operation.change {
-                LoggedChange::Create { .. } => {
+                LoggedChange::Create { .. } | LoggedChange::Link { .. } => {
                     self.budget_bytes.fetch_sub(RECORD_BYTES as i64, Ordering::Relaxed);
                 }
                 LoggedChange::Remove { .. } | LoggedChange::Rename { replaced: Some(_), .. } => {

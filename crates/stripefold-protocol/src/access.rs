@@ -333,6 +333,9 @@ fn list_logged_accesses(operation: &LoggedOperation) -> Vec<Access> {
     let mut accesses = match &operation.change {
         LoggedChange::Create { directory, inode, .. } => list_creation_accesses(*directory, inode),
         LoggedChange::SetAttributes(changes) => list_attribute_accesses(operation.inode, changes),
+        LoggedChange::Link { directory, .. } => {
+            [*directory, operation.inode].map(|id| Access::Inode(id, Permission::Write)).into()
+        }
         // A write lease needs `Own`, so the sticky bit does not apply.
         LoggedChange::Remove { .. } | LoggedChange::Rename { .. } => {
             let names = operation.list_names();

@@ -150,11 +150,11 @@ impl Permission {
 }
 
 impl Inode {
-    /// For a directory above the subtree. Keeps only what a client needs to find its quotas.
+    /// For a directory above the subtree. Keeps only what a client needs to find its quotas and its tree.
     pub fn redact_ancestor(&mut self) {
         let empty = NewInode::new(self.kind, 0, 0, 0);
         let empty = empty.into_inode(self.id, self.parent, self.version, Default::default());
-        *self = Self { quota: self.quota.take(), ..empty };
+        *self = Self { quota: self.quota.take(), device: self.device, ..empty };
     }
 }
 

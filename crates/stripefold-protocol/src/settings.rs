@@ -125,10 +125,6 @@ pub struct Settings {
     /// In an owned tree, most changes of names and attributes return before their commit. Turn it off
     /// if each must be durable when it returns (journal/operation-log.md).
     pub exclusive_leases: bool,
-    /// Extends that to each directory that one client uses alone, which makes `rm -rf` there about 25
-    /// times faster. It is off because other clients miss the last changes of a silent one. Turn it on
-    /// where they never use the same directories (journal/bugs/silent-mount-hid-completed-changes.md).
-    pub unowned_write_back: bool,
     /// How long a file system call retries before it fails with `EIO`.
     #[serde(with = "humantime_serde")]
     pub request_timeout: Duration,
@@ -172,7 +168,6 @@ impl Default for Settings {
 
             metadata_cache_size: ByteSize::mib(128),
             exclusive_leases: true,
-            unowned_write_back: false,
             request_timeout: Duration::from_secs(20),
         }
     }

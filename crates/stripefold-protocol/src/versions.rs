@@ -29,7 +29,7 @@ pub enum Feature {
     /// `FileChange::RequireOwners`, `XattrCondition::OwnedBy`, `RenameMode::ReplaceUnchanged` and
     /// `GetErasureVersion`.
     ConditionalChanges,
-    /// Logged creates and renames of directories, and logged links.
+    /// Logged creates and renames of directories, logged links, and the logs of restricted clients.
     LoggedDirectories,
     /// The workflow that renames a file into a partition of another shard with two serial commits.
     EarlyMoves,

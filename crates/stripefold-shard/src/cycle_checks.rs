@@ -65,6 +65,34 @@ impl Applier<'_> {
         self.store.delete(build_lock_key(directory));
     }
 
+    /// Checks the move of `moved` from `source` to `target` in one log entry. It forms no cycle if those
+    /// have a common ancestor in this shard, and `moved` is not between that and `target`.
+    pub(super) fn check_local_move(
+        &self,
+        moved: InodeId,
+        [source, target]: [InodeId; 2],
+    ) -> Result<()> {
+        let (reader, mut source_path) = (self.get_reader(), vec![source]);
+        while let Some(&id) = source_path.last().filter(|id| **id != InodeId::ROOT)
+            && id.get_shard() == self.state.id
+            && source_path.len() < MAX_DIRECTORY_DEPTH
+        {
+            source_path.push(reader.get_inode(id)?.inode.parent);
+        }
+        self.check_parent_unlocked(moved)?;
+        let mut directory = target;
+        for _ in 0..MAX_DIRECTORY_DEPTH {
+            if directory == moved || directory.get_shard() != self.state.id {
+                break;
+            }
+            if source_path.contains(&directory) {
+                return Ok(());
+            }
+            directory = self.read_parent(directory)?;
+        }
+        Err(Errno::InvalidArgument.into())
+    }
+
     pub(super) fn read_parent(&self, directory: InodeId) -> Result<InodeId> {
         self.check_parent_unlocked(directory)?;
         // The previous directory of the check can have moved, which lets this one be removed.

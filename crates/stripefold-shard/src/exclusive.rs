@@ -21,6 +21,13 @@ pub fn find_covering_directory(inode: &Inode) -> Option<InodeId> {
     inode.get_lease_key().filter(|_| inode.partitions.is_empty()).map(LeaseKey::get_directory)
 }
 
+fn check_not_directory(file: &ReservedFile) -> Result<()> {
+    match file.inode.kind {
+        FileKind::Directory => Err(Error::Invalid(format!("inode {} is a directory", file.id))),
+        _ => Ok(()),
+    }
+}
+
 impl Reader<'_> {
     /// A holder counts until its revocation is complete.
     pub fn find_exclusive_holder(&self, directory: InodeId) -> Option<(SessionId, CacheId)> {
@@ -115,6 +122,27 @@ impl Applier<'_> {
         Ok(())
     }
 
+    /// Gives `session` the leases that it has assumed for its logged `directory`. The write lease shares
+    /// the state of that of `parent`, so a recall or a takeover of a tree reaches its newest directories.
+    pub(super) fn grant_logged_directory(
+        &mut self,
+        session: SessionId,
+        [parent, directory]: [InodeId; 2],
+        grant_index: u64,
+    ) -> Result<()> {
+        let keys = [LeaseKey::Attributes, LeaseKey::Contents, LeaseKey::Exclusive];
+        self.insert_assumed_leases(
+            session,
+            keys.map(|build_key| build_key(directory)),
+            grant_index,
+        )?;
+        self.state.ownership.copy_lease(self.store, parent, directory);
+        if self.state.leases.has_revocations(LeaseKey::Exclusive(parent)) {
+            self.recall_exclusive_lease(directory);
+        }
+        Ok(())
+    }
+
     pub(super) fn reserve_inode_numbers(&mut self) -> Range<u64> {
         let alignment = if self.is_format_1 { 1 } else { InodeBlock::LENGTH };
         let start = (self.state.header.last_inode_number + 1).next_multiple_of(alignment);
@@ -170,6 +198,7 @@ impl Applier<'_> {
 
     /// Creates `file` without a write lease.
     pub(super) fn create_reserved_file(&mut self, file: ReservedFile) -> Result<()> {
+        check_not_directory(&file)?;
         let state = self.read_changeable_name(file.directory, file.name.clone())?;
         let inode = self.build_reserved_inode(&state, file)?;
         let entry = self.insert_inode(inode);
@@ -183,15 +212,11 @@ impl Applier<'_> {
         if state.record.entry.is_some() {
             return Err(Errno::Exists.into());
         }
-        if inode.kind == FileKind::Directory
-            || id.get_shard() != self.state.id
+        if id.get_shard() != self.state.id
             || !(1..=self.state.header.last_inode_number).contains(&id.get_number())
             || reader.find_inode(id)?.is_some()
         {
-            return Err(Error::Invalid(format!(
-                "inode {id} of kind {:?} is not a file with an unused, reserved number",
-                inode.kind
-            )));
+            return Err(Error::Invalid(format!("inode {id} has no unused, reserved number")));
         }
         self.entry_time = time.map_or(self.time, |time| time.min(self.time));
         Ok(inode.into_inode(id, directory, self.index, self.entry_time))
@@ -208,6 +233,7 @@ impl Applier<'_> {
         if holder.is_none_or(|(holder, _)| holder != session) {
             return Err(Errno::Stale.into());
         }
+        check_not_directory(&file)?;
         let (state, inode) = self.prepare_reserved_file(file)?;
         self.validate_changes(session, &inode, &changes)?;
 

@@ -75,6 +75,23 @@ impl Reader<'_> {
         Ok(self.get_inode(id)?.hole_version)
     }
 
+    pub(super) fn get_linkable_inode(&self, target: Entry) -> Result<InodeRecord> {
+        let record = self.find_materialized_inode(target.inode)?;
+        let record = record
+            .filter(|record| record.inode.link_count > 0 || record.unnamed_index.is_some())
+            .ok_or(Errno::NotFound)?;
+        if record.inode.kind == FileKind::Directory {
+            return Err(Errno::NotPermitted.into());
+        }
+        if record.inode.kind != target.kind {
+            return Err(Errno::InvalidArgument.into());
+        }
+        if record.inode.link_count >= MAX_LINK_COUNT {
+            return Err(Errno::TooManyLinks.into());
+        }
+        Ok(record)
+    }
+
     pub fn get_xattrs(&self, id: InodeId) -> Result<Vec<(Bytes, Bytes)>> {
         if !self.get_inode(id)?.inode.has_xattrs {
             return Ok(Vec::new());
@@ -250,27 +267,19 @@ impl Applier<'_> {
     }
 
     pub(super) fn add_link(&mut self, target: Entry) -> Result<()> {
-        let record = self.get_reader().find_materialized_inode(target.inode)?;
-        let mut record = record
-            .filter(|record| record.inode.link_count > 0 || record.unnamed_index.is_some())
-            .ok_or(Errno::NotFound)?;
-        if record.inode.kind == FileKind::Directory {
-            return Err(Errno::NotPermitted.into());
-        }
-        if record.inode.kind != target.kind {
-            return Err(Errno::InvalidArgument.into());
-        }
-        if record.inode.link_count >= MAX_LINK_COUNT {
-            return Err(Errno::TooManyLinks.into());
-        }
+        let record = self.get_reader().get_linkable_inode(target)?;
         self.check_no_other_writer(&record.inode)?;
+        self.raise_link_count(record)
+    }
+
+    pub(super) fn raise_link_count(&mut self, mut record: InodeRecord) -> Result<()> {
         if let Some(index) = record.unnamed_index.take() {
             // That item would shorten the retention after a later unlink.
-            self.dequeue_unlinked_inode(target.inode, index)?;
+            self.dequeue_unlinked_inode(record.inode.id, index)?;
         }
         // The count of a name that is added later marks its directory.
         if record.inode.link_count == 1 {
-            for (directory, _) in self.get_reader().read_name_counts(target.inode)? {
+            for (directory, _) in self.get_reader().read_name_counts(record.inode.id)? {
                 self.mark_hard_links(directory)?;
             }
         }

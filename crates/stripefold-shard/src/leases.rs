@@ -8,7 +8,7 @@ use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 use stripefold_protocol::image::is_image_id;
 use stripefold_protocol::metadata::{Grant, LeaseKey, MAX_LEASES_PER_SESSION, Revocation};
-use stripefold_protocol::{CacheId, InodeId, Result, SessionId, Timestamp, decode};
+use stripefold_protocol::{CacheId, Errno, InodeId, Result, SessionId, Timestamp, decode};
 use stripefold_raft::GroupStore;
 
 use super::keys::Prefix;
@@ -341,6 +341,28 @@ impl Applier<'_> {
             }))
         };
         keys.into_iter().map(grant_lease).collect()
+    }
+
+    /// Records the leases that the client uses since `grant_index`. It can exceed its limit by those
+    /// that it has not released yet, but not without bound.
+    pub(super) fn insert_assumed_leases(
+        &mut self,
+        session: SessionId,
+        keys: [LeaseKey; 3],
+        grant_index: u64,
+    ) -> Result<()> {
+        let leases = &mut self.state.leases;
+        let lease_count = leases.keys_by_session.get(&session).map_or(0, BTreeSet::len);
+        if lease_count >= 2 * MAX_LEASES_PER_SESSION {
+            return Err(Errno::NoSpace.into());
+        }
+        for key in keys {
+            // A later grant must outlast the release of this one.
+            if !leases.holders.contains_key(&(key, session)) {
+                leases.insert_holder(self.store, (key, session), self.cache, grant_index);
+            }
+        }
+        Ok(())
     }
 
     pub(super) fn release_leases(&mut self, session: SessionId, released: Vec<(LeaseKey, u64)>) {

@@ -6,7 +6,9 @@ use serde::{Deserialize, Serialize};
 use stripefold_protocol::metadata::{
     ApplyLog, Effects, EntryChange, LeaseKey, LoggedChange, LoggedOperation, ReservedFile,
 };
-use stripefold_protocol::{CacheId, Errno, Error, InodeId, Name, Result, SessionId, Timestamp};
+use stripefold_protocol::{
+    CacheId, Entry, Errno, Error, FileKind, InodeId, Name, Result, SessionId, Timestamp,
+};
 
 use super::directories::{NameState, PartitionStatus, is_directory};
 use super::{Applier, Reader, Reply, collect_reads, separate_fatal_error};
@@ -50,7 +52,16 @@ impl Applier<'_> {
             for directory in applier.get_reader().list_logged_directories(operation)? {
                 applier.cache = applier.get_reader().find_writer(directory, id, operation)?;
             }
-            applier.apply_logged_operation(operation, operation.time)
+            applier.apply_logged_operation(operation, operation.time)?;
+            match &operation.change {
+                LoggedChange::Create { directory, inode, .. }
+                    if inode.kind == FileKind::Directory =>
+                {
+                    let directories = [*directory, operation.inode];
+                    applier.grant_logged_directory(id, directories, operation.grant_index)
+                }
+                _ => Ok(()),
+            }
         })?;
         session.log.is_refused = result == Err(Errno::Stale.into());
         self.state.sessions.update_record(self.store, id, session);
@@ -125,15 +136,27 @@ impl Applier<'_> {
                     .read_logged_name(directory, name.clone(), Some(id))?
                     .record
                     .entry;
+                let target_directory = target.0;
                 let target = self.get_reader().read_logged_name(target.0, target.1, replaced)?;
-                if is_directory(entry) || is_directory(target.record.entry) || replaced == Some(id)
+                if is_directory(target.record.entry)
+                    || replaced.is_some_and(|replaced| replaced == id || is_directory(entry))
                 {
                     return Err(Errno::InvalidArgument.into());
+                }
+                let is_move = is_directory(entry) && target_directory != directory;
+                if is_move {
+                    self.check_local_move(id, [directory, target_directory])?;
                 }
                 self.write_name(target, entry, false)?;
                 self.write_name(self.get_reader().read_name(directory, name)?, None, false)?;
                 replaced.map(|id| self.drop_link(id)).transpose()?;
-                self.touch_inode(id, None)
+                self.touch_inode(id, is_move.then_some(target_directory))
+            }
+            LoggedChange::Link { directory, name } => {
+                let state = self.get_reader().read_logged_name(directory, name, None)?;
+                let entry = Entry { inode: id, kind: self.get_reader().get_inode(id)?.inode.kind };
+                self.raise_link_count(self.get_reader().get_linkable_inode(entry)?)?;
+                self.write_name(state, Some(entry), false)
             }
         }
     }

@@ -68,6 +68,15 @@ impl Ownership {
         self.automatic_leases.find_keys(|_, lease| lease.owner.session == session)
     }
 
+    pub(crate) fn copy_lease(&mut self, store: &mut GroupStore, source: InodeId, target: InodeId) {
+        if let Some(&root) = self.leases.get(&source) {
+            self.leases.insert(store, target, root);
+        }
+        if let Some(&lease) = self.automatic_leases.get(&source) {
+            self.automatic_leases.insert(store, target, lease);
+        }
+    }
+
     pub(crate) fn remove_lease(&mut self, store: &mut GroupStore, directory: InodeId) {
         self.leases.remove(store, directory);
         self.automatic_leases.remove(store, directory);

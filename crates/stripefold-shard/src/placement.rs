@@ -4,7 +4,7 @@ use serde::{Deserialize, Serialize};
 use stripefold_protocol::metadata::{
     LeaseKey, NewInode, SNAPSHOT_DIRECTORY_MODE, is_snapshot_directory,
 };
-use stripefold_protocol::{CacheId, InodeId, Name, Result, SessionId, ShardId};
+use stripefold_protocol::{CacheId, DirectoryFlag, InodeId, Name, Result, SessionId, ShardId};
 
 use super::Applier;
 use super::workflows::Workflow;
@@ -20,8 +20,12 @@ pub struct PrivateTree {
     pub inode_limit: u64,
 }
 
+fn is_automatic_tree(inode: &NewInode) -> bool {
+    inode.device & DirectoryFlag::AutomaticTree as u32 != 0
+}
+
 impl Applier<'_> {
-    /// Returns the mkdir of a directory that starts a tree in the shard that its name selects.
+    /// Returns the mkdir of a directory that starts a tree in the shard that its name or its creator selects.
     pub(super) fn start_tree(
         &self,
         directory: InodeId,
@@ -34,14 +38,19 @@ impl Applier<'_> {
                 NewInode::new(inode.kind, SNAPSHOT_DIRECTORY_MODE, 0, 0),
                 InodeId::ROOT.get_shard(),
             ),
+            // A client orders its changes across shards by waiting, so its jobs share one operation log.
+            false if is_automatic_tree(&inode) => (inode, self.select_shard(self.cache.0)),
             false => (inode, self.choose_home_shard(directory, &name)),
         };
         Ok(Workflow::MakeDirectory { directory, name, inode, home_shard })
     }
 
     pub(super) fn choose_home_shard(&self, directory: InodeId, name: &Name) -> ShardId {
-        let shard_count = u64::from(self.state.header.configuration.shard_count.max(1));
-        ShardId((name.compute_hash(directory) % shard_count) as u16)
+        self.select_shard(name.compute_hash(directory))
+    }
+
+    fn select_shard(&self, hash: u64) -> ShardId {
+        ShardId((hash % u64::from(self.state.header.configuration.shard_count.max(1))) as u16)
     }
 
     /// Makes a directory of a private or owned tree and grants its leases, or else returns the workflow.
@@ -58,7 +67,9 @@ impl Applier<'_> {
                 && self.state.header.inode_count < tree.inode_limit
                 && parent.shards.is_empty()
         });
-        if tree.is_none() && self.get_reader().find_own_tree(directory, session)?.is_none() {
+        if is_automatic_tree(&inode)
+            || tree.is_none() && self.get_reader().find_own_tree(directory, session)?.is_none()
+        {
             return self.start_tree(directory, name, inode).map(Some);
         }
         let id = self.create_local_inode(directory, name, inode)?;

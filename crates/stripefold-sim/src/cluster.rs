@@ -33,8 +33,6 @@ impl Default for ClusterOptions {
             clone_cache_size: bytesize::ByteSize(0),
             // A scenario can rely on the fragments of a short file as soon as it is closed.
             inline_limit: bytesize::ByteSize::kib(1),
-            // CI runs the scenarios with both values. One that needs either value sets it.
-            unowned_write_back: std::env::var_os("STRIPEFOLD_UNOWNED_WRITE_BACK").is_some(),
             ..Settings::default()
         };
         Self { metadata_node_count: 3, storage_node_count: 8, settings }

@@ -32,6 +32,7 @@ pub struct SimulatedMount {
     cache: LeaseCache,
     /// Its caches miss the changes that the helpers make, so use it on other files.
     kernel: Option<Arc<Kernel>>,
+    should_sync_names: bool,
 }
 
 /// An open file. Dropping it releases the handle in the background, as a process's exit does.
@@ -81,7 +82,23 @@ impl SimulatedMount {
         if kernel.is_none() {
             client.set_kernel_cache(Arc::new(cache.clone()));
         }
-        Self { world: world.clone(), machine: machine.clone(), client, cache, kernel }
+        Self {
+            world: world.clone(),
+            machine: machine.clone(),
+            client,
+            cache,
+            kernel,
+            should_sync_names: false,
+        }
+    }
+
+    /// The same mount, whose new names are durable on return even in an owned tree.
+    pub(crate) fn with_synced_names(&self) -> Self {
+        Self { should_sync_names: true, ..self.clone() }
+    }
+
+    async fn sync_name(&self, (directory, _): &Location) -> Result<()> {
+        if self.should_sync_names { self.client.sync_directory(*directory).await } else { Ok(()) }
     }
 
     /// # Panics
@@ -146,7 +163,7 @@ impl SimulatedMount {
         let _change = self.begin_entry_change(location);
         let reply =
             self.client.make_node(location.0, &location.1, describe_new_inode(kind)).await?;
-        Ok(reply.attributes.inode.id)
+        self.sync_name(location).await.map(|()| reply.attributes.inode.id)
     }
 
     pub async fn make_directory(&self, parent: InodeId, name: impl AsRef<str>) -> Result<InodeId> {
@@ -161,7 +178,8 @@ impl SimulatedMount {
 
     pub async fn link(&self, inode: InodeId, location: &Location) -> Result<()> {
         let _change = self.begin_entry_change(location);
-        self.client.link(inode, location.0, &location.1).await.map(drop)
+        self.client.link(inode, location.0, &location.1).await?;
+        self.sync_name(location).await
     }
 
     /// The removal can be lost with its write lease.
@@ -222,7 +240,8 @@ impl SimulatedMount {
         mode: RenameMode,
     ) -> Result<()> {
         let _changes = [source, target].map(|location| self.begin_entry_change(location));
-        self.client.rename(source.0, &source.1, target.0, &target.1, mode).await
+        self.client.rename(source.0, &source.1, target.0, &target.1, mode).await?;
+        self.sync_name(target).await
     }
 
     /// Lists the directory in pages of random length.

@@ -25,9 +25,9 @@ pub struct Overrides {
     /// Runs no workload. Damages disks at random, and follows the advice of `stripefold status`.
     #[arg(long, conflicts_with_all = ["workloads", "faults", "procedure"])]
     pub recovery_state: bool,
-    /// Turns that setting on in each seed, instead of in 30% of them.
+    /// Runs the workloads below that policy in each seed, instead of in 30% of them.
     #[arg(long)]
-    pub unowned_write_back: bool,
+    pub own_children: bool,
     /// Odd seeds vary the tuning constants whose FILE:LINE contains this text, by default all.
     #[arg(long, default_value = "", hide_default_value = true)]
     pub tuning_filter: String,
@@ -40,6 +40,8 @@ pub(crate) struct Plan {
     pub versions: ProtocolVersions,
     pub mount_count: usize,
     pub workloads: Vec<WorkloadKind>,
+    /// The workloads run in automatic trees, if the nodes start with a version that has them.
+    pub has_owned_trees: bool,
     /// For each mount and workload.
     pub worker_count: usize,
     /// The probability that a step is dropped midway, as when a signal kills its process.
@@ -117,9 +119,9 @@ impl Plan {
             disk_cache_size: ByteSize::mib(*world.choose_item(&[2, 32])),
             exclusive_leases: world.generate_bool(0.9),
             rotating_disks: world.get_seed() % 4 == 3,
-            unowned_write_back: overrides.unowned_write_back || world.generate_bool(0.3),
             ..Settings::default()
         };
+        let has_owned_trees = overrides.own_children || world.generate_bool(0.3);
         let storage_node_count = code.get_width() + world.generate_in_range(0..=2);
         let (workloads, faults) = (choose_subset(world, 0.2), choose_subset(world, 0.25));
         let is_restricted = overrides.workloads.is_some() || overrides.faults.is_some();
@@ -131,6 +133,7 @@ impl Plan {
             versions: ProtocolVersions::default(),
             mount_count: world.generate_in_range(2..=4),
             workloads: overrides.workloads.clone().unwrap_or(workloads),
+            has_owned_trees,
             faults: overrides.faults.clone().unwrap_or(faults),
             worker_count: *world.choose_item(&[1, 1, 1, 1, 3]),
             interruption_probability: *world.choose_item(&[0.0, 0.0, 0.05]),

@@ -5,7 +5,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use stripefold_protocol::timing::set_tuning_factors;
-use stripefold_protocol::{InodeId, NodeKind, UserCredentials};
+use stripefold_protocol::{InodeId, NodeKind, ProtocolVersions, UserCredentials};
 use stripefold_sim_platform::{Simulation, World};
 
 use crate::checks::{
@@ -131,9 +131,10 @@ async fn run_scenario(world: World, seed: u64, overrides: &Overrides) -> Report 
 async fn prepare_load(cluster: &SimulatedCluster, plan: &Plan) -> Arc<Load> {
     let mount = cluster.add_mount("setup").await;
     let mut workloads = Vec::new();
+    let is_owned = plan.has_owned_trees && plan.versions == ProtocolVersions::default();
     for kind in &plan.workloads {
-        workloads
-            .push((*kind, create_workload(*kind, &mount).await.expect("[availability] setup")));
+        let workload = create_workload(*kind, &mount, is_owned).await;
+        workloads.push((*kind, workload.expect("[availability] setup")));
     }
     mount.client.shut_down().await.expect("[availability] shutdown");
     mount.machine.kill();

@@ -2,14 +2,14 @@
 
 use std::ops::Range;
 
-use stripefold_sim::{Overrides, Procedure, run_seed};
+use stripefold_sim::{Overrides, Procedure, WorkloadKind, run_seed};
 
 fn run_seeds(seeds: Range<u64>, procedure: Option<Procedure>) {
     run_seeds_with(seeds, &Overrides { procedure, ..Overrides::default() });
 }
 
 fn run_write_back_seeds(seeds: Range<u64>, procedure: Option<Procedure>) {
-    let overrides = Overrides { procedure, unowned_write_back: true, ..Overrides::default() };
+    let overrides = Overrides { procedure, own_children: true, ..Overrides::default() };
     run_seeds_with(seeds, &overrides);
 }
 
@@ -32,12 +32,12 @@ fn seeds_15_to_29_keep_the_promises() {
 }
 
 #[test]
-fn seeds_0_to_14_keep_the_promises_of_unowned_write_back() {
+fn seeds_0_to_14_keep_the_promises_of_owned_trees() {
     run_write_back_seeds(0..15, None);
 }
 
 #[test]
-fn seeds_15_to_29_keep_the_promises_of_unowned_write_back() {
+fn seeds_15_to_29_keep_the_promises_of_owned_trees() {
     run_write_back_seeds(15..30, None);
 }
 
@@ -65,18 +65,19 @@ fn rolling_upgrades_keep_the_promises() {
 }
 
 #[test]
-fn backups_are_restored_with_unowned_write_back() {
+fn backups_are_restored_with_owned_trees() {
     run_write_back_seeds(0..4, Some(Procedure::Restore));
 }
 
 #[test]
-fn shards_are_repaired_with_unowned_write_back() {
+fn shards_are_repaired_with_owned_trees() {
     run_write_back_seeds(0..4, Some(Procedure::LostMajority));
 }
 
 #[test]
-fn rolling_upgrades_keep_the_promises_of_unowned_write_back() {
-    run_write_back_seeds(0..2, Some(Procedure::Upgrade));
+fn rolling_upgrades_keep_the_promises_of_owned_trees() {
+    let (procedure, workloads) = (Some(Procedure::Upgrade), Some(vec![WorkloadKind::OwnedTrees]));
+    run_seeds_with(0..2, &Overrides { procedure, workloads, ..Overrides::default() });
 }
 
 /// `scripts/check-mutants` builds each mutant, which takes too long for every change.

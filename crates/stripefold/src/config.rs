@@ -192,6 +192,9 @@ pub fn parse_address(text: &str) -> Result<Address> {
     Ok(text.trim().to_lowercase().into())
 }
 
+/// A cluster file of release 0.4.0 can have it, so it is ignored there.
+const REMOVED_SETTING: &str = "unowned_write_back";
+
 /// The argument of `--set`.
 #[derive(Clone, Debug)]
 pub struct SettingOverride {
@@ -212,6 +215,10 @@ impl FromStr for SettingOverride {
 
 /// Returns `value` in the form that [`Settings`] accepts for `key`.
 fn parse_setting(key: &str, value: &Value) -> Result<Value> {
+    ensure!(
+        key != REMOVED_SETTING,
+        "setting {key} no longer exists; use `stripefold policy set DIR --own-children`"
+    );
     let check = |value: Value| {
         let table = Table::from_iter([(key.to_owned(), value.clone())]);
         table.try_into::<Settings>().map(|_| value)
@@ -276,8 +283,8 @@ impl ClusterFile {
         }
         ensure!(!metadata_addresses.is_empty(), "metadata_addresses is empty");
 
-        let settings =
-            self.settings.iter().map(|(key, value)| Ok((key.clone(), parse_setting(key, value)?)));
+        let settings = self.settings.iter().filter(|(key, _)| *key != REMOVED_SETTING);
+        let settings = settings.map(|(key, value)| Ok((key.clone(), parse_setting(key, value)?)));
         let settings: Settings = settings.collect::<Result<Table>>()?.try_into()?;
         settings.validate().map_err(anyhow::Error::msg)?;
         Ok(ClusterConfig { cluster_id: ClusterId(cluster_id), metadata_addresses, settings })
@@ -336,6 +343,14 @@ mod tests {
         ] {
             assert_eq!(load_text(&variant).unwrap(), expected, "{variant}");
         }
+    }
+
+    #[test]
+    fn removed_setting_is_ignored_in_a_file_and_refused_as_an_argument() {
+        let text = CLEAN_FILE.replace("= 4", "= 4\nunowned_write_back = true");
+        assert_eq!(load_text(&text).unwrap(), load_text(CLEAN_FILE).unwrap());
+        let error = "unowned_write_back=true".parse::<SettingOverride>().unwrap_err();
+        assert!(error.contains("--own-children"), "{error}");
     }
 
     #[test]

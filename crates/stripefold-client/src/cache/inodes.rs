@@ -60,7 +60,11 @@ impl CachedInode {
 
 impl ShardCache {
     pub(super) fn is_inode_covered(&mut self, id: InodeId, key: LeaseKey) -> bool {
-        let Some(index) = self.inodes.get(&id).map(|cached| cached.index) else { return false };
+        // A logged state is exact for as long as the overlay is valid.
+        let logged_index = self.log.overlay.find_inode(id).map(|_| u64::MAX);
+        let Some(index) = logged_index.or_else(|| Some(self.inodes.get(&id)?.index)) else {
+            return false;
+        };
         self.find_leased_scope(key).is_some_and(|(_, min_index)| index >= min_index)
     }
 

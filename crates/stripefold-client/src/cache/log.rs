@@ -12,6 +12,7 @@ use stripefold_protocol::{FileKind, InodeId, SessionId, ShardId, Timestamp};
 use tokio::sync::Notify;
 
 use super::overlay::Overlay;
+use super::write_leases::list_directory_keys;
 use super::{CacheRequest, ShardCache};
 
 /// How long a create waits for a mutation that carries it, which is usually the file's first commit.
@@ -68,8 +69,6 @@ pub(super) struct LogQueue {
     barrier_end: u64,
     /// The end of the last operation that excludes other clients.
     claim_end: u64,
-    /// The end of the last operation whose lease can time out.
-    unowned_end: u64,
     /// The requests in flight without a mutation.
     batch_count: usize,
     /// When the last request was sent that reports all of its operations.
@@ -98,27 +97,19 @@ impl LogQueue {
         self.entries.is_empty()
     }
 
-    /// True if a recall can make the shard refuse the next operation, as part of a lost suffix.
-    fn has_unowned_operations(&self) -> bool {
-        self.unowned_end > self.start
-    }
-
     fn is_full(&self) -> bool {
         self.entries.len() >= MAX_LOG_LENGTH
     }
 
     /// Returns the end position of the next operation, which the caller has to append. `is_excluding`
-    /// if that excludes other clients, and `is_owned` if its leases cannot time out.
-    pub fn reserve_position(&mut self, is_excluding: bool, is_owned: bool) -> Option<u64> {
-        if self.is_full() || self.is_replaying || is_excluding && self.has_unowned_operations() {
+    /// if that excludes other clients.
+    pub fn reserve_position(&mut self, is_excluding: bool) -> Option<u64> {
+        if self.is_full() || self.is_replaying {
             return None;
         }
         let end = self.get_end() + 1;
         if is_excluding {
             (self.barrier_end, self.claim_end) = (end, end);
-        }
-        if !is_owned {
-            self.unowned_end = end;
         }
         Some(end)
     }
@@ -208,7 +199,6 @@ impl ShardCache {
         }
         log.session = self.session;
         log.entries.push_back(LogEntry { operation, append_time: self.now, preconditions });
-        self.record_own_change();
         self.send_due_operations();
     }
 
@@ -301,6 +291,16 @@ impl ShardCache {
             tracing::warn!(%shard, count, "replaying changes whose write lease has ended");
             metrics::counter!("stripefold_client_log_replays_total").increment(1);
             (log.is_replaying, log.sent_end) = (true, log.start);
+            // A replay grants no lease, so no other client's change would revoke these.
+            let directories = Vec::from_iter(log.entries.iter().filter_map(|entry| {
+                let LoggedChange::Create { inode, .. } = &entry.operation.change else {
+                    return None;
+                };
+                (inode.kind == FileKind::Directory).then_some(entry.operation.inode)
+            }));
+            for key in directories.into_iter().flat_map(list_directory_keys) {
+                self.abandon_lease(key);
+            }
             self.send_batch();
         }
     }

@@ -57,17 +57,14 @@ pub(crate) struct CacheContext {
     runtime: Runtime,
     kernel: OnceLock<Arc<dyn KernelCache>>,
     refusals: Refusals,
-    /// See [`stripefold_protocol::Settings::unowned_write_back`].
-    has_unowned_write_back: bool,
     byte_count: Arc<AtomicUsize>,
     kernel_lease_count: AtomicU64,
 }
 
 impl CacheContext {
-    pub fn new(runtime: Runtime, has_unowned_write_back: bool) -> Self {
+    pub fn new(runtime: Runtime) -> Self {
         Self {
             runtime,
-            has_unowned_write_back,
             kernel: OnceLock::new(),
             refusals: Refusals::default(),
             byte_count: Arc::default(),
@@ -123,6 +120,7 @@ pub(crate) struct ShardCache {
     write_leases: WriteLeases,
     /// Includes those whose request has had no answer. Only a grant proves the ownership.
     owned_trees: BTreeSet<InodeId>,
+    name_hints: ownership::NameHints,
     attached_trees: attached_trees::AttachedTrees,
     last_revocation_index: u64,
     /// The partitions of the latest split directories. A full cache can evict their scope at once,
@@ -206,6 +204,7 @@ impl ShardCache {
             log: LogQueue::default(),
             write_leases: WriteLeases::default(),
             owned_trees: Default::default(),
+            name_hints: Default::default(),
             attached_trees: Default::default(),
             last_revocation_index: 0,
             recent_splits: FxHashMap::default(),

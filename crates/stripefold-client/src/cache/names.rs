@@ -61,8 +61,7 @@ pub(super) struct Names {
     is_fetching: bool,
     /// The reads without a lease since the last own change or urgent request.
     pub unleased_read_count: u32,
-    /// The times of the last own change that was not logged, and of the last own listing.
-    pub change_time: Option<Instant>,
+    /// The time of the last own listing.
     pub listing_time: Option<Instant>,
 }
 
@@ -322,7 +321,6 @@ impl ShardCache {
             // The write lease counts as used.
             self.find_leased_scope(LeaseKey::Exclusive(id));
         }
-        self.record_own_change();
     }
 
     pub fn apply_entry_change(&mut self, change: &EntryChange) {

@@ -124,7 +124,10 @@ impl ShardCache {
             .is_none_or(|grants| grants[0].is_some() && grants == self.find_read_grants(directory))
     }
 
+    /// True if the shard can lack a change of `name`, or `directory` itself.
     pub fn has_logged_name(&self, directory: InodeId, name: &Name) -> bool {
-        self.log.overlay.find_name(directory, name).is_some()
+        let overlay = &self.log.overlay;
+        overlay.find_name(directory, name).is_some()
+            || overlay.find_inode(directory).is_some_and(|inode| inode.version == 0)
     }
 }

@@ -59,9 +59,7 @@ impl MetadataCache {
         id: CacheId,
         handler: Weak<dyn CacheRequestHandler>,
     ) -> Arc<Self> {
-        let has_unowned_write_back = context.cluster.get_settings().unowned_write_back;
-        let cache_context =
-            CacheContext::new(context.get_runtime().clone(), has_unowned_write_back);
+        let cache_context = CacheContext::new(context.get_runtime().clone());
         Arc::new(Self {
             context,
             handler,

@@ -23,7 +23,7 @@ fn at_second(second: u64) -> Instant {
 fn run_test(test: impl FnOnce(&mut ShardCache, &Name)) {
     Simulation::new(0).run(|world| async move {
         let mut cache = ShardCache::new(
-            Arc::new(CacheContext::new(world.get_runtime().clone(), true)),
+            Arc::new(CacheContext::new(world.get_runtime().clone())),
             InodeId::ROOT.get_shard(),
         );
         cache.now = at_second(1);

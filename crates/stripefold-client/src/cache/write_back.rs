@@ -5,30 +5,26 @@ use std::sync::Arc;
 use stripefold_protocol::metadata::{
     AttributeChanges, LeaseKey, LoggedChange, LoggedOperation, NewInode, Owners, RenameMode,
 };
-use stripefold_protocol::{Entry, FileKind, Inode, InodeId, Name, Timestamp};
+use stripefold_protocol::{Entry, FileKind, Inode, InodeId, MAX_LINK_COUNT, Name, Timestamp};
 
+use super::ownership::MAX_ANCESTOR_COUNT;
 use super::{Partition, ShardCache};
 
 impl ShardCache {
     /// Adds `directories` to the overlay, if the next operation can use their write leases. Returns
-    /// the operation's `grant_index` and end position. An operation that excludes other clients needs
-    /// an owned tree, so that a lease timeout gives it no second winner.
+    /// the operation's `grant_index` and end position. Each lease has to be owned, so that no other
+    /// client goes on without the operation after a lease term.
     fn begin_operation(
         &mut self,
         directories: &[InodeId],
         is_excluding: bool,
     ) -> Option<(u64, u64)> {
-        let (mut grant_index, mut is_owned) = (0, true);
+        let mut grant_index = 0;
         for &directory in directories {
-            let grant = self.find_leased_scope(LeaseKey::Exclusive(directory))?.0.grant?;
-            grant_index = grant_index.max(grant.index);
-            is_owned &= grant.owned_tree.is_some();
+            grant_index = grant_index.max(self.find_owned_grant(directory)?.index);
             self.is_overlay_valid(directory).then_some(())?;
         }
-        if !is_owned && (is_excluding || !self.context.has_unowned_write_back) {
-            return None;
-        }
-        let end = self.log.reserve_position(is_excluding, is_owned)?;
+        let end = self.log.reserve_position(is_excluding)?;
         for &directory in directories {
             let grants = self.find_read_grants(directory);
             self.log.overlay.add_directory(directory, grants, end);
@@ -37,11 +33,12 @@ impl ShardCache {
     }
 
     /// The exact state of `id` and the directory whose write lease covers it, unless a mutation in
-    /// flight can change it or it has several names.
+    /// flight can change it or an image can have other names of it.
     fn find_changeable_inode(&mut self, id: InodeId) -> Option<(Inode, InodeId)> {
         let inode = self.find_inode(id).filter(|_| !self.changing_inodes.contains_key(&id))?;
         if inode.kind != FileKind::Directory {
-            return (inode.link_count == 1).then(|| (Inode::clone(&inode), inode.parent));
+            let is_linked = inode.link_count == 1 || inode.link_count > 1 && !inode.is_from_image;
+            return is_linked.then(|| (Inode::clone(&inode), inode.parent));
         }
         let is_exact = inode.partitions.is_empty()
             && inode.link_count > 0
@@ -58,7 +55,7 @@ impl ShardCache {
         (directory, ctime.unwrap_or_default())
     }
 
-    /// Creates anything but a directory, under a name that is known to be absent.
+    /// Creates an inode under a name that is known to be absent.
     pub fn log_create(
         &mut self,
         (partition, name): (Partition, &Name),
@@ -72,7 +69,13 @@ impl ShardCache {
         {
             return None;
         }
+        let mut parent = None;
+        if inode.kind == FileKind::Directory {
+            self.has_room_for_directory_leases().then_some(())?;
+            parent = Some(self.find_changeable_inode(directory)?.0);
+        }
         let id = InodeId::new(partition.shard, self.find_inode_number()?);
+        let grant = self.find_owned_grant(directory)?;
         let (grant_index, end) = self.begin_operation(&[directory], is_excluding)?;
         let claim = is_excluding.then(|| self.build_claim_precondition(directory));
         self.use_inode_number();
@@ -81,6 +84,12 @@ impl ShardCache {
         let overlay = &mut self.log.overlay;
         overlay.set_name((directory, name), Some(Entry { inode: id, kind: file.kind }), time, end);
         overlay.set_inode(file.clone(), end);
+        if let Some(parent) = parent {
+            self.predict_subdirectory_change(parent, 1, time, end);
+            self.assume_directory_leases(id, grant);
+            let grants = self.find_read_grants(id);
+            self.log.overlay.add_directory(id, grants, end);
+        }
         let change = LoggedChange::Create { directory, name: name.clone(), inode: inode.clone() };
         self.append_operation(
             LoggedOperation { grant_index, time, inode: id, change },
@@ -89,7 +98,58 @@ impl ShardCache {
         Some(file)
     }
 
-    /// Removes the only name of a file, or if `is_directory` that of an empty directory.
+    /// Call it after the operation's `set_name` in `parent`.
+    fn predict_subdirectory_change(
+        &mut self,
+        mut parent: Inode,
+        added_count: i32,
+        time: Timestamp,
+        end: u64,
+    ) {
+        parent.link_count = parent.link_count.saturating_add_signed(added_count);
+        parent.record_entry_change(time);
+        self.log.overlay.set_inode(Arc::new(parent), end);
+    }
+
+    /// Adds a name that is known to be absent to the file `id`.
+    pub fn log_link(
+        &mut self,
+        id: InodeId,
+        (partition, name): (Partition, &Name),
+        time: Timestamp,
+    ) -> Option<Arc<Inode>> {
+        let (directory, (mut inode, covering_directory)) =
+            (partition.directory, self.find_changeable_inode(id)?);
+        if inode.kind == FileKind::Directory
+            || inode.link_count >= MAX_LINK_COUNT
+            || self.find_name(partition, name)?.is_some()
+        {
+            return None;
+        }
+        // The lease of one name keeps other clients from removing the file before the link.
+        let mut name_directories = self.list_owned_names(&inode).into_iter();
+        let name_directory = name_directories.find(|id| !self.changing_inodes.contains_key(id))?;
+        let (grant_index, end) =
+            self.begin_operation(&[directory, covering_directory, name_directory], true)?;
+        let preconditions =
+            [Some((id, inode.ctime)), Some(self.build_claim_precondition(directory))];
+        inode.link_count += 1;
+        (inode.is_relinked, inode.ctime) = (true, inode.ctime.max(time));
+        let inode = Arc::new(inode);
+        self.hide_previous_name((directory, name), &inode);
+        let entry = Entry { inode: id, kind: inode.kind };
+        self.log.overlay.set_name((directory, name), Some(entry), time, end);
+        self.log.overlay.set_inode(inode.clone(), end);
+        self.record_name_hint(&inode, (directory, name));
+        let change = LoggedChange::Link { directory, name: name.clone() };
+        self.append_operation(
+            LoggedOperation { grant_index, time, inode: id, change },
+            preconditions,
+        );
+        Some(inode)
+    }
+
+    /// Removes a name of a file, or if `is_directory` that of an empty directory.
     pub fn log_removal(
         &mut self,
         partition: Partition,
@@ -111,14 +171,14 @@ impl ShardCache {
         }
         let (grant_index, end) = self.begin_operation(&[directory, covering_directory], false)?;
         let preconditions = [Some((id, inode.ctime)), None];
-        (inode.link_count, inode.ctime) = (0, inode.ctime.max(time));
+        inode.link_count = if is_directory { 0 } else { inode.link_count - 1 };
+        inode.ctime = inode.ctime.max(time);
         let inode = Arc::new(inode);
         self.log.overlay.set_inode(inode.clone(), end);
         self.log.overlay.set_name((directory, name), None, time, end);
-        if let Some(mut parent) = parent {
-            parent.link_count -= 1;
-            parent.record_entry_change(time);
-            self.log.overlay.set_inode(Arc::new(parent), end);
+        self.forget_name_hint(id, (directory, name));
+        if let Some(parent) = parent {
+            self.predict_subdirectory_change(parent, -1, time, end);
             self.abandon_lease(LeaseKey::Exclusive(id));
         }
         let change = LoggedChange::Remove { directory, name: name.clone() };
@@ -129,35 +189,83 @@ impl ShardCache {
         Some(inode)
     }
 
-    /// Renames a file with one name within this shard.
+    /// The directories from `source` and from `target` up to their common ancestor, unless `moved` is one
+    /// of them or of another tree. Under their write leases, no other move can make this one a cycle.
+    fn list_move_path(
+        &mut self,
+        moved: InodeId,
+        [source, target]: [InodeId; 2],
+    ) -> Option<Vec<InodeId>> {
+        let root = self.find_owned_grant(moved)?.owned_tree;
+        let [mut source_path, mut path] = [source, target].map(|mut id| {
+            let mut path = Vec::new();
+            while self.find_owned_grant(id).is_some_and(|grant| grant.owned_tree == root)
+                && path.len() < MAX_ANCESTOR_COUNT
+                && let Some((inode, _)) = self.find_changeable_inode(id)
+            {
+                path.push(std::mem::replace(&mut id, inode.parent));
+            }
+            path
+        });
+        let ancestor = *path.iter().find(|id| source_path.contains(id))?;
+        for path in [&mut source_path, &mut path] {
+            path.truncate(path.iter().position(|id| *id == ancestor)?);
+        }
+        path.extend(source_path.into_iter().chain([ancestor]));
+        (!path.contains(&moved)).then_some(path)
+    }
+
+    /// Renames a file within this shard, or if `can_rename_directory` a directory to an absent name in its tree.
     pub fn log_rename(
         &mut self,
         [source, target]: [(Partition, &Name); 2],
         mode: RenameMode,
+        can_rename_directory: bool,
         time: Timestamp,
     ) -> Option<()> {
         let (entry, replaced) =
             (self.find_name(source.0, source.1)??, self.find_name(target.0, target.1)?);
+        let is_directory = entry.kind == FileKind::Directory;
         let is_valid = match replaced {
-            Some(replaced) => mode == RenameMode::Replace && replaced != entry,
+            Some(replaced) => mode == RenameMode::Replace && replaced != entry && !is_directory,
             None => matches!(mode, RenameMode::Replace | RenameMode::NoReplace),
         };
+        if !is_valid || is_directory && (!can_rename_directory || self.is_tree_root(entry.inode)) {
+            return None;
+        }
         let [source, target] =
             [source, target].map(|(partition, name)| (partition.directory, name));
-        let (mut inodes, mut directories) = (Vec::new(), vec![source.0, target.0]);
-        let mut preconditions = [None, Some(self.build_claim_precondition(target.0))];
-        for changed in replaced.into_iter().chain([entry]) {
-            let (mut inode, covering_directory) = self.find_changeable_inode(changed.inode)?;
-            preconditions[usize::from(changed != entry)] = Some((inode.id, inode.ctime));
-            (inode.link_count, inode.ctime) = ((changed == entry).into(), inode.ctime.max(time));
-            (is_valid && inode.kind != FileKind::Directory).then(|| inodes.push(inode))?;
+        let (mut inode, covering_directory) = self.find_changeable_inode(entry.inode)?;
+        let mut directories = vec![source.0, target.0, covering_directory];
+        let mut preconditions =
+            [Some((inode.id, inode.ctime)), Some(self.build_claim_precondition(target.0))];
+        let (mut replaced_inode, mut parents) = (None, Vec::new());
+        if let Some(replaced) = replaced {
+            let (inode, covering_directory) = self.find_changeable_inode(replaced.inode)?;
+            (inode.kind != FileKind::Directory && inode.link_count == 1).then_some(())?;
+            preconditions[1] = Some((inode.id, inode.ctime));
             directories.push(covering_directory);
+            replaced_inode = Some(Inode { link_count: 0, ctime: inode.ctime.max(time), ..inode });
+        }
+        if is_directory && source.0 != target.0 {
+            directories.extend(self.list_move_path(inode.id, [source.0, target.0])?);
+            for (parent, added_count) in [(source.0, -1), (target.0, 1)] {
+                parents.push((self.find_changeable_inode(parent)?.0, added_count));
+            }
+            inode.parent = target.0;
         }
         let (grant_index, end) = self.begin_operation(&directories, true)?;
-        self.hide_previous_name(target, inodes.last()?);
-        inodes.into_iter().for_each(|inode| self.log.overlay.set_inode(Arc::new(inode), end));
+        (inode.is_relinked, inode.ctime) = (true, inode.ctime.max(time));
+        self.hide_previous_name(target, &inode);
         self.log.overlay.set_name(source, None, time, end);
         self.log.overlay.set_name(target, Some(entry), time, end);
+        self.record_name_hint(&inode, target);
+        for inode in replaced_inode.into_iter().chain([inode]) {
+            self.log.overlay.set_inode(Arc::new(inode), end);
+        }
+        for (parent, added_count) in parents {
+            self.predict_subdirectory_change(parent, added_count, time, end);
+        }
         let [source, target] = [source, target].map(|(directory, name)| (directory, name.clone()));
         let change =
             LoggedChange::Rename { source, target, replaced: replaced.map(|entry| entry.inode) };
@@ -189,12 +297,14 @@ impl ShardCache {
         }
         let (mut inode, covering_directory) = self.find_changeable_inode(id)?;
         owners.map(|owners| owners.check_inode(&inode)).transpose().ok()?;
-        // A file stays under the lease of its first directory after its name has left the owned tree.
-        let is_moved_file = inode.is_relinked && inode.kind != FileKind::Directory;
-        if is_moved_file && !self.context.has_unowned_write_back {
-            return None;
+        let mut directories = vec![covering_directory];
+        if inode.kind != FileKind::Directory {
+            // A file stays under the lease of its first directory after a name has left the owned tree.
+            let name_directories = self.list_owned_names(&inode);
+            (name_directories.len() == inode.link_count as usize).then_some(())?;
+            directories.extend(name_directories);
         }
-        let (grant_index, end) = self.begin_operation(&[covering_directory], false)?;
+        let (grant_index, end) = self.begin_operation(&directories, false)?;
         let preconditions = [Some((id, inode.ctime)), None];
         changes.with_time(time, false).apply_to(&mut inode);
         let inode = Arc::new(inode);

@@ -4,16 +4,16 @@ use std::collections::{BTreeSet, VecDeque};
 use std::ops::Range;
 
 use stripefold_platform::Instant;
-use stripefold_protocol::metadata::{Grant, LeaseKey};
+use stripefold_protocol::metadata::{Grant, LeaseKey, MAX_LEASES_PER_SESSION};
 use stripefold_protocol::timing::Tunable;
 use stripefold_protocol::{FileKind, InodeId};
 
-use super::{CacheRequest, ShardCache};
+use super::{CacheRequest, Partition, ShardCache};
 
-/// Changes that follow each other within this time are a burst. An unused write lease is released
-/// this long after the burst, so that other clients can cache again.
+/// Removals that follow each other within this time are a burst. After a recall, an unused write lease
+/// is released after this time, so that other clients can cache again.
 const BURST_INTERVAL: Tunable = Tunable::from_millis(200);
-/// An unused write lease is released after this time even during a burst or in an owned tree.
+/// Any unused write lease is released after this time.
 const MAX_IDLE_DURATION: Tunable = Tunable::from_secs(5);
 /// A directory that was listed within this time can belong to a recursive command.
 const TRAVERSAL_PERIOD: Tunable = Tunable::from_secs(2);
@@ -28,8 +28,7 @@ pub(super) struct WriteLeases {
     /// The directories whose write lease is requested or has to be released.
     pub directories: BTreeSet<InodeId>,
     pub is_maintained: bool,
-    /// The last own change of any kind, and the last removal or attribute change.
-    change_time: Instant,
+    /// The last removal or attribute change.
     removal_time: Option<Instant>,
     /// Another client has started to use what this one has written.
     pub is_recalled: bool,
@@ -37,30 +36,18 @@ pub(super) struct WriteLeases {
     is_reserving: bool,
 }
 
+/// The leases of a directory that this client changes.
+pub(super) fn list_directory_keys(directory: InodeId) -> [LeaseKey; 3] {
+    [LeaseKey::Attributes(directory), LeaseKey::Contents(directory), LeaseKey::Exclusive(directory)]
+}
+
 impl ShardCache {
-    pub(super) fn record_own_change(&mut self) {
-        self.write_leases.change_time = self.now;
-    }
-
-    /// Call it after a change in `directory` that was not logged. A grant and its release are log
-    /// entries too, which only frequent changes repay.
-    pub fn record_unlogged_change(&mut self, directory: InodeId) {
-        self.request_owned_lease(directory);
-        let (key, now) = (LeaseKey::Contents(directory), self.now);
-        if self.has_lease(key) || self.is_lease_requested(key) {
-            let previous_time = self.ensure_scope(key).names.change_time.replace(now);
-            if previous_time.is_some_and(|time| now - time < BURST_INTERVAL.get_value()) {
-                self.request_write_lease(directory);
-            }
-        }
-    }
-
     /// Call it before each removal or attribute change in `directory`. A burst of them in a listed
     /// directory is taken for a recursive command, which gets the leases of its tree.
     pub fn record_removal(&mut self, directory: InodeId) {
         let key = LeaseKey::Exclusive(directory);
         if self.is_removing()
-            && self.can_use_write_lease(directory)
+            && self.seems_owned(directory)
             && !self.has_lease(key)
             && !self.is_lease_requested(key)
             && !self.is_backing_off(key)
@@ -132,12 +119,13 @@ impl ShardCache {
         }
     }
 
-    pub(super) fn request_write_lease(&mut self, directory: InodeId) {
+    /// Has no effect unless `directory` seems to be in an owned tree.
+    pub fn request_write_lease(&mut self, directory: InodeId) {
         let key = LeaseKey::Exclusive(directory);
         // The operations of a lease that has ended must not pass as those of a new one.
         if self.log.overlay.has_directory(directory)
             || self.is_backing_off(key)
-            || !self.can_use_write_lease(directory)
+            || !self.seems_owned(directory)
         {
             return;
         }
@@ -177,6 +165,22 @@ impl ShardCache {
         }
     }
 
+    pub(super) fn has_room_for_directory_leases(&self) -> bool {
+        self.grant_count + self.keys_to_acquire.len() + 3 <= MAX_LEASES_PER_SESSION
+    }
+
+    /// Installs the leases that the shard grants when it creates the logged, empty `directory` under `parent_grant`.
+    pub(super) fn assume_directory_leases(&mut self, directory: InodeId, parent_grant: Grant) {
+        for key in list_directory_keys(directory) {
+            let owned_tree = parent_grant.owned_tree.filter(|_| key.is_write_lease());
+            let grant = Grant { index: parent_grant.index, owned_tree, ..Grant::default() };
+            self.install_grant(key, Some(grant), Some(self.generation));
+        }
+        self.track_write_lease(directory);
+        let partition = Partition { directory, shard: self.shard, is_split: false };
+        self.insert_listing(partition, &[], self.own_index);
+    }
+
     fn request_inode_numbers(&mut self) {
         let leases = &mut self.write_leases;
         let count: u64 = leases.inode_numbers.iter().map(|range| range.end - range.start).sum();
@@ -206,14 +210,12 @@ impl ShardCache {
     pub fn maintain_write_leases(&mut self) -> bool {
         self.send_due_operations();
         let is_recalled = std::mem::take(&mut self.write_leases.is_recalled);
-        let is_in_burst = self.now - self.write_leases.change_time < BURST_INTERVAL.get_value();
         let mut directories = std::mem::take(&mut self.write_leases.directories);
         directories.retain(|directory| {
             let key = LeaseKey::Exclusive(*directory);
             if self.scopes.get(&key).is_some_and(|scope| {
                 let is_owned = scope.grant.is_some_and(|grant| grant.owned_tree.is_some());
-                let is_kept = (is_in_burst || is_owned) && !is_recalled;
-                let idle_timeout = if is_kept {
+                let idle_timeout = if is_owned && !is_recalled {
                     MAX_IDLE_DURATION.get_value()
                 } else {
                     BURST_INTERVAL.get_value()

@@ -27,6 +27,7 @@ impl Client {
         writer: &ImageWriter,
         report_progress: &(dyn Fn(u64) + Sync),
     ) -> Result<ImageTree> {
+        self.drain_inode_log(root).await?;
         let tree = capture_tree(self, root, user, writer, report_progress).await?;
         self.check_directory_linked(root).await.map(|()| tree)
     }

@@ -184,6 +184,11 @@ impl Client {
         self.0.metadata.log.sync_logs().await
     }
 
+    /// Returns once the shard has the logged changes of and in `inode`, for a request that reads it there.
+    pub async fn drain_inode_log(&self, inode: InodeId) -> Result<()> {
+        self.0.metadata.log.drain_inode_log(inode.get_shard(), &[inode]).await
+    }
+
     /// In a tree that this client owns, the calls that exclude others return before their commit too.
     pub async fn change_ownership(
         &self,

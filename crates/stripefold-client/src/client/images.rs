@@ -52,6 +52,7 @@ impl Client {
 
     /// Returns `None` unless `directory` is in a snapshot, and no hard link leaves it.
     pub async fn find_image_tree(&self, directory: InodeId) -> Result<Option<ImageTree>> {
+        self.drain_inode_log(directory).await?;
         let request = FindImageTree { directory };
         Ok(self.0.metadata.sessions.query_shard(directory.get_shard(), &request).await?.value)
     }

@@ -121,6 +121,11 @@ impl Client {
         inode: Arc<Inode>,
     ) -> EntryReply {
         self.0.metadata.kernel_pins.pin_named_inode(&inode);
+        if inode.is_relinked && inode.id.get_shard() == partition.shard {
+            self.0.metadata.cache.access_shard(partition.shard, |cache| {
+                cache.record_name_hint(&inode, (partition.directory, name))
+            });
+        }
         let entry = Entry { inode: inode.id, kind: inode.kind };
         let validity = self.allow_kernel_name(partition, name, Some(entry));
         EntryReply { attributes: self.create_attribute_reply(inode), validity }
@@ -166,7 +171,8 @@ impl Client {
     ) -> Result<EntryReply> {
         let inode = self.apply_inheritance(directory, inode).await?;
         let inode = self.create_inode(directory, name, inode, true).await?;
-        if inode.kind == FileKind::Directory {
+        // A logged directory has version 0, and its leases and listing.
+        if inode.kind == FileKind::Directory && inode.version > 0 {
             let (id, shard) = (inode.id, inode.id.get_shard());
             self.0.metadata.cache.access_shard(shard, |cache| {
                 cache.insert_listing(
@@ -293,10 +299,7 @@ impl Client {
         };
         let effects = self.mutate_name(directory, name, create_operation).await?;
         let shard = metadata.cache.locate_name(directory, name).shard;
-        match is_excluding {
-            true => metadata.log.request_owned_lease(shard, directory),
-            false => metadata.log.record_unlogged_change(shard, directory),
-        }
+        metadata.log.request_write_lease(shard, directory);
         take_created_inode(effects, directory, name)
     }
 
@@ -319,7 +322,13 @@ impl Client {
         let quota_charge = self.reserve_name_quota(directory, name, usage).await?;
         let target = Entry { inode, kind: attributes.kind };
         let create_operation = || Operation::Link { directory, name: name.clone(), target };
-        let effects = self.mutate_name(directory, name, create_operation).await?;
+        let linked = match self.0.metadata.log.log_link(&attributes, directory, name) {
+            Some(linked) => linked,
+            None => {
+                let effects = self.mutate_name(directory, name, create_operation).await?;
+                take_changed_inode(effects, inode)?
+            }
+        };
         if !quota_charge.is_empty() {
             self.0.quotas.record_moved_names([MovedName {
                 inode,
@@ -328,7 +337,7 @@ impl Client {
             }]);
         }
         let partition = self.0.metadata.cache.locate_name(directory, name);
-        Ok(self.create_entry_reply(partition, name, take_changed_inode(effects, inode)?))
+        Ok(self.create_entry_reply(partition, name, linked))
     }
 
     /// Under a write lease, this and [`Self::remove_directory`] return before their commit.

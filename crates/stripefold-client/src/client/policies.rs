@@ -23,7 +23,7 @@ impl Client {
         if !self.get_cluster().get_map().supports(Feature::Policies) {
             return Err(Error::Unavailable("policies need an upgrade of all nodes".into()));
         }
-        self.0.metadata.log.drain_inode_log(directory.get_shard(), &[directory]).await?;
+        self.drain_inode_log(directory).await?;
         self.0.metadata.sessions.query_shard(directory.get_shard(), request).await
     }
 

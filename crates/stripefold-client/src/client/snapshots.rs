@@ -23,6 +23,7 @@ impl Client {
         user: &UserCredentials,
         report_progress: &(dyn Fn(u64) + Sync),
     ) -> Result<PreparedSnapshot<ImageWriter>> {
+        self.0.metadata.log.sync_logs().await?;
         let prepared = prepare_snapshot(self, key, content, user, report_progress).await?;
         if let Some(content) = content {
             self.check_directory_linked(content).await?;

@@ -73,6 +73,7 @@ impl Client {
         }
         let (request, mut result) = (GetNameCounts { inode: inode.id }, Ok(()));
         if !user.is_owner(inode.uid) {
+            self.drain_inode_log(inode.id).await?;
             for (directory, _) in
                 self.0.metadata.sessions.query_shard(inode.id.get_shard(), &request).await?.value
             {

@@ -37,6 +37,7 @@ struct Listing {
 impl Client {
     /// The usage of `inode` with everything below it.
     pub async fn get_usage(&self, inode: InodeId) -> Result<Usage> {
+        self.drain_inode_log(inode).await?;
         let request = GetUsage { shard: inode.get_shard(), inodes: vec![inode] };
         let usage =
             self.0.metadata.sessions.query_shard(request.shard, &request).await?.value.pop();

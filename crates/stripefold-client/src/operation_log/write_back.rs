@@ -3,23 +3,63 @@
 use std::sync::Arc;
 
 use stripefold_protocol::metadata::{AttributeChanges, LeaseKey, NewInode, Owners, RenameMode};
-use stripefold_protocol::{FileKind, Inode, InodeId, Name, ShardId, Timestamp};
+use stripefold_protocol::{
+    Feature, FileKind, Inode, InodeId, Name, Permission, Scope, SecurityXattr, ShardId, Timestamp,
+};
 
 use super::OperationLog;
 use crate::cache::{Partition, ShardCache};
 
+/// Cached parents can form a cycle.
+const MAX_PATH_LENGTH: usize = 256;
+
 impl OperationLog {
-    /// A change of any ancestor can end a restricted client's access, and recalls no lease below it.
-    pub fn is_write_back_enabled(&self) -> bool {
-        self.context.cluster.get_settings().exclusive_leases
-            && !self.context.cluster.get_rpc().get_scope().needs_capabilities()
+    fn is_write_back_enabled(&self) -> bool {
+        let cluster = &self.context.cluster;
+        cluster.get_settings().exclusive_leases
+            && (!self.get_scope().needs_capabilities() || self.can_log_directories())
+    }
+
+    fn can_log_directories(&self) -> bool {
+        self.context.cluster.get_map().supports(Feature::LoggedDirectories)
+    }
+
+    fn get_scope(&self) -> Scope {
+        self.context.cluster.get_rpc().get_scope()
     }
 
     pub fn can_use_write_lease(&self, directory: InodeId) -> bool {
         self.is_write_back_enabled()
-            && self
-                .cache
-                .access_shard(directory.get_shard(), |cache| cache.can_use_write_lease(directory))
+            && self.cache.access_shard(directory.get_shard(), |cache| cache.seems_owned(directory))
+    }
+
+    /// A change of any ancestor can end a restricted client's access, and recalls no lease below it. The
+    /// shard would refuse the log, so the leases of the whole path have to show the access.
+    fn is_path_permitted(&self, mut directory: InodeId) -> bool {
+        let scope = self.get_scope();
+        if !scope.needs_capabilities() {
+            return true;
+        }
+        for _ in 0..MAX_PATH_LENGTH {
+            let Some(inode) = self.cache.find_inode(directory) else { break };
+            if scope.check_permission(&inode, Permission::Search).is_err() {
+                break;
+            }
+            if [scope.root, InodeId::ROOT].contains(&directory) {
+                return directory == scope.root;
+            }
+            directory = inode.parent;
+        }
+        false
+    }
+
+    /// The shard checks a request before it applies any of its operations, so a squashed client logs no
+    /// change of an inode whose permissions depend on them.
+    fn is_inode_permitted(&self, inode: &Inode) -> bool {
+        let is_privileged =
+            inode.uid == 0 || inode.gid == 0 || inode.security.has_value(SecurityXattr::Capability);
+        let directory = if inode.kind == FileKind::Directory { inode.id } else { inode.parent };
+        !(self.get_scope().is_root_squashed && is_privileged) && self.is_path_permitted(directory)
     }
 
     /// A new name can announce that the preceding changes are done, so it must not outlive them.
@@ -27,9 +67,10 @@ impl OperationLog {
         self.cache.access_shard(shard, |cache| cache.has_lease(LeaseKey::Exclusive(directory)))
             && self.list_preceding_marks(shard).is_empty()
             && self.sessions.find_fence().is_none()
+            && self.is_path_permitted(directory)
     }
 
-    /// Creates anything but a directory. `is_excluding` if the caller relies on being the only creator.
+    /// `is_excluding` if the caller relies on being the only creator.
     pub fn log_create(
         &self,
         directory: InodeId,
@@ -39,7 +80,9 @@ impl OperationLog {
     ) -> Option<Arc<Inode>> {
         let partition = self.cache.locate_name(directory, name);
         let claim_guard = is_excluding.then(|| self.claim_lock.lock());
-        let can_log = inode.kind != FileKind::Directory
+        // The root of a nested tree goes to the shard that its creator selects.
+        let can_log = (inode.kind != FileKind::Directory
+            || inode.device == 0 && self.can_log_directories())
             && inode.validate().is_ok()
             && self.can_log_new_name(partition)
             && self.sessions.try_reserve_create(partition.shard);
@@ -58,22 +101,47 @@ impl OperationLog {
         Some(create)
     }
 
+    pub fn log_link(&self, inode: &Inode, directory: InodeId, name: &Name) -> Option<Arc<Inode>> {
+        let partition = self.cache.locate_name(directory, name);
+        let log = |cache: &mut ShardCache| {
+            cache.log_link(inode.id, (partition, name), self.context.clock.choose_time())
+        };
+        let claim_guard = self.claim_lock.lock();
+        let can_log = partition.shard == inode.id.get_shard()
+            && self.can_log_new_name(partition)
+            && self.can_log_directories()
+            && self.is_inode_permitted(inode)
+            && self.sessions.try_reserve_create(partition.shard);
+        let linked = can_log.then(|| self.cache.access_shard(partition.shard, log)).flatten();
+        drop(claim_guard);
+        if linked.is_none() {
+            self.request_write_lease(partition.shard, directory);
+            return None;
+        }
+        self.cache.refresh_directory_times(directory);
+        metrics::counter!("stripefold_client_logged_changes_total").increment(1);
+        linked
+    }
+
     /// `names` are the source and the target.
     pub fn log_rename(&self, names: [(InodeId, &Name); 2], mode: RenameMode) -> Option<()> {
         let [source, target] =
             names.map(|(directory, name)| (self.cache.locate_name(directory, name), name));
         let shard = source.0.shard;
         let log = |cache: &mut ShardCache| {
-            cache.log_rename([source, target], mode, self.context.clock.choose_time())
+            let time = self.context.clock.choose_time();
+            cache.log_rename([source, target], mode, self.can_log_directories(), time)
         };
         let claim_guard = self.claim_lock.lock();
-        let can_log = target.0.shard == shard && self.can_log_new_name(target.0);
+        let can_log = target.0.shard == shard
+            && self.can_log_new_name(target.0)
+            && self.is_path_permitted(source.0.directory);
         let is_logged = can_log && self.cache.access_shard(shard, log).is_some();
         drop(claim_guard);
         if !is_logged {
             [source, target]
                 .iter()
-                .for_each(|(part, _)| self.request_owned_lease(part.shard, part.directory));
+                .for_each(|(part, _)| self.request_write_lease(part.shard, part.directory));
             return None;
         }
         names.iter().for_each(|(directory, _)| self.cache.refresh_directory_times(*directory));
@@ -88,6 +156,7 @@ impl OperationLog {
         is_directory: bool,
         expected_inode: Option<InodeId>,
     ) -> Option<Arc<Inode>> {
+        self.is_path_permitted(directory).then_some(())?;
         let partition = self.cache.locate_name(directory, name);
         let log = |cache: &mut ShardCache, time| {
             if let Some(expected) = expected_inode {
@@ -106,7 +175,8 @@ impl OperationLog {
         changes: AttributeChanges,
         owners: Option<Owners>,
     ) -> Option<Arc<Inode>> {
-        let directory = self.cache.find_inode(id)?.get_lease_key()?.get_directory();
+        let inode = self.cache.find_inode(id).filter(|inode| self.is_inode_permitted(inode))?;
+        let directory = inode.get_lease_key()?.get_directory();
         let log = |cache: &mut ShardCache, time| cache.log_attributes(id, changes, owners, time);
         self.log_change(id.get_shard(), directory, log).await
     }
@@ -135,26 +205,20 @@ impl OperationLog {
         }
         match result {
             Some(_) => metrics::counter!("stripefold_client_logged_changes_total").increment(1),
-            None => self.record_unlogged_change(shard, directory),
+            None => self.request_write_lease(shard, directory),
         }
         result
     }
 
-    pub fn record_unlogged_change(&self, shard: ShardId, directory: InodeId) {
-        if self.is_write_back_enabled() {
-            self.cache.access_shard(shard, |cache| cache.record_unlogged_change(directory));
-        }
-    }
-
     /// Waits briefly for the write lease of `root`, so that the first change in its tree is logged.
     pub async fn acquire_root_lease(&self, root: InodeId) {
-        self.request_owned_lease(root.get_shard(), root);
+        self.request_write_lease(root.get_shard(), root);
         self.cache.wait_for_lease(root.get_shard(), LeaseKey::Exclusive(root)).await;
     }
 
-    pub fn request_owned_lease(&self, shard: ShardId, directory: InodeId) {
+    pub fn request_write_lease(&self, shard: ShardId, directory: InodeId) {
         if self.is_write_back_enabled() {
-            self.cache.access_shard(shard, |cache| cache.request_owned_lease(directory));
+            self.cache.access_shard(shard, |cache| cache.request_write_lease(directory));
         }
     }
 }

@@ -145,6 +145,7 @@ impl Quotas {
         inode: &Inode,
         excluded_directory: Option<InodeId>,
     ) -> Result<Option<QuotaList>> {
+        self.metadata.log.drain_inode_log(inode.id.get_shard(), &[inode.id]).await?;
         let new_directories = self.list_new_directories(inode.id);
         let (request, mut quotas) = (GetNameCounts { inode: inode.id }, QuotaList::new());
         let reply =

@@ -152,6 +152,8 @@ impl CommandServer {
     pub(super) fn register_command<C: MountCommand>(&mut self) {
         let handler: Handler = |arguments, context| {
             Box::pin(async move {
+                // Commands read the shard, which can lack a new directory. Each reports a failure itself.
+                drop(context.client.drain_inode_log(context.directory).await);
                 let reply = decode::<C>(&arguments)?.execute(context).await?;
                 Ok(encode(&Ok::<_, String>(reply)))
             })

@@ -49,9 +49,6 @@ pub fn add_session_routes(routes: &mut Routes<'_>) {
             if peer.scope.is_restricted() {
                 return Box::pin(grant_permitted_leases(leader, peer.scope, request)).await;
             }
-            let written = request.keys.iter().filter(|key| matches!(key, LeaseKey::Exclusive(_)));
-            let written = written.map(|key| key.get_directory()).collect();
-            leader.materialize_for_write_leases(written).await;
             leader.grant_leases(request).await
         },
     );

@@ -67,23 +67,30 @@ pub struct LoggedOperation {
 /// Each needs the write leases of its directories, and those that cover its inodes.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum LoggedChange {
-    /// Anything but a directory. Its number is from [`super::ReserveInodeNumbers`].
+    /// Its number is from [`super::ReserveInodeNumbers`]. A directory needs [`crate::Feature::LoggedDirectories`].
+    /// Except in a replay, the session gets its three leases, with [`LoggedOperation::grant_index`] as their index.
     Create {
         directory: InodeId,
         name: Name,
         inode: NewInode,
     },
-    /// Removes the only name of a file or of an empty directory.
+    /// Removes a name of a file or of an empty directory.
     Remove {
         directory: InodeId,
         name: Name,
     },
     SetAttributes(AttributeChanges),
-    /// Moves the only name of a file. `replaced` is the file whose only name is `target`.
+    /// `replaced` is the file whose only name is `target`. A directory replaces nothing, stays below
+    /// an ancestor in its shard, and needs [`crate::Feature::LoggedDirectories`].
     Rename {
         source: (InodeId, Name),
         target: (InodeId, Name),
         replaced: Option<InodeId>,
+    },
+    /// Needs [`crate::Feature::LoggedDirectories`].
+    Link {
+        directory: InodeId,
+        name: Name,
     },
 }
 
@@ -92,6 +99,7 @@ impl LoggedOperation {
     pub fn list_names(&self) -> impl Iterator<Item = (InodeId, &Name)> {
         let names = match &self.change {
             LoggedChange::Create { directory, name, .. }
+            | LoggedChange::Link { directory, name }
             | LoggedChange::Remove { directory, name } => [Some((*directory, name)), None],
             LoggedChange::SetAttributes(_) => [None, None],
             LoggedChange::Rename { source, target, .. } => {
@@ -106,6 +114,7 @@ impl LoggedOperation {
         let replaced = match self.change {
             LoggedChange::Rename { replaced, .. } => replaced,
             LoggedChange::Create { .. }
+            | LoggedChange::Link { .. }
             | LoggedChange::Remove { .. }
             | LoggedChange::SetAttributes(_) => None,
         };

@@ -35,8 +35,6 @@ impl Fixture {
             inline_limit: bytesize::ByteSize::b(64),
             directory_split_entries: 4,
             garbage_retention: Duration::from_secs(1),
-            // The recorded requests then include those of the operation log.
-            unowned_write_back: true,
             ..ClusterOptions::default().settings
         };
         let options = ClusterOptions { metadata_node_count, storage_node_count: 3, settings };
@@ -106,6 +104,18 @@ async fn run_workload(mount: &SimulatedMount, other_mount: &SimulatedMount) -> R
     mount.unlink(&locate("garbage")).await?;
     mount.remove_directory(&locate("directory")).await?;
     let inner = mount.make_directory(InodeId::ROOT, "inner").await?;
+    // The recorded requests then include those of the operation log.
+    mount.own_children(inner).await?;
+    let job = mount.make_directory(inner, "job").await?;
+    for index in 0..3 {
+        let [source, target] =
+            ["new", "old"].map(|name| create_location(job, format!("{name}-{index}")));
+        let directory = mount.make_node(&source, FileKind::Directory).await?;
+        let file = mount.write_file(&create_location(directory, "file"), b"logged").await?;
+        mount.link(file, &create_location(directory, "link")).await?;
+        mount.rename(&source, &target, RenameMode::Replace).await?;
+        mount.unlink(&create_location(directory, "file")).await?;
+    }
     mount.make_directory(InodeId::ROOT, "moved").await?;
     mount.rename(&locate("moved"), &create_location(inner, "m"), RenameMode::Replace).await?;
 

@@ -24,7 +24,7 @@ use parking_lot::Mutex;
 use rand::{RngCore, SeedableRng};
 use stripefold_client::Client;
 use stripefold_platform::BoxFuture;
-use stripefold_protocol::{InodeId, Result};
+use stripefold_protocol::{InodeId, Result, UserCredentials};
 use stripefold_sim_platform::World;
 
 use self::kernel::KernelWorkload;
@@ -87,11 +87,50 @@ pub(crate) trait Workload: Send + Sync {
     fn verify_state<'a>(&'a self, mount: &'a SimulatedMount) -> BoxFuture<'a, Result<()>>;
 }
 
+/// Makes each new name durable before its call returns, as the histories of most workloads assume.
+struct SyncedWorkload(Arc<dyn Workload>);
+
+impl Workload for SyncedWorkload {
+    fn run_step<'a>(&'a self, mount: &'a SimulatedMount) -> BoxFuture<'a, Result<()>> {
+        Box::pin(async move { self.0.run_step(&mount.with_synced_names()).await })
+    }
+
+    fn verify_state<'a>(&'a self, mount: &'a SimulatedMount) -> BoxFuture<'a, Result<()>> {
+        self.0.verify_state(mount)
+    }
+}
+
+/// If `is_owned`, the workload's directory is an automatic tree, or else each job in it.
 pub(crate) async fn create_workload(
     kind: WorkloadKind,
     mount: &SimulatedMount,
+    is_owned: bool,
 ) -> Result<Arc<dyn Workload>> {
-    let root = mount.make_directory(InodeId::ROOT, format!("{kind:?}")).await?;
+    use WorkloadKind::*;
+    let name = format!("{kind:?}");
+    if !is_owned || kind == OwnedTrees {
+        let root = mount.make_directory(InodeId::ROOT, name).await?;
+        return start_workload(kind, root, mount, false).await;
+    }
+    let root;
+    if matches!(kind, Exclusive | WriteBack | KernelJobs) {
+        root = mount.make_directory(InodeId::ROOT, name).await?;
+        mount.own_children(root).await?;
+    } else {
+        mount.own_children(InodeId::ROOT).await?;
+        root = mount.make_directory(InodeId::ROOT, name).await?;
+        mount.client.change_policy(InodeId::ROOT, &UserCredentials::ROOT, &[]).await?;
+    }
+    let workload = start_workload(kind, root, mount, true).await?;
+    Ok(if kind == Exclusive { workload } else { Arc::new(SyncedWorkload(workload)) })
+}
+
+async fn start_workload(
+    kind: WorkloadKind,
+    root: InodeId,
+    mount: &SimulatedMount,
+    is_owned: bool,
+) -> Result<Arc<dyn Workload>> {
     Ok(match kind {
         WorkloadKind::Files => Arc::new(files::Files::new(root)),
         WorkloadKind::Replacement => Arc::new(replacement::Replacement::new(root, mount).await?),
@@ -100,10 +139,7 @@ pub(crate) async fn create_workload(
         WorkloadKind::Locks => Arc::new(records::Records::new(root, mount, true).await?),
         WorkloadKind::Namespace => Arc::new(namespace::Namespace::new(root)),
         WorkloadKind::Contention => Arc::new(contention::Contention::new(root, mount).await?),
-        WorkloadKind::KernelNames => {
-            let should_sync = mount.client.get_cluster().get_settings().unowned_write_back;
-            KernelNames::new(root, mount, should_sync).await?.into_workload()
-        }
+        WorkloadKind::KernelNames => KernelNames::new(root, mount, is_owned).await?.into_workload(),
         WorkloadKind::KernelFiles => kernel::KernelFiles::new().into_workload(),
         WorkloadKind::KernelJobs => KernelJobs::default().into_workload(),
         WorkloadKind::Exclusive => Arc::new(exclusive::Exclusive::new(root)),

@@ -99,12 +99,19 @@ async fn claim_name(mount: &SimulatedMount, job: &Mutex<Job>, location: &Locatio
     let world = &mount.world;
     let winners = job.lock().list_winners(location);
     let claim = async {
-        match world.generate_in_range(0..3) {
+        match world.generate_in_range(0..6) {
             0 => mount.create_exclusively(location).await.map(|file| (file.inode, Some(file))),
             1 => Ok((mount.make_node(location, FileKind::Symlink).await?, None)),
-            _ => {
+            2 => Ok((mount.make_node(location, FileKind::Directory).await?, None)),
+            3 => {
                 let source = create_location(location.0, generate_name(mount));
                 let inode = mount.write_file(&source, b"claim").await?;
+                mount.link(inode, location).await.map(|()| (inode, None))
+            }
+            choice => {
+                let source = create_location(location.0, generate_name(mount));
+                let kind = if choice == 4 { FileKind::Regular } else { FileKind::Directory };
+                let inode = mount.make_node(&source, kind).await?;
                 mount.rename(&source, location, RenameMode::NoReplace).await.map(|()| (inode, None))
             }
         }
@@ -175,6 +182,8 @@ impl OwnedTrees {
         self.jobs.lock().push(job.clone());
         mount.client.change_ownership(tree, OwnershipChange::Own).await?;
         let directories = [tree, mount.make_directory(tree, "subdirectory").await?];
+        // Other mounts get the directory's number without a lookup, which would recall the lease.
+        mount.client.sync_directory(tree).await?;
         for index in 0..mount.world.generate_in_range(1..=6) {
             let location =
                 create_location(*mount.world.choose_item(&directories), index.to_string());

@@ -18,6 +18,7 @@ use crate::workload::{LEASE_TERM, Plan, Statistics, run_workload};
 const HEALTHY: Plan = Plan {
     kernel: KernelOptions::HEALTHY,
     is_split: false,
+    is_owned: false,
     has_partitions: false,
     has_pauses: false,
 };
@@ -68,28 +69,25 @@ fn healthy_mounts_wait_for_no_timeout_and_answer_from_the_kernel() {
 
 #[test]
 fn hidden_callers_wait_for_no_timeout() {
+    check_hidden_callers(HEALTHY);
+}
+
+#[test]
+fn hidden_callers_in_an_owned_tree_wait_for_no_timeout() {
+    check_hidden_callers(Plan { is_owned: true, ..HEALTHY });
+}
+
+fn check_hidden_callers(plan: Plan) {
     use Visibility::*;
     for (visibility, seed_count) in [(UnknownSystemCalls, 6), (Mixed, 4)] {
-        let kernel = KernelOptions { visibility, ..HEALTHY.kernel };
-        for Statistics { longest_call, .. } in run_seeds(seed_count, Plan { kernel, ..HEALTHY }) {
-            // The known issue below.
-            let can_stall = matches!(visibility, UnknownSystemCalls)
-                && std::env::var_os("STRIPEFOLD_UNOWNED_WRITE_BACK").is_some();
+        let kernel = KernelOptions { visibility, ..plan.kernel };
+        for Statistics { longest_call, .. } in run_seeds(seed_count, Plan { kernel, ..plan }) {
             assert!(
-                can_stall || longest_call < LEASE_TERM / 4,
+                longest_call < LEASE_TERM / 4,
                 "[stall] a call took {longest_call:?} with {visibility:?}"
             );
         }
     }
-}
-
-/// One of these seeds stalls with `STRIPEFOLD_UNOWNED_WRITE_BACK=1`.
-#[test]
-fn known_issue_sometimes_callers_with_unknown_system_calls_do_not_stall() {
-    let kernel = KernelOptions { visibility: Visibility::UnknownSystemCalls, ..HEALTHY.kernel };
-    let statistics = run_seeds(6, Plan { kernel, ..HEALTHY });
-    let has_stall = statistics.iter().any(|statistics| statistics.longest_call >= LEASE_TERM / 4);
-    println!("the known issue showed: {has_stall}");
 }
 
 #[test]

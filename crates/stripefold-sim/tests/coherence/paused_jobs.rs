@@ -1,4 +1,4 @@
-//! A script whose mount pauses for longer than a lease term right after its changes have returned.
+//! A script whose mount pauses for longer than its session right after its changes have returned.
 
 use stripefold_protocol::{Errno, InodeId, Result};
 use stripefold_sim::kernel::{KernelOptions, Path, Thread, Visibility};
@@ -20,14 +20,13 @@ async fn change_all_modes(thread: &Thread) -> Result<()> {
 /// Another mount lists the job's files during the pause, and changes them if `has_conflict`.
 fn run_paused_job(visibility: Visibility, has_conflict: bool) -> Result<()> {
     Simulation::new(1).run(|world| async move {
-        let mut options = ClusterOptions::default();
-        options.settings.unowned_write_back = true;
-        let cluster = SimulatedCluster::start(&world, options).await;
+        let cluster = SimulatedCluster::start(&world, ClusterOptions::default()).await;
         let cluster =
             cluster.with_kernel(Some(KernelOptions { visibility, ..KernelOptions::HEALTHY }));
         let (mount, other_mount) =
             (cluster.add_mount("job").await, cluster.add_mount("other").await);
-        other_mount.make_directory(InodeId::ROOT, KernelJobs::PATH).await.unwrap();
+        let root = other_mount.make_directory(InodeId::ROOT, KernelJobs::PATH).await.unwrap();
+        other_mount.own_children(root).await.unwrap();
         let [thread, other_thread] =
             [&mount, &other_mount].map(|mount| Thread::new(mount.get_kernel()));
         let jobs = KernelJobs::default();

@@ -22,6 +22,8 @@ const THREADS_PER_MOUNT: u32 = 6;
 pub struct Plan {
     pub kernel: KernelOptions,
     pub is_split: bool,
+    /// The directories are in an automatic tree.
+    pub is_owned: bool,
     /// Cuts mounts off for longer than a lease term.
     pub has_partitions: bool,
     /// Stops the mounts' processes for longer than a lease term, while their kernels keep running.
@@ -105,6 +107,9 @@ pub async fn run_workload(world: World, plan: Plan) -> Statistics {
     }
     let cluster = SimulatedCluster::start(&world, options).await;
     let (setup, mut mounts) = (cluster.add_mount("setup").await, Vec::new());
+    if plan.is_owned {
+        setup.own_children(InodeId::ROOT).await.unwrap();
+    }
     let root = setup.make_directory(InodeId::ROOT, KernelNames::PATH).await.unwrap();
     let names = KernelNames::new(root, &setup, false).await.unwrap();
     let cluster = cluster.with_kernel(Some(plan.kernel));

@@ -10,7 +10,7 @@ use crate::replays::{AFTER_SESSION_TIMEOUT, assert_fenced};
 use crate::*;
 
 /// Longer than a mount keeps an unused write lease.
-const IDLE_DURATION: Duration = Duration::from_secs(7);
+pub const IDLE_DURATION: Duration = Duration::from_secs(7);
 
 /// Returns a directory with the policy, and a subdirectory of it that `a` has made.
 async fn start_job(Scenario { a, b, .. }: &Scenario) -> (InodeId, InodeId) {

@@ -1,13 +1,13 @@
 //! Creates under an exclusive lease.
 
-use stripefold_protocol::metadata::{AttributeChanges, TimeChange};
-use stripefold_protocol::{Errno, FileKind, NodeKind, Timestamp};
-use stripefold_sim::{OpenHandle, describe_new_inode};
+use stripefold_protocol::metadata::{AttributeChanges, OwnershipChange, TimeChange};
+use stripefold_protocol::{Errno, NodeKind, Timestamp};
+use stripefold_sim::OpenHandle;
 
 use crate::*;
 
 fn run_exclusive_scenario(test: impl AsyncFnOnce(&Scenario)) {
-    run_scenario(1, |settings| settings.unowned_write_back = true, test);
+    run_owned_scenario(|_| {}, test);
 }
 
 /// Returns the location of a new, empty directory and a file in it whose create is still deferred.
@@ -54,25 +54,12 @@ fn close_fails_if_another_mount_has_created_the_name() {
         let Scenario { cluster, a, b } = scenario;
         let (_, location, file) = defer_create(scenario, "directory").await;
         cluster.get_world().get_network().isolate_machine(&a.machine);
+        b.client.change_ownership(location.0, OwnershipChange::TakeOver).await.unwrap();
         let (result, delay) = scenario.measure_duration(b.write_file(&location, b"b")).await;
         assert!(result.is_ok() && delay < LEASE_TERM * 11 / 10, "{result:?} after {delay:?}");
         cluster.get_world().get_network().heal_partitions();
         assert_eq!(file.close().await.unwrap_err().to_errno(), Errno::Io);
         assert_eq!(b.lookup(&location).await.unwrap(), result.ok());
-    });
-}
-
-#[test]
-fn exclusive_create_holds_its_name_after_the_lease_has_timed_out() {
-    run_exclusive_scenario(async |scenario| {
-        let Scenario { cluster, a, b } = scenario;
-        let (_, (directory, _), _deferred_file) = defer_create(scenario, "directory").await;
-        let (_, name) = create_location(directory, "lock");
-        let inode = describe_new_inode(FileKind::Regular);
-        a.client.create_exclusively(directory, &name, inode.clone()).await.unwrap();
-        cluster.get_world().get_network().isolate_machine(&a.machine);
-        let result = b.client.create_exclusively(directory, &name, inode).await;
-        assert_eq!(result.err(), Some(Errno::Exists.into()));
     });
 }
 
@@ -113,7 +100,7 @@ fn open_file_is_saved_and_the_idle_lease_is_released() {
     run_exclusive_scenario(async |scenario| {
         let Scenario { a, b, .. } = scenario;
         let (_, location, file) = defer_create(scenario, "directory").await;
-        scenario.sleep(Duration::from_secs(1)).await;
+        scenario.sleep(crate::automatic_trees::IDLE_DURATION).await;
         a.machine.kill();
         let (entries, delay) = scenario.measure_duration(b.list_directory(location.0)).await;
         assert_eq!(entries.unwrap()[0].entry.inode, file.inode);
@@ -157,10 +144,8 @@ fn directory_times_follow_a_deferred_create() {
 fn measure_file_time(exclusive_leases: bool, length: usize) -> Duration {
     const FILE_COUNT: u32 = 200;
     let mut file_time = Duration::ZERO;
-    let configure = |settings: &mut Settings| {
-        (settings.exclusive_leases, settings.unowned_write_back) = (exclusive_leases, true);
-    };
-    run_scenario(1, configure, async |scenario| {
+    let configure = |settings: &mut Settings| settings.exclusive_leases = exclusive_leases;
+    run_owned_scenario(configure, async |scenario| {
         let Scenario { cluster, a, .. } = scenario;
         let latency = Duration::from_micros(250);
         cluster.get_world().get_network().set_latency(latency..=latency);

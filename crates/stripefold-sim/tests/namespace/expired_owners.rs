@@ -22,7 +22,6 @@ struct Job {
 fn run_owner_scenario(test: impl AsyncFnOnce(&Scenario)) {
     let configure = |settings: &mut Settings| {
         settings.directory_split_entries = SPLIT_ENTRY_COUNT as u64;
-        settings.unowned_write_back = false;
     };
     run_scenario(1, configure, test);
 }

@@ -62,8 +62,7 @@ fn check_target_after_observation(
     kind: FileKind,
     observe_rename: impl AsyncFnOnce(&RenameFixture),
 ) {
-    let configure = |settings: &mut Settings| settings.unowned_write_back = false;
-    run_scenario(1, configure, async |scenario| {
+    run_default_scenario(async |scenario| {
         let (a, observer) = (&scenario.a, connect_slow_client(scenario).await);
         let directory = a.make_directory(ROOT, "repository").await.unwrap();
         let lock_directory = a.make_directory(directory, "locks").await.unwrap();
@@ -133,8 +132,7 @@ fn target_is_visible_after_it_fails_a_rename_from_any_shard() {
 
 #[test]
 fn source_is_absent_once_the_target_is_visible_in_another_shard() {
-    let configure = |settings: &mut Settings| settings.unowned_write_back = false;
-    run_scenario(1, configure, async |scenario| {
+    run_default_scenario(async |scenario| {
         let (a, observer) = (&scenario.a, connect_slow_client(scenario).await);
         let directory = create_directory_in_other_shard(a, ROOT.get_shard()).await;
         let [source, target] = [ROOT, directory].map(|id| create_location(id, "job"));
@@ -154,40 +152,47 @@ fn source_is_absent_once_the_target_is_visible_in_another_shard() {
 
 #[test]
 fn target_is_visible_after_a_logged_create_of_the_source() {
-    let configure = |settings: &mut Settings| settings.unowned_write_back = true;
-    run_scenario(1, configure, async |scenario| {
-        let (a, observer) = (&scenario.a, connect_slow_client(scenario).await);
-        let directory = a.make_directory(ROOT, "repository").await.unwrap();
-        let locks = a.make_directory(directory, "locks").await.unwrap();
-        let old_files =
-            Vec::from_iter((0..8).map(|index| create_location(locks, index.to_string())));
-        let (source, target) =
-            (create_location(locks, "data.lock"), create_location(directory, "data"));
-        for location in old_files.iter().chain([&source]) {
-            a.make_node(location, FileKind::Regular).await.unwrap();
-        }
-        let scratch = a.make_directory(directory, "scratch").await.unwrap();
-        for (_, name) in &old_files {
-            a.make_node(&(scratch, name.clone()), FileKind::Regular).await.unwrap();
-        }
-        scenario.sleep(Duration::from_secs(60)).await;
-        observer.read_directory(observer.open_directory(scratch), 0, usize::MAX).await.unwrap();
-        for (_, name) in &old_files[1..] {
-            observer.unlink(scratch, name).await.unwrap();
-        }
-        assert_eq!(scenario.warm_name(&observer, &target).await, None);
-        let check_target = async {
-            scenario.sleep(PROPAGATION_DELAY / 3).await;
-            // Removals after a listing acquire the write lease.
-            observer.read_directory(observer.open_directory(locks), 0, usize::MAX).await.unwrap();
-            observer.unlink(scratch, &old_files[0].1).await.unwrap();
-            for (_, name) in &old_files {
-                observer.unlink(locks, name).await.unwrap();
+    run_owned_scenario(
+        |_| {},
+        async |scenario| {
+            let (a, observer) = (&scenario.a, connect_slow_client(scenario).await);
+            let directory = a.make_directory(ROOT, "repository").await.unwrap();
+            let locks = a.make_directory(directory, "locks").await.unwrap();
+            let old_files =
+                Vec::from_iter((0..8).map(|index| create_location(locks, index.to_string())));
+            let (source, target) =
+                (create_location(locks, "data.lock"), create_location(directory, "data"));
+            for location in old_files.iter().chain([&source]) {
+                a.make_node(location, FileKind::Regular).await.unwrap();
             }
-            let inode = describe_new_inode(FileKind::Regular);
-            observer.create_exclusively(locks, &source.1, inode).await.unwrap();
-            assert!(has_name(&observer, &target).await, "the target is absent");
-        };
-        futures::join!(a.rename(&source, &target, RenameMode::Replace), check_target).0.unwrap();
-    });
+            let scratch = a.make_directory(directory, "scratch").await.unwrap();
+            for (_, name) in &old_files {
+                a.make_node(&(scratch, name.clone()), FileKind::Regular).await.unwrap();
+            }
+            scenario.sleep(Duration::from_secs(60)).await;
+            observer.read_directory(observer.open_directory(scratch), 0, usize::MAX).await.unwrap();
+            for (_, name) in &old_files[1..] {
+                observer.unlink(scratch, name).await.unwrap();
+            }
+            assert_eq!(scenario.warm_name(&observer, &target).await, None);
+            let check_target = async {
+                scenario.sleep(PROPAGATION_DELAY / 3).await;
+                // Removals after a listing acquire the write lease.
+                observer
+                    .read_directory(observer.open_directory(locks), 0, usize::MAX)
+                    .await
+                    .unwrap();
+                observer.unlink(scratch, &old_files[0].1).await.unwrap();
+                for (_, name) in &old_files {
+                    observer.unlink(locks, name).await.unwrap();
+                }
+                let inode = describe_new_inode(FileKind::Regular);
+                observer.create_exclusively(locks, &source.1, inode).await.unwrap();
+                assert!(has_name(&observer, &target).await, "the target is absent");
+            };
+            futures::join!(a.rename(&source, &target, RenameMode::Replace), check_target)
+                .0
+                .unwrap();
+        },
+    );
 }

@@ -448,7 +448,6 @@ fn run_with_failure_domains(
     options.settings.metadata_replica_count = Some(3);
     options.settings.session_timeout = session_timeout;
     options.settings.node_out_timeout = Duration::from_secs(3600);
-    options.settings.unowned_write_back = false;
     Simulation::new(1).run(|world| async move {
         let cluster = SimulatedCluster::start(&world, options).await;
         let (a, b) = (cluster.add_mount("a").await, cluster.add_mount("b").await);

@@ -21,6 +21,7 @@ mod late_revocations;
 mod leases;
 mod lock_grants;
 mod locks;
+mod logged_names;
 mod outages;
 mod overload;
 mod owned_trees;
@@ -81,6 +82,14 @@ fn run_scenario(
 
 fn run_default_scenario(test: impl AsyncFnOnce(&Scenario)) {
     run_scenario(1, |_| {}, test);
+}
+
+/// Each directory that `test` makes in the root directory is an automatic tree.
+fn run_owned_scenario(configure: impl FnOnce(&mut Settings), test: impl AsyncFnOnce(&Scenario)) {
+    run_scenario(1, configure, async |scenario| {
+        scenario.b.own_children(ROOT).await.unwrap();
+        test(scenario).await
+    });
 }
 
 impl Scenario {

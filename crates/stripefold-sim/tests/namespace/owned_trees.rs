@@ -18,6 +18,7 @@ async fn own_tree(scenario: &Scenario) -> (InodeId, Location) {
     let tree = a.make_directory(ROOT, "tree").await.unwrap();
     a.client.change_ownership(tree, OwnershipChange::Own).await.unwrap();
     let directory = a.make_directory(tree, "directory").await.unwrap();
+    a.client.sync_directory(tree).await.unwrap();
     (tree, create_location(directory, "lock"))
 }
 
@@ -305,14 +306,15 @@ fn change_in_another_shard_waits_for_a_logged_claim() {
 
 #[test]
 fn loser_of_a_name_saves_no_removal_in_another_shard() {
-    let configure = |settings: &mut Settings| settings.unowned_write_back = true;
-    run_scenario(1, configure, async |scenario @ Scenario { a, b, .. }| {
+    run_default_scenario(async |scenario @ Scenario { a, b, .. }| {
         let (tree, location) = own_tree(scenario).await;
         let top = create_directory_outside_shard(a, tree.get_shard()).await;
+        a.client.change_ownership(top, OwnershipChange::Own).await.unwrap();
         let files = create_files(a, a.make_directory(top, "cache").await.unwrap(), "file", 3).await;
         let _claim = create_while_cut_off(scenario, &location);
         unlink_locally(a, &files[0]);
         b.client.change_ownership(tree, OwnershipChange::TakeOver).await.unwrap();
+        b.client.change_ownership(top, OwnershipChange::TakeOver).await.unwrap();
         b.write_file(&location, b"b").await.unwrap();
         let inode = b.lookup(&files[0]).await.unwrap().unwrap();
         heal_network(scenario).await;

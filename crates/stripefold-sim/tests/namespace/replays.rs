@@ -187,13 +187,9 @@ fn directory_that_leaves_the_subtree_fences_no_restricted_mount() {
     });
 }
 
-fn use_default_write_back(settings: &mut Settings) {
-    settings.unowned_write_back = Settings::default().unowned_write_back;
-}
-
 #[test]
 fn other_mounts_see_an_unlink_of_a_silent_mount() {
-    run_scenario(1, use_default_write_back, async |Scenario { cluster, a, b }| {
+    run_default_scenario(async |Scenario { cluster, a, b }| {
         let (_, files) = create_leased_directory(a, "tree").await;
         cluster.get_world().get_network().isolate_machine(&a.machine);
         if a.remove_without_sync(&files[0], FileKind::Regular).await.is_ok() {
@@ -204,7 +200,7 @@ fn other_mounts_see_an_unlink_of_a_silent_mount() {
 
 #[test]
 fn only_owned_trees_have_write_back_by_default() {
-    run_scenario(1, use_default_write_back, async |Scenario { cluster, a, .. }| {
+    run_default_scenario(async |Scenario { cluster, a, .. }| {
         let (tree, files) = create_leased_directory(a, "tree").await;
         a.client.change_ownership(tree, OwnershipChange::Own).await.unwrap();
         let subdirectory = a.make_directory(tree, "subdirectory").await.unwrap();
@@ -253,21 +249,21 @@ async fn check_subtree_outside_its_tree(scenario: &Scenario, mover: &SimulatedMo
 
 #[test]
 fn subtree_that_its_owner_moves_out_of_the_tree_has_no_write_back() {
-    run_scenario(1, use_default_write_back, async |scenario| {
+    run_default_scenario(async |scenario| {
         check_subtree_outside_its_tree(scenario, &scenario.a).await
     });
 }
 
 #[test]
 fn subtree_that_another_mount_moves_out_of_the_tree_has_no_write_back() {
-    run_scenario(1, use_default_write_back, async |scenario| {
+    run_default_scenario(async |scenario| {
         check_subtree_outside_its_tree(scenario, &scenario.b).await
     });
 }
 
 #[test]
 fn file_that_is_moved_out_of_an_owned_tree_has_no_write_back() {
-    run_scenario(1, use_default_write_back, async |Scenario { cluster, a, .. }| {
+    run_default_scenario(async |Scenario { cluster, a, .. }| {
         let tree = a.make_directory(ROOT, "tree").await.unwrap();
         a.client.change_ownership(tree, OwnershipChange::Own).await.unwrap();
         let directory = a.make_directory(tree, "directory").await.unwrap();

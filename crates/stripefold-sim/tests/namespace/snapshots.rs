@@ -120,19 +120,22 @@ fn capture_does_not_combine_the_pages_of_two_leaders() {
 
 #[test]
 fn snapshot_contains_the_unsent_operations_of_any_mount() {
-    let configure = |settings: &mut Settings| settings.unowned_write_back = true;
-    run_scenario(1, configure, async |Scenario { a, b, .. }| {
-        let source = a.make_directory(ROOT, "source").await.unwrap();
-        for (mount, name) in [(a, "own"), (b, "other")] {
-            let directory = a.make_directory(source, name).await.unwrap();
-            create_files(a, directory, &format!("{name}-saved"), 1).await;
-            a.world.sleep(Duration::from_millis(20)).await;
-            let location = create_location(directory, name);
-            let _file = a.create_file(&location).now_or_never().expect("a logged create").unwrap();
-            let state = read_snapshot(b, &create_snapshot(mount, name).await).await.unwrap();
-            assert!(state.contains_key(&format!("/{name}/{name}")), "{state:?}");
-        }
-    });
+    run_owned_scenario(
+        |_| {},
+        async |Scenario { a, b, .. }| {
+            let source = a.make_directory(ROOT, "source").await.unwrap();
+            for (mount, name) in [(a, "own"), (b, "other")] {
+                let directory = a.make_directory(source, name).await.unwrap();
+                create_files(a, directory, &format!("{name}-saved"), 1).await;
+                a.world.sleep(Duration::from_millis(20)).await;
+                let location = create_location(directory, name);
+                let _file =
+                    a.create_file(&location).now_or_never().expect("a logged create").unwrap();
+                let state = read_snapshot(b, &create_snapshot(mount, name).await).await.unwrap();
+                assert!(state.contains_key(&format!("/{name}/{name}")), "{state:?}");
+            }
+        },
+    );
 }
 
 #[test]

@@ -1,12 +1,12 @@
 //! Private trees, and removals and attribute changes under write leases.
 
-use stripefold_protocol::metadata::{AttributeChanges, TimeChange};
+use stripefold_protocol::metadata::{AttributeChanges, OwnershipChange, TimeChange};
 use stripefold_protocol::{Errno, NodeKind, Timestamp};
 
 use crate::*;
 
 pub fn run_write_back_scenario(test: impl AsyncFnOnce(&Scenario)) {
-    run_scenario(1, |settings| settings.unowned_write_back = true, test);
+    run_owned_scenario(|_| {}, test);
 }
 
 const ROUND_TRIP: Duration = Duration::from_millis(20);
@@ -32,7 +32,7 @@ pub fn create_mode_change(mode: u16) -> AttributeChanges {
 
 #[test]
 fn private_tree_stays_in_its_shard_until_another_client_changes_it() {
-    run_write_back_scenario(async |Scenario { a, b, .. }| {
+    run_default_scenario(async |Scenario { a, b, .. }| {
         let list_shards = async |parent, prefix: &str| {
             let mut shards = std::collections::BTreeSet::new();
             for index in 0..16 {
@@ -53,9 +53,12 @@ fn private_tree_stays_in_its_shard_until_another_client_changes_it() {
 fn mkdir_grants_its_leases() {
     run_write_back_scenario(async |Scenario { a, b, .. }| {
         let (parent, _) = create_leased_directory(a, "tree").await;
-        let location = create_location(a.make_directory(parent, "new").await.unwrap(), "file");
+        let directory = a.make_directory(parent, "new").now_or_never();
+        let location =
+            create_location(directory.expect("a mkdir without a message").unwrap(), "file");
         assert_eq!(lookup_locally(&a.client, &location), Some(None));
         let file = a.create_file(&location).now_or_never().expect("a create without a message");
+        assert_eq!(b.lookup(&create_location(parent, "new")).await, Ok(Some(location.0)));
         assert_eq!(b.lookup(&location).await.unwrap(), Some(file.unwrap().inode));
     });
 }
@@ -112,21 +115,20 @@ fn other_mount_removes_a_directory_that_logged_removals_have_emptied() {
 }
 
 #[test]
-fn hard_links_and_disabled_leases_keep_calls_durable() {
+fn link_outside_the_tree_and_disabled_leases_keep_calls_durable() {
     for exclusive_leases in [true, false] {
-        let configure = |settings: &mut Settings| {
-            (settings.exclusive_leases, settings.unowned_write_back) = (exclusive_leases, true);
-        };
-        run_scenario(1, configure, async |Scenario { a, b, .. }| {
-            let (directory, files) = create_leased_directory(a, "tree").await;
+        let configure = |settings: &mut Settings| settings.exclusive_leases = exclusive_leases;
+        run_owned_scenario(configure, async |Scenario { a, b, .. }| {
+            let (_, files) = create_leased_directory(a, "tree").await;
             let inode = a.lookup(&files[0]).await.unwrap().unwrap();
             if exclusive_leases {
-                a.link(inode, &create_location(directory, "link")).await.unwrap();
+                a.link(inode, &create_location(ROOT, "link")).await.unwrap();
+            } else {
+                a.remove_without_sync(&files[1], FileKind::Regular).await.unwrap();
             }
             a.client.set_attributes(inode, None, create_mode_change(0o600)).await.unwrap();
-            a.remove_without_sync(&files[0], FileKind::Regular).await.unwrap();
             a.machine.kill();
-            assert_eq!(b.lookup(&files[0]).await.unwrap(), None);
+            assert_eq!(b.lookup(&files[1]).await.unwrap().is_some(), exclusive_leases);
             assert_eq!(b.get_attributes(inode).await.unwrap().mode, 0o600);
         });
     }
@@ -153,11 +155,13 @@ fn log_outlasts_an_outage_of_the_shard() {
 #[test]
 fn name_in_another_shard_does_not_outlive_earlier_removals() {
     for kind in [FileKind::Regular, FileKind::Directory] {
-        run_write_back_scenario(async |scenario| {
+        run_default_scenario(async |scenario| {
             let Scenario { cluster, a, b } = scenario;
             let mut trees = Vec::new();
             for index in 0..8 {
-                trees.push(create_leased_directory(a, &index.to_string()).await);
+                let (tree, files) = create_leased_directory(a, &index.to_string()).await;
+                a.client.change_ownership(tree, OwnershipChange::Own).await.unwrap();
+                trees.push((tree, files));
             }
             let find_leader =
                 |id: InodeId| cluster.find_leader(id.get_shard()).unwrap().machine.clone();
@@ -228,6 +232,7 @@ fn check_recursive_commands(idle_duration: Duration) {
         {
             scenario.sleep(idle_duration).await;
             let traversal = async {
+                mount.lookup(&create_location(ROOT, "tree")).await.unwrap();
                 let item_count = traverse_tree(mount, directories[0], is_removal).await;
                 mount.client.sync_all().await.map(|()| item_count).unwrap()
             };

@@ -2,11 +2,21 @@
 
 use std::sync::Arc;
 
-use stripefold_protocol::metadata::{ApplyLog, Effects, LeaseKey, LogReply, ReplayLog};
-use stripefold_protocol::{Error, Result};
+use stripefold_protocol::metadata::{
+    ApplyLog, Effects, LeaseKey, LogReply, LoggedChange, ReplayLog,
+};
+use stripefold_protocol::{Error, FileKind, InodeId, Result};
 use stripefold_shard::{Command, Reply};
 
 use crate::leader::Leader;
+
+/// The inodes that `request` moves to another directory.
+fn list_moved_inodes(request: &ApplyLog) -> Vec<InodeId> {
+    let moves = request.operations.iter().filter(|operation| {
+        matches!(&operation.change, LoggedChange::Rename { source, target, .. } if source.0 != target.0)
+    });
+    moves.map(|operation| operation.inode).collect()
+}
 
 impl Leader {
     pub async fn replay_log(self: &Arc<Self>, owner: u64, request: ReplayLog) -> Result<Effects> {
@@ -16,6 +26,7 @@ impl Leader {
                 "a replay needs one item of preconditions per operation, and no mutation".into(),
             ));
         }
+        let moved_ids = list_moved_inodes(log);
         let output = self.propose_after(log.observed_time, Command::ReplayLog { owner, request });
         let Reply::Log(report, _) = output.await?.reply else { return Err(Error::Busy) };
         // From the report, because an earlier attempt can have applied the operations.
@@ -25,7 +36,16 @@ impl Leader {
         });
         self.wait_for_revocations(&Vec::from_iter(name_keys.chain(inode_keys)), cache).await?;
         self.wait_for_file_leases(&report.inodes, cache).await;
+        self.invalidate_moved_scopes(&moved_ids, &report).await;
         Ok(report)
+    }
+
+    async fn invalidate_moved_scopes(&self, moved_ids: &[InodeId], report: &Effects) {
+        for inode in &report.inodes {
+            if inode.kind == FileKind::Directory && moved_ids.contains(&inode.id) {
+                Box::pin(self.invalidate_scopes(inode.id)).await;
+            }
+        }
     }
 
     pub async fn apply_log(
@@ -40,10 +60,12 @@ impl Leader {
             self.check_transaction_count()?;
         }
         let (time, ticket, session) = (request.observed_time, request.ticket, request.session.id);
+        let moved_ids = list_moved_inodes(&request);
         let command = Command::ApplyLog { owner, is_disk_full, request };
         let cache = origin.map(|(_, _, cache)| cache).unwrap_or_default();
         let output = self.propose_with_ticket(time, command, ticket, (session, cache));
         let Reply::Log(report, progress) = output.await?.reply else { return Err(Error::Busy) };
+        self.invalidate_moved_scopes(&moved_ids, &report).await;
         let mutation_result = match progress.zip(origin) {
             Some((Ok(progress), origin)) => {
                 Some(self.finish_mutation(Reply::Progress(progress), origin).await?)

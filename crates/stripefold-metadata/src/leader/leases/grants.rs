@@ -14,6 +14,8 @@ impl Leader {
         request: AcquireLeases,
     ) -> Result<Vec<Option<Grant>>> {
         let AcquireLeases { session, cache, keys: requested_keys, urgent_keys } = request;
+        let written = requested_keys.iter().filter(|key| key.is_write_lease());
+        self.materialize_for_write_leases(written.map(|key| key.get_directory()).collect()).await;
         let mut is_eligible: Vec<bool> = {
             let (contention, now) = (self.leases.contention.lock(), self.runtime.now());
             let is_eligible = |key: &LeaseKey| {

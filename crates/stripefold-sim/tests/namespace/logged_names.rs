@@ -1,0 +1,234 @@
+//! Logged `mkdir`, `link` and renames of directories, and the logs of restricted mounts.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use stripefold_protocol::metadata::{OwnershipChange, RenameMode};
+use stripefold_protocol::{Entry, Errno, Inode, Result, Scope};
+use stripefold_sim::checks::check_namespace;
+
+use crate::owned_trees::heal_network;
+use crate::replays::{AFTER_SESSION_TIMEOUT, assert_fenced};
+use crate::write_back::{create_leased_directory, create_mode_change, run_write_back_scenario};
+use crate::*;
+
+type Tree = BTreeMap<Location, Inode>;
+
+/// Omits the versions, which a logged change does not predict.
+async fn read_tree(mount: &SimulatedMount, root: InodeId) -> Tree {
+    let (mut tree, mut directories) = (Tree::new(), vec![root]);
+    while let Some(directory) = directories.pop() {
+        for item in mount.list_directory(directory).await.unwrap() {
+            let Entry { inode: id, kind } = item.entry;
+            directories.extend((kind == FileKind::Directory).then_some(id));
+            let inode = Arc::unwrap_or_clone(mount.client.get_attributes(id).await.unwrap().inode);
+            tree.insert((directory, item.name), Inode { version: 0, ..inode });
+        }
+    }
+    tree
+}
+
+/// Makes one random change that is valid in `tree`, and none if its choice is not.
+async fn change_tree(mount: &SimulatedMount, root: InodeId, tree: &Tree) -> Result<()> {
+    let (world, items) = (&mount.world, Vec::from_iter(tree));
+    let subdirectories = tree.values().filter(|inode| inode.kind == FileKind::Directory);
+    let directories = Vec::from_iter(subdirectories.map(|inode| inode.id).chain([root]));
+    let name = format!("{:x}", world.generate_in_range(0..u64::MAX));
+    let target = create_location(*world.choose_item(&directories), name);
+    if items.len() < 4 || world.generate_bool(0.3) {
+        let kind = *world.choose_item(&[FileKind::Directory, FileKind::Symlink]);
+        return mount.make_node(&target, kind).await.map(drop);
+    }
+    let (source, inode) = *world.choose_item(&items);
+    let find_parent = |id: &InodeId| Some(tree.values().find(|item| item.id == *id)?.parent);
+    let is_cycle = std::iter::successors(Some(target.0), find_parent).any(|id| id == inode.id);
+    match world.generate_in_range(0..4) {
+        0 if inode.kind != FileKind::Directory && inode.link_count < 3 => {
+            mount.link(inode.id, &target).await
+        }
+        1 if !is_cycle => mount.rename(source, &target, RenameMode::NoReplace).await,
+        2 if tree.keys().all(|location| location.0 != inode.id) => {
+            mount.remove_without_sync(source, inode.kind).await
+        }
+        3 => {
+            let changes = create_mode_change(world.generate_in_range(0o700..=0o777));
+            mount.client.set_attributes(inode.id, None, changes).await.map(drop)
+        }
+        _ => Ok(()),
+    }
+}
+
+/// Makes random changes below `root` without a message, and returns the tree that `mount` shows.
+fn change_tree_locally(mount: &SimulatedMount, root: InodeId) -> Tree {
+    let read_locally = || read_tree(mount, root).now_or_never().expect("reads without a message");
+    for _ in 0..120 {
+        let change = change_tree(mount, root, &read_locally()).now_or_never();
+        change.expect("a change without a message").unwrap();
+    }
+    read_locally()
+}
+
+async fn create_root(scenario: &Scenario, mount: &SimulatedMount, parent: InodeId) -> InodeId {
+    let tree = mount.make_directory(parent, "tree").await.unwrap();
+    scenario.sleep(PROPAGATION_DELAY).await;
+    let root = mount.make_directory(tree, "root").await.unwrap();
+    mount.client.sync_all().await.unwrap();
+    scenario.sleep(PROPAGATION_DELAY).await;
+    root
+}
+
+#[test]
+fn other_mount_sees_the_tree_that_logged_changes_have_shown() {
+    for seed in 0..3 {
+        run_scenario(
+            seed,
+            |_| {},
+            async |scenario @ Scenario { cluster, a, b }| {
+                b.own_children(ROOT).await.unwrap();
+                let root = create_root(scenario, a, ROOT).await;
+                let shown = change_tree_locally(a, root);
+                assert_eq!(read_tree(b, root).await, shown);
+                assert_eq!((read_tree(a, root).await, a.client.count_replays()), (shown, 0));
+                cluster
+                    .wait_until_ok("namespace", LEASE_TERM, || check_namespace(cluster, b))
+                    .await;
+            },
+        );
+    }
+}
+
+#[test]
+fn logged_tree_is_replayed_and_then_follows_the_changes_of_another_mount() {
+    for has_takeover in [true, false] {
+        run_write_back_scenario(async |scenario @ Scenario { cluster, a, b }| {
+            let root = create_root(scenario, a, ROOT).await;
+            cluster.get_world().get_network().isolate_machine(&a.machine);
+            let shown = change_tree_locally(a, root);
+            match has_takeover {
+                true => b.client.change_ownership(root, OwnershipChange::TakeOver).await.unwrap(),
+                false => scenario.sleep(AFTER_SESSION_TIMEOUT).await,
+            }
+            assert_eq!(read_tree(b, root).await, Tree::new());
+            heal_network(scenario).await;
+            a.client.sync_all().await.unwrap();
+            assert_eq!((read_tree(a, root).await, a.client.count_replays()), (shown.clone(), 1));
+            assert_eq!(read_tree(b, root).await, shown);
+            for _ in 0..20 {
+                change_tree(b, root, &read_tree(b, root).await).await.unwrap();
+            }
+            assert_eq!(read_tree(a, root).await, read_tree(b, root).await);
+        });
+    }
+}
+
+#[test]
+fn logged_move_and_the_opposite_move_of_another_mount_form_no_cycle() {
+    for is_cut_off in [false, true] {
+        run_write_back_scenario(async |scenario @ Scenario { cluster, a, b }| {
+            let root = create_root(scenario, a, ROOT).await;
+            let (outer, other) = (
+                a.make_directory(root, "outer").await.unwrap(),
+                a.make_directory(root, "other").await.unwrap(),
+            );
+            let [first, second] = [outer, other].map(|parent| create_location(parent, "moved"));
+            let mut targets = Vec::new();
+            for location in [&first, &second] {
+                let moved = a.make_node(location, FileKind::Directory).await.unwrap();
+                targets.push(create_location(
+                    a.make_directory(moved, "inner").await.unwrap(),
+                    "moved",
+                ));
+            }
+            a.client.sync_all().await.unwrap();
+            if is_cut_off {
+                cluster.get_world().get_network().isolate_machine(&a.machine);
+            }
+            let rename = a.rename(&first, &targets[1], RenameMode::NoReplace).now_or_never();
+            rename.expect("a rename without a message").unwrap();
+            if is_cut_off {
+                scenario.sleep(AFTER_SESSION_TIMEOUT).await;
+                b.rename(&second, &targets[0], RenameMode::NoReplace).await.unwrap();
+                heal_network(scenario).await;
+                assert_fenced(a.client.sync_all().await);
+            } else {
+                let result = b.rename(&second, &targets[0], RenameMode::NoReplace).await;
+                assert_eq!(result, Err(Errno::InvalidArgument.into()));
+            }
+            assert_eq!(read_tree(b, root).await.len(), 6);
+        });
+    }
+}
+
+#[test]
+fn move_of_a_directory_into_itself_fails() {
+    run_write_back_scenario(async |scenario @ Scenario { a, .. }| {
+        let root = create_root(scenario, a, ROOT).await;
+        let inner = a.make_directory(a.make_directory(root, "moved").await.unwrap(), "inner").await;
+        let [source, target] = [root, inner.unwrap()].map(|id| create_location(id, "moved"));
+        let result = a.rename(&source, &target, RenameMode::NoReplace).await;
+        assert_eq!(
+            (result, a.client.sync_all().await),
+            (Err(Errno::InvalidArgument.into()), Ok(()))
+        );
+    });
+}
+
+#[test]
+fn new_directory_outside_an_owned_tree_is_durable() {
+    run_default_scenario(async |Scenario { a, b, .. }| {
+        let (parent, _) = create_leased_directory(a, "tree").await;
+        let directory = a.make_directory(parent, "new").await.unwrap();
+        a.machine.kill();
+        assert_eq!(b.lookup(&create_location(parent, "new")).await, Ok(Some(directory)));
+    });
+}
+
+/// Returns a mount of `/tenant`, a directory with the policy below that, and a tree in that directory.
+async fn start_tenant(
+    scenario @ Scenario { cluster, a, .. }: &Scenario,
+) -> (SimulatedMount, Location, InodeId) {
+    let root = a.make_directory(ROOT, "tenant").await.unwrap();
+    let jobs = a.make_directory(root, "jobs").await.unwrap();
+    a.own_children(jobs).await.unwrap();
+    let (machine, scope) = (cluster.add_machine("tenant"), Scope { root, ..Scope::UNRESTRICTED });
+    let tenant = cluster.start_restricted_mount(&machine, scope).await.unwrap();
+    let tree = create_root(scenario, &tenant, jobs).await;
+    (tenant, create_location(root, "jobs"), tree)
+}
+
+#[test]
+fn restricted_mount_logs_its_changes() {
+    run_default_scenario(async |scenario| {
+        let (tenant, _, root) = start_tenant(scenario).await;
+        let shown = change_tree_locally(&tenant, root);
+        assert_eq!(read_tree(&scenario.b, root).await, shown);
+        assert_eq!(tenant.client.count_replays(), 0);
+    });
+}
+
+#[test]
+fn restricted_mount_loses_its_logged_directories_with_their_ancestor() {
+    run_default_scenario(async |scenario @ Scenario { a, .. }| {
+        let (tenant, jobs, root) = start_tenant(scenario).await;
+        let directory = tenant.make_directory(root, "logged").now_or_never().unwrap().unwrap();
+        let files = create_files(&tenant, directory, "file", 1).await;
+        a.rename(&jobs, &create_location(ROOT, "jobs"), RenameMode::NoReplace).await.unwrap();
+        let removal = tenant.remove_without_sync(&files[0], FileKind::Regular).await;
+        let mkdir = tenant.make_directory(directory, "new").await.map(drop);
+        assert_eq!([removal, mkdir], [(); 2].map(|()| Err(Errno::AccessDenied.into())));
+        tenant.write_file(&create_location(jobs.0, "other"), b"saved").await.unwrap();
+    });
+}
+
+#[test]
+fn shard_refuses_the_log_of_a_restricted_mount_that_has_lost_its_access() {
+    run_default_scenario(async |scenario @ Scenario { cluster, a, .. }| {
+        let (tenant, jobs, root) = start_tenant(scenario).await;
+        cluster.get_world().get_network().isolate_machine(&tenant.machine);
+        tenant.make_directory(root, "late").now_or_never().unwrap().unwrap();
+        a.rename(&jobs, &create_location(ROOT, "jobs"), RenameMode::NoReplace).await.unwrap();
+        heal_network(scenario).await;
+        assert_fenced(tenant.client.sync_all().await);
+        assert_eq!(a.lookup(&create_location(root, "late")).await, Ok(None));
+    });
+}

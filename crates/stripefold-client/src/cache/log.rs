@@ -17,6 +17,8 @@ use super::{CacheRequest, ShardCache};
 
 /// How long a create waits for a mutation that carries it, which is usually the file's first commit.
 pub(crate) const DEFERRAL_PERIOD: Tunable = Tunable::from_millis(50);
+/// How long any other operation waits for one, such as that of the next file in `tar` or `rsync`.
+const BATCH_DELAY: Tunable = Tunable::from_millis(5);
 /// A mutation's reply can wait for a dead lease holder, so its operations are then sent again alone.
 const RESEND_DELAY: Tunable = Tunable::from_millis(200);
 /// This many operations are sent without waiting for the previous batch.
@@ -69,6 +71,8 @@ pub(super) struct LogQueue {
     barrier_end: u64,
     /// The end of the last operation that excludes other clients.
     claim_end: u64,
+    /// A [`CacheRequest::SendLogAt`] is pending.
+    has_timer: bool,
     /// The requests in flight without a mutation.
     batch_count: usize,
     /// When the last request was sent that reports all of its operations.
@@ -218,12 +222,21 @@ impl ShardCache {
             log.sent_end = log.start;
         }
         let Some(unsent) = log.entries.get((log.sent_end - log.start) as usize) else { return };
-        let is_due = log.ordered_end > log.sent_end
-            || self.now - unsent.append_time >= DEFERRAL_PERIOD.get_value();
+        let is_ordered = log.ordered_end > log.sent_end;
+        let delay = if is_ordered { BATCH_DELAY } else { DEFERRAL_PERIOD };
+        let is_due = self.now - unsent.append_time >= delay.get_value();
         if is_due && log.batch_count == 0 || log.get_end() - log.sent_end >= PIPELINED_BATCH_LENGTH
         {
             self.send_batch();
+        } else if is_ordered && !is_due && !std::mem::replace(&mut log.has_timer, true) {
+            let time = unsent.append_time + delay.get_value();
+            self.requests.push(CacheRequest::SendLogAt(time));
         }
+    }
+
+    pub fn end_log_timer(&mut self) {
+        self.log.has_timer = false;
+        self.send_due_operations();
     }
 
     fn send_batch(&mut self) {

@@ -89,6 +89,8 @@ pub(crate) enum CacheRequest {
     MaintainWriteLeases,
     /// Call [`ShardCache::end_batch`] at the reply. With preconditions it is a replay.
     SendLog(Box<ApplyLog>, Option<Vec<Preconditions>>),
+    /// Call [`ShardCache::end_log_timer`] at this time.
+    SendLogAt(Instant),
     ReserveInodeNumbers,
     /// [`ShardCache::update_term_demand`] no longer returns `None`.
     RenewTerm,

@@ -113,6 +113,12 @@ impl Client {
         let owners = owners.filter(|_| self.can_send_conditions());
         if let Some(file) = &file {
             file.get_overlaid_inode().0.check_writable()?;
+            if self.0.files.can_permissions_precede_data(inode, &changes)
+                && let Some(inode) = metadata.log.log_attributes(inode, changes, owners).await
+            {
+                self.0.files.renew_change_time(inode.id);
+                return Ok(self.create_attribute_reply(inode));
+            }
             if self.0.files.commit_with_permissions(inode, changes, owners).await? {
                 let (inode, is_dirty) = file.get_overlaid_inode();
                 return Ok(self.complete_attribute_reply(inode, is_dirty));

@@ -1,13 +1,14 @@
-//! A change of permissions is saved before its call returns. It joins the commit of unsaved data, so
+//! A change of permissions is saved before its call returns, unless it is logged. It joins the commit of unsaved data, so
 //! `cp -p` and `tar` need no further one. See journal/conditional-changes.md.
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 
 use stripefold_protocol::metadata::{AttributeChanges, Owners};
-use stripefold_protocol::{InodeId, Result};
+use stripefold_protocol::{InodeId, Result, SETGID_BIT, SETUID_BIT};
 
 use super::Files;
+use super::file::FileState;
 
 /// Follows the changes of its batch in their commit. If the shard refuses it, they are sent without it.
 #[derive(Clone)]
@@ -18,6 +19,26 @@ pub(super) struct PermissionChange {
 }
 
 impl Files {
+    /// True if `changes` have the same result before the unsaved data of `inode` as after it. The file has
+    /// no saved bytes that they could disclose, and they set no bit that a write clears.
+    pub fn can_permissions_precede_data(&self, inode: InodeId, changes: &AttributeChanges) -> bool {
+        let is_new = |state: &FileState| {
+            state.inode.size == 0 && state.batches.len() == 1 && state.has_open_batch(false)
+        };
+        changes.mode.is_none_or(|mode| mode & (SETUID_BIT | SETGID_BIT) == 0)
+            && (changes.atime, changes.mtime) == (None, None)
+            && self.find_file(inode).is_some_and(|file| is_new(&file.state.lock()))
+    }
+
+    /// Call it after a logged change of `inode`. The shard keeps only a ctime that is later than the file's.
+    pub fn renew_change_time(&self, inode: InodeId) {
+        let Some(file) = self.find_file(inode) else { return };
+        let mut state = file.state.lock();
+        if state.has_open_batch(false) {
+            file.add_attributes(&mut state, AttributeChanges::default(), false);
+        }
+    }
+
     /// Commits the changes of `inode`. Returns true if that has also saved `attributes`.
     pub async fn commit_with_permissions(
         &self,

@@ -145,6 +145,10 @@ impl CacheRequestHandler for Metadata {
                 CacheRequest::SendLog(request, preconditions) => {
                     self.log.send_batch(*request, preconditions).await
                 }
+                CacheRequest::SendLogAt(time) => {
+                    self.get_runtime().sleep_until(time).await;
+                    self.cache.access_shard(shard, ShardCache::end_log_timer)
+                }
                 CacheRequest::RenewTerm => self.sessions.reschedule_renewal(shard),
                 CacheRequest::ReserveInodeNumbers => self.log.reserve_inode_numbers(shard).await,
             }

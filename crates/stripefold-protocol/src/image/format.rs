@@ -99,7 +99,8 @@ impl ImageInode {
 
     pub fn to_new_inode(&self) -> NewInode {
         NewInode {
-            device: self.device,
+            // A mount of 0.4.0 copies the flags of a directory into its images.
+            device: if self.kind == FileKind::Directory { 0 } else { self.device },
             symlink_target: self.symlink_target.clone(),
             security: self.security.clone(),
             ..NewInode::new(self.kind, self.mode, self.uid, self.gid)

@@ -3,9 +3,10 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use stripefold_protocol::metadata::{OwnershipChange, RenameMode};
-use stripefold_protocol::{Entry, Errno, Inode, Result, Scope};
+use stripefold_protocol::metadata::{AttributeChanges, OwnershipChange, RenameMode, TimeChange};
+use stripefold_protocol::{Entry, Errno, Inode, Result, Scope, Timestamp};
 use stripefold_sim::checks::check_namespace;
+use stripefold_sim::counters::CounterTotals;
 
 use crate::owned_trees::heal_network;
 use crate::replays::{AFTER_SESSION_TIMEOUT, assert_fenced};
@@ -47,7 +48,8 @@ async fn change_tree(mount: &SimulatedMount, root: InodeId, tree: &Tree) -> Resu
             mount.link(inode.id, &target).await
         }
         1 if !is_cycle => mount.rename(source, &target, RenameMode::NoReplace).await,
-        2 if tree.keys().all(|location| location.0 != inode.id) => {
+        // A file stays under the lease of its first directory, which ends with that directory.
+        2 if tree.iter().all(|(location, item)| ![location.0, item.parent].contains(&inode.id)) => {
             mount.remove_without_sync(source, inode.kind).await
         }
         3 => {
@@ -169,6 +171,57 @@ fn move_of_a_directory_into_itself_fails() {
         assert_eq!(
             (result, a.client.sync_all().await),
             (Err(Errno::InvalidArgument.into()), Ok(()))
+        );
+    });
+}
+
+#[test]
+fn file_with_times_permissions_and_a_rename_costs_one_commit() {
+    run_write_back_scenario(async |scenario @ Scenario { a, b, .. }| {
+        let root = create_root(scenario, a, ROOT).await;
+        let mtime = Some(TimeChange::At(Timestamp(7)));
+        let (counters, mut shown_inodes) = (CounterTotals::default(), Vec::new());
+        let _recorder = metrics::set_default_local_recorder(&counters);
+        for index in 0..10 {
+            let [source, target] =
+                ["new", &index.to_string()].map(|name| create_location(root, name));
+            let file = a.create_exclusively(&source).await.unwrap();
+            a.client.write(file.handle, 0, b"data").await.unwrap();
+            let owner = AttributeChanges { uid: Some(7), ..Default::default() };
+            for changes in
+                [AttributeChanges { mtime, ..Default::default() }, owner, create_mode_change(0o640)]
+            {
+                let change = a.client.set_attributes(file.inode, None, changes).now_or_never();
+                change.expect("a change without a message").unwrap();
+            }
+            let (inode, open_inode) =
+                (file.inode, a.client.get_attributes(file.inode).await.unwrap().inode);
+            file.close().await.unwrap();
+            assert_eq!(a.client.get_attributes(inode).await.unwrap().inode.ctime, open_inode.ctime);
+            a.rename(&source, &target, RenameMode::Replace).now_or_never().unwrap().unwrap();
+            shown_inodes.push(inode);
+        }
+        assert_eq!(counters.get_total("stripefold_client_log_batches_total"), 0);
+        for inode in shown_inodes {
+            let Inode { size, mode, uid, mtime, .. } = *b.get_attributes(inode).await.unwrap();
+            assert_eq!((size, mode, uid, mtime), (4, 0o640, 7, Timestamp(7)));
+        }
+    });
+}
+
+#[test]
+fn permissions_do_not_overtake_a_write_that_replaces_saved_bytes() {
+    run_write_back_scenario(async |scenario @ Scenario { cluster, a, .. }| {
+        let root = create_root(scenario, a, ROOT).await;
+        let inode = a.write_file(&create_location(root, "file"), b"secret").await.unwrap();
+        let file = a.open_for_writing(inode).await.unwrap();
+        a.client.write(file.handle, 0, b"public").await.unwrap();
+        cluster.get_world().get_network().isolate_machine(&a.machine);
+        assert!(
+            a.client
+                .set_attributes(inode, None, create_mode_change(0o644))
+                .now_or_never()
+                .is_none()
         );
     });
 }

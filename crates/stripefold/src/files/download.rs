@@ -84,6 +84,7 @@ impl Member {
         if inode.kind == FileKind::Regular {
             files.check_access(&inode, READ_ACCESS)?;
             let handle = client.open(inode.id, OpenOptions::default()).await?.handle;
+            client.record_access(handle)?;
             inode = client.get_open_attributes(inode.id).map_or(inode, |reply| reply.inode);
             let length = inode.size.min(READ_LENGTH) as usize;
             content = Some((handle, client.read(handle, 0, length).await?));

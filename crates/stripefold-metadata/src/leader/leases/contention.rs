@@ -104,12 +104,10 @@ impl ContentionTracker {
         let LeaseKey::Exclusive(directory) = key else {
             return !is_contended || is_urgent && self.is_idle(now, key);
         };
-        // A recall costs much more than a revocation, so another writer has to be long gone, unless
-        // a recursive command would otherwise wait for one commit per file.
-        let period = if is_urgent { REFUSAL_PERIOD.get_value() } else { RETENTION.get_value() };
+        // A job can move to another mount, which then gets the lease once the first has paused.
         let history = self.0.get(&LeaseKey::Contents(directory));
         let change = history.and_then(|history| history.find_other_change(cache));
-        !is_contended && change.is_none_or(|change| now - change >= period)
+        !is_contended && change.is_none_or(|change| now - change >= REFUSAL_PERIOD.get_value())
     }
 
     pub fn is_contended(&self, now: Instant, key: LeaseKey, cache: CacheId) -> bool {

@@ -26,6 +26,7 @@ mod moved_directories;
 mod outages;
 mod owned_trees;
 mod permissions;
+mod policy_jobs;
 mod removed_inodes;
 mod restarts;
 mod shared_directories;

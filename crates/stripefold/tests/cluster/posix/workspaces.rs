@@ -232,6 +232,12 @@ fn commands_work_for_each_user_on_each_kind_of_mount_needs_root() {
 }
 
 #[test]
+fn ordinary_user_runs_git_below_the_ownership_policy_on_each_kind_of_mount_needs_root() {
+    require_root();
+    run_fixture(&TestCluster::start(), "policy", "");
+}
+
+#[test]
 fn squashing_root_refuses_no_call_that_needs_no_read_permission_needs_root() {
     require_root();
     run_fixture(&TestCluster::start(), "unreadable_inodes", "");

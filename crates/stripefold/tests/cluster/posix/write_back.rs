@@ -63,7 +63,10 @@ fn pause_with_unsent_symlinks(
     directory.sync_all().unwrap();
     METADATA_NODES.iter().for_each(|name| stop_process(cluster, name));
     // The later changes wait for the reply to this one.
+    let count_batches = || cluster.read_metric("mount-0", "stripefold_client_log_batches");
+    let batch_count = count_batches();
     fs::remove_file(leased.join("first")).unwrap();
+    wait_until("mount-0 sends the first removal", || count_batches() > batch_count);
     fs::set_permissions(leased.join("secret"), Permissions::from_mode(0o600)).unwrap();
     fs::remove_file(leased.join("stale")).unwrap();
     symlinks.iter().for_each(|path| std::os::unix::fs::symlink("secret", path).unwrap());

@@ -98,6 +98,11 @@ fn starved_threads_restore_no_stale_name() {
 }
 
 #[test]
+fn starved_threads_in_an_owned_tree_restore_no_stale_name() {
+    run_seeds(6, Plan { kernel: STARVED, is_owned: true, ..HEALTHY });
+}
+
+#[test]
 fn starved_threads_of_a_mount_that_is_cut_off_restore_no_stale_name() {
     run_seeds(12, Plan { kernel: STARVED, has_partitions: true, ..HEALTHY });
 }

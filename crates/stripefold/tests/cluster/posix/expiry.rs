@@ -9,6 +9,18 @@ use crate::harness::{TestCluster, run_command, wait_until};
 const LIST_FILES: &str = "find . -type f | sort";
 
 #[test]
+fn download_without_a_mount_counts_as_a_read() {
+    let cluster = TestCluster::start();
+    let mount = cluster.get_mountpoint(0);
+    run_script(&mount, "echo data > file; touch -d '10 days ago' file");
+    assert_eq!(
+        run_command(&mut cluster.create_command(&["files", "get", "/file", "-"])).trim(),
+        "data"
+    );
+    wait_until("the file has a new atime", || run_script(&mount, "find file -atime -1") == "file");
+}
+
+#[test]
 fn pass_removes_what_find_selects_and_spares_open_files_links_and_snapshots() {
     let cluster = TestCluster::configure().with_setting("directory_split_entries=16").start();
     let [a, b] = cluster.get_mounts();

@@ -9,6 +9,8 @@ use clap::{Args, ValueEnum, value_parser};
 use humantime::{Duration, Timestamp};
 use serde::{Deserialize, Serialize};
 
+use crate::MeasuredProcess;
+
 pub(crate) const MAX_DURATION: std::time::Duration = std::time::Duration::from_secs(7 * 24 * 3600);
 
 #[derive(Clone, Copy, Debug, ValueEnum)]
@@ -139,6 +141,10 @@ pub struct RunArguments {
     /// directories and starts its first phase without waiting for the other generators
     #[arg(long, default_value_t = 0, help_heading = "Several generators")]
     pub restart_count: u16,
+
+    /// The processes whose costs each phase reports.
+    #[arg(skip)]
+    pub measured_processes: Vec<MeasuredProcess>,
 }
 
 impl RunArguments {

@@ -102,6 +102,7 @@ pub async fn run_namespace_workload<F: FileSystem>(
         measurements.add(&part, 0)?;
     }
     let phase = PhaseReport {
+        costs: None,
         workload,
         start_time,
         end_time: SystemTime::now(),

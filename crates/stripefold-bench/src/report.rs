@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::arguments::MAX_DURATION;
 use crate::measurements::Measurements;
-use crate::{MergeArguments, Workload};
+use crate::{Costs, MergeArguments, Workload};
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct PhaseReport<W = Workload> {
@@ -26,6 +26,8 @@ pub struct PhaseReport<W = Workload> {
     /// At most one per worker, since an error ends its phase.
     pub errors: Vec<String>,
     pub measurements: Measurements,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub costs: Option<Costs>,
 }
 
 /// The figures that follow from a [`PhaseReport`], for scripts.
@@ -80,6 +82,8 @@ impl PhaseReport {
         self.client_count = self.client_count.saturating_add(other.client_count);
         self.stall_threshold = self.stall_threshold.max(other.stall_threshold);
         self.errors.extend_from_slice(&other.errors);
+        // Each generator has divided the costs of all by its own operations.
+        self.costs = None;
         Ok(())
     }
 
@@ -96,6 +100,7 @@ impl PhaseReport {
                     start_time: get_time(start),
                     end_time: get_time(end),
                     errors: Vec::new(),
+                    costs: None,
                     measurements: self.measurements.select_window(start..end)?,
                     ..*self
                 })
@@ -121,10 +126,10 @@ impl<W: Copy + clap::ValueEnum> fmt::Display for PhaseReport<W> {
             summary.longest_stall_milliseconds,
             summary.stalled_client_percent,
         )?;
-        match self.measurements.unsent_count {
-            0 => Ok(()),
-            count => write!(formatter, "  overloaded: {count} unsent"),
+        if let count @ 1.. = self.measurements.unsent_count {
+            write!(formatter, "  overloaded: {count} unsent")?;
         }
+        self.costs.iter().try_for_each(|costs| write!(formatter, "\n{costs}"))
     }
 }
 

@@ -11,6 +11,7 @@ use rand::SeedableRng;
 use rand_chacha::ChaCha8Rng;
 
 use crate::barrier::Barrier;
+use crate::costs::{Costs, SETTLE_DURATION, Sample};
 use crate::measurements::Measurements;
 use crate::pacer::{Pacer, Schedule};
 use crate::report::{PhaseReport, Report};
@@ -125,6 +126,7 @@ impl<F: FileSystem> Generator<F> {
         phase_index: usize,
         barrier: &Barrier<'_, F>,
     ) -> Result<PhaseReport> {
+        let start_sample = Sample::read(&self.plan.arguments.measured_processes)?;
         let planned_start = match (phase_index, self.plan.arguments.restart_count) {
             (0, 1..) => SystemTime::now(),
             _ => barrier.agree_on_start_time(&format!("phase{phase_index}")).await?,
@@ -140,6 +142,7 @@ impl<F: FileSystem> Generator<F> {
             Instant::now() + start_time.duration_since(SystemTime::now()).unwrap_or_default();
         let mut outcome = self.run_stage(Stage::Measure(workload), start).await?;
         let elapsed = start.elapsed();
+        let costs = self.measure_costs(start_sample, outcome.measurements.operation_count).await?;
         if outcome.errors.is_empty() {
             if workload == Workload::Unlink {
                 // The listings would slow down the generators that are still deleting.
@@ -155,7 +158,19 @@ impl<F: FileSystem> Generator<F> {
             stall_threshold: *self.plan.arguments.stall_threshold,
             errors: outcome.errors,
             measurements: outcome.measurements,
+            costs,
         })
+    }
+
+    async fn measure_costs(
+        &self,
+        start_sample: Option<Sample>,
+        operation_count: u64,
+    ) -> Result<Option<Costs>> {
+        let Some(start_sample) = start_sample else { return Ok(None) };
+        tokio::time::sleep(SETTLE_DURATION).await;
+        let end_sample = Sample::read(&self.plan.arguments.measured_processes)?;
+        Ok(end_sample.map(|sample| sample.compute_costs(&start_sample, operation_count)))
     }
 
     async fn run_unmeasured_stage(&mut self, stage: Stage) -> Result<()> {

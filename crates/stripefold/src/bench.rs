@@ -2,21 +2,26 @@
 
 use std::path::PathBuf;
 
-use anyhow::Result;
+use anyhow::{Result, ensure};
 use stripefold_bench::{
-    BuildArguments, FarmCommand, GatewayArguments, JobArguments, MergeArguments, MountedDirectory,
-    NamespaceArguments, RunArguments, connect_clients, merge_reports, run_build, run_job,
-    run_namespace_workload, run_workloads,
+    BuildArguments, FarmCommand, GatewayArguments, JobArguments, MeasuredProcess, MergeArguments,
+    MountedDirectory, NamespaceArguments, RunArguments, connect_clients, merge_reports, run_build,
+    run_job, run_namespace_workload, run_workloads,
 };
 use stripefold_protocol::Role;
 
 use crate::config::ClusterOptions;
 use crate::daemon::DaemonOptions;
+use crate::local::{LaunchOptions, LocalCluster, ProcessRole};
+use crate::status::format_lowercase;
 
 #[derive(clap::Subcommand)]
 pub enum BenchCommand {
     /// Run verified workloads on mounted directories, on the client library or on S3 gateways
     Run(Box<GeneratorArguments>),
+    /// Run the same workloads on all mounts of a local cluster, and report the CPU time, context
+    /// switches and packets per operation
+    Cost(Box<CostArguments>),
     /// Load or use a namespace of many small files, through the client library
     Namespace(Box<NamespaceGeneratorArguments>),
     /// Extract and build a tarball on mounted directories and on a local disk
@@ -53,6 +58,18 @@ pub struct GeneratorArguments {
 }
 
 #[derive(clap::Args)]
+#[command(mut_arg("log_level", |argument| argument.default_value("warn")))]
+pub struct CostArguments {
+    /// The directory of a running cluster from `stripefold local up`
+    #[arg(long = "state-dir", value_name = "DIR")]
+    state_directory: PathBuf,
+    #[command(flatten)]
+    workloads: RunArguments,
+    #[command(flatten)]
+    daemon: DaemonOptions,
+}
+
+#[derive(clap::Args)]
 pub struct NamespaceGeneratorArguments {
     /// Clients, each with its own cache, sessions and connections
     #[arg(long = "clients", value_name = "COUNT", default_value = "16", value_parser = 1..=4096)]
@@ -69,6 +86,7 @@ impl BenchCommand {
     pub fn run(self) -> Result<()> {
         match self {
             Self::Run(arguments) => arguments.run(),
+            Self::Cost(arguments) => arguments.run(),
             Self::Namespace(arguments) => arguments.run(),
             Self::Build(arguments) => run_build(&arguments),
             Self::Job(arguments) => run_job(&arguments),
@@ -95,6 +113,24 @@ impl GeneratorArguments {
                 connect_clients(self.cluster.load_config()?, network, client_count.into()).await?;
             run_workloads(self.workloads, clients).await.map(drop)
         })
+    }
+}
+
+impl CostArguments {
+    fn run(mut self) -> Result<()> {
+        let cluster = LocalCluster::new(&self.state_directory, LaunchOptions::detach()?)?;
+        let mut mounts = Vec::new();
+        for process in cluster.list_processes()? {
+            let Some(pid) = process.pid else { continue };
+            let tier = format_lowercase(process.role);
+            self.workloads.measured_processes.push(MeasuredProcess { tier, pid });
+            if process.role == ProcessRole::Mount {
+                mounts.push(MountedDirectory::open(&process.data_directory)?);
+            }
+        }
+        ensure!(!mounts.is_empty(), "{} has no running mount", self.state_directory.display());
+        self.daemon
+            .run_daemon("bench", async |_| run_workloads(self.workloads, mounts).await.map(drop))
     }
 }
 

@@ -19,6 +19,25 @@ fn all_workloads_pass_on_mounts_and_on_the_library() {
 }
 
 #[test]
+fn cost_reports_each_tier_and_omits_stopped_processes() {
+    let cluster = TestCluster::start();
+    cluster.kill_process("mount-1");
+    let state_directory = cluster.get_state_directory();
+    let output_path = state_directory.join("costs.json");
+    let arguments = ["bench", "cost", "create", "--duration", "300ms", "--state-dir"];
+    let mut command = cluster.create_command(&arguments);
+    let output = run_command(command.arg(state_directory).arg("--output").arg(&output_path));
+    let rows = output.lines().skip_while(|line| !line.contains("per operation")).skip(1);
+    let tiers = Vec::from_iter(rows.take(4).filter_map(|line| line.split_whitespace().next()));
+    assert_eq!(tiers, ["metadata", "mount", "storage", "total"], "{output}");
+    let report: stripefold_bench::Report =
+        serde_json::from_slice(&std::fs::read(output_path).unwrap()).unwrap();
+    let costs = report.phases[0].costs.as_ref().unwrap();
+    assert!(costs.packets > 0.0, "{costs}");
+    assert!(costs.tiers.values().all(|tier| tier.context_switches > 0.0), "{costs}");
+}
+
+#[test]
 fn whole_job_passes_on_two_mounts_and_leaves_nothing() {
     let cluster = TestCluster::start();
     let mounts = [0, 1].map(|index| cluster.get_mountpoint(index).display().to_string()).join(",");

@@ -190,7 +190,7 @@ impl Peer {
             Err(error) => {
                 tracing::debug!(peer = %self.id, %error, "cannot deliver Raft messages");
                 for group in node.list_groups() {
-                    group.update(node, |replica| replica.stop_streaming(self.id));
+                    group.update(node, |replica| replica.stop_streaming(node, self.id));
                 }
             }
         }

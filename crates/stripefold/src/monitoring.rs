@@ -37,6 +37,7 @@ pub fn list_event_counters(role: &str) -> &'static [&'static str] {
             "stripefold_raft_campaigns_total",
             "stripefold_raft_divergent_replicas_total",
             "stripefold_raft_elections_won_total",
+            "stripefold_raft_late_commits_total",
             "stripefold_raft_snapshots_sent_total",
             "stripefold_rpc_server_refused_requests_total",
             "stripefold_rpc_server_rejected_connections_total",

@@ -12,6 +12,7 @@ use stripefold_protocol::{Error, NodeId, Result};
 use tokio::sync::oneshot;
 
 use super::Replica;
+use super::fanout::Fanout;
 use super::replication::Follower;
 use super::tickets::{EntryTicket, Tickets};
 use crate::MembershipChange;
@@ -67,6 +68,7 @@ pub(super) struct LeaderState {
     proposal_size: usize,
     reads: VecDeque<Read>,
     pub tickets: Tickets,
+    pub fanout: Fanout,
 }
 
 impl LeaderState {
@@ -117,6 +119,7 @@ impl Replica {
             leader.followers.entry(*id).or_default();
         }
         self.update_confirmation();
+        self.start_broadcast(node);
     }
 
     /// The highest value that a quorum of voters has reached, where this node has `own_value`.
@@ -204,6 +207,8 @@ impl Replica {
 
     /// Only appends. The log writer and the peers' senders collect all new entries when they run.
     fn append_entry(&mut self, node: &Node, payload: Payload, complete: Completion) {
+        // The proposers of other entries wait for the followers, or for all to learn of a commit.
+        let is_deferrable = matches!(&payload, Payload::Command(command) if !command.is_empty());
         let entry = payload.into_entry(EntryId::default());
         let size = get_entry_size(&entry);
         let is_appended = self.raft.append_entry(&mut [entry]);
@@ -214,6 +219,7 @@ impl Replica {
         let index = self.raft.raft_log.last_index();
         leader.proposals.push_back(Proposal { index, size, complete });
         leader.proposal_size += size;
+        if is_deferrable { self.defer_command(node, size) } else { self.start_broadcast(node) }
     }
 
     /// Returns `None` if the change is in effect already.
@@ -258,6 +264,7 @@ impl Replica {
         }
         leader.transfer_deadline =
             Some(node.runtime.now() + self.election.get_timeout(node, node.runtime.now()));
+        self.start_broadcast(node);
         self.step_local_message(MessageType::MsgTransferLeader, target);
         Ok(())
     }

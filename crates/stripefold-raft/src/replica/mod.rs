@@ -4,6 +4,7 @@
 mod durability;
 mod election;
 mod evidence;
+mod fanout;
 mod leader;
 mod replication;
 mod tickets;
@@ -233,6 +234,12 @@ impl Replica {
                 if let Some((follower, _)) = self.find_follower(term, sender) {
                     follower.answer_time = Some(node.runtime.now());
                 }
+                if let Body::AppendAccepted { index } = message.body
+                    && term == self.raft.term
+                    && self.is_append_deferred(sender)
+                {
+                    return self.record_deferred_match(term, sender, index);
+                }
                 true
             }
         };
@@ -278,6 +285,7 @@ impl Replica {
             node.apply_queues.schedule_group(core);
         }
         self.schedule_write(node, core);
+        self.update_fanout(node, core);
         self.schedule_replication(node, core);
         self.route_messages(node, answers);
         self.acknowledge_tickets(node);

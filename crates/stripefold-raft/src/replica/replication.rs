@@ -29,6 +29,8 @@ pub(super) struct Follower {
     pub lease_end: Instant,
     unapplied_count: u64,
     is_verified: bool,
+    /// Its acknowledgement was not among those that committed the last broadcast.
+    pub is_deferred: bool,
     is_append_queued: bool,
     is_fetching: bool,
     /// Stays set while a failed or postponed transfer is repeated.
@@ -104,7 +106,10 @@ impl Replica {
         let log = &self.raft.raft_log;
         for (&id, follower) in &mut leader.followers {
             let Some(progress) = self.raft.prs().get(id.0) else { continue };
-            if progress.is_paused() || progress.next_idx > log.last_index() {
+            if progress.is_paused()
+                || progress.next_idx > log.last_index()
+                || leader.fanout.defers_append(follower, progress)
+            {
                 continue;
             }
             if progress.next_idx >= log.store.get_first_cached_index().min(log.unstable.offset) {
@@ -139,12 +144,15 @@ impl Replica {
     }
 
     /// Sends nothing more to an unreachable follower until it answers a heartbeat.
-    pub fn stop_streaming(&mut self, id: NodeId) {
-        if let Some((_, progress)) = self.find_follower(self.raft.term, id)
+    pub fn stop_streaming(&mut self, node: &Node, id: NodeId) {
+        if let Some((follower, progress)) = self.find_follower(self.raft.term, id)
             && progress.state == ProgressState::Replicate
         {
             progress.become_probe();
             progress.pause();
+            if !follower.is_deferred {
+                self.start_broadcast(node);
+            }
         }
     }
 
@@ -180,6 +188,7 @@ impl Replica {
     ) -> HeartbeatOutcome {
         let (term, base_index) = (sent.heartbeat.term, self.raft.store().get_base_index());
         let mut outcome = HeartbeatOutcome::Done;
+        let is_receiving_broadcasts = self.is_receiving_broadcasts(node, id);
         let Some((follower, progress)) = self.find_follower(term, id) else { return outcome };
         let needs_snapshot = match answer {
             HeartbeatAnswer::Following { lease_milliseconds, unapplied_count, is_verified } => {
@@ -203,9 +212,11 @@ impl Replica {
             progress.become_snapshot(u64::MAX);
             outcome = HeartbeatOutcome::SendSnapshot;
         } else if sent.is_periodic {
-            // Repeats an append that may have been lost.
+            // Sends the deferred entries, and repeats an append that may have been lost.
             follower.is_append_queued = false;
-            self.step_local_message(MessageType::MsgHeartbeatResponse, id);
+            if !is_receiving_broadcasts {
+                self.step_local_message(MessageType::MsgHeartbeatResponse, id);
+            }
         }
         if is_new_request {
             self.trust.restart_verification();

@@ -4,6 +4,7 @@ mod cluster;
 mod comparison;
 mod damage;
 mod failover;
+mod fanout;
 mod ledger;
 mod random_faults;
 mod storage;

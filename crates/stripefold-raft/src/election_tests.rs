@@ -1,5 +1,4 @@
-//! A follower whose clock advances at each reading, because the simulated clock is constant
-//! within a poll.
+//! A single follower that receives the requests of its peers from the test.
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
@@ -22,6 +21,7 @@ const RPC_TIMEOUT: Duration = Duration::from_secs(1);
 /// Makes a loop that never yields fail the test instead of hanging it.
 const MAX_READING_COUNT: u64 = 100_000;
 
+/// Advances at each reading, because the simulated clock is constant within a poll.
 struct AdvancingClock {
     runtime: Runtime,
     reading_count: AtomicU64,
@@ -95,4 +95,41 @@ fn pre_vote_of_the_former_leader_is_granted_without_a_livelock() {
         };
         assert!(answers.iter().any(is_grant), "the pre-vote was deferred or refused");
     });
+}
+
+#[test]
+fn only_the_congestion_of_the_leader_extends_a_followers_timeout() {
+    const THIRD_NODE: NodeId = NodeId(3);
+    for (congested_node, expected_leader) in [(LEADER, Some(LEADER)), (THIRD_NODE, None)] {
+        Simulation::new(1).run(async move |world| {
+            let (settings, platform) =
+                (Settings::default(), world.add_machine("follower").start(Role::Node));
+            let (runtime, network) = (platform.runtime.clone(), platform.network.clone());
+            let rpc = RpcClient::new(runtime.clone(), network.clone(), ClusterId(1));
+            let host = RaftHost::open(platform, rpc.clone(), FOLLOWER, &settings).await.unwrap();
+            let voters = [LEADER, THIRD_NODE, FOLLOWER];
+            let group = host.open_group::<Discard>(GROUP, &voters).await.unwrap();
+            let (mut router, address) = (Router::new(), Address::from("follower:7000"));
+            host.add_routes(&mut router);
+            let _server =
+                Server::start(runtime, network, ClusterId(1), &address, router).await.unwrap();
+            // A refused connection would end the timeout at once.
+            let peer_machine = world.add_machine("peer");
+            world.get_network().isolate_machine(&peer_machine);
+            host.set_peers([LEADER, THIRD_NODE].map(|id| (id, "peer:7000".into())).into());
+            host.activate().await.unwrap();
+
+            let term = group.get_status().leadership.term + 1;
+            let heartbeat = Heartbeat { group: GROUP, term, commit_index: 0 };
+            for (sender, heartbeats) in [(THIRD_NODE, Vec::new()), (LEADER, vec![heartbeat])] {
+                let mut request = create_request(sender, heartbeats);
+                if sender == congested_node {
+                    request.header.sender_delay = Duration::from_millis(200);
+                }
+                rpc.call(&address, &request, RPC_TIMEOUT).await.unwrap();
+            }
+            world.sleep(2 * settings.election_timeout).await;
+            assert_eq!(group.get_status().leadership.leader, expected_leader);
+        });
+    }
 }

@@ -51,6 +51,8 @@ pub(crate) struct Peer {
     reading_groups: Mutex<BTreeSet<RaftGroupId>>,
     heartbeat_wakeup: Notify,
     pub round_trips: Mutex<RoundTrips>,
+    /// The congestion in the peer's last header.
+    pub announced_delay: Mutex<Duration>,
 }
 
 impl Peer {
@@ -64,6 +66,7 @@ impl Peer {
             reading_groups: Mutex::default(),
             heartbeat_wakeup: Notify::new(),
             round_trips: Mutex::default(),
+            announced_delay: Mutex::default(),
         });
         let Node { runtime, lifecycle, .. } = &**node;
         let tasks = vec![
@@ -306,6 +309,9 @@ fn check_header(node: &Node, header: &Header) -> Result<()> {
         return Err(Error::WrongNode);
     }
     node.rpc.get_congestion().record_peer_delay(header.sender_delay);
+    if let Some(peer) = node.find_peer(sender) {
+        *peer.announced_delay.lock() = header.sender_delay;
+    }
     let own_counter = node.log_queue.get_counter();
     if let Some(witnessed) = header.receiver_counter
         && own_counter.is_rolled_back(witnessed)

@@ -54,10 +54,22 @@ impl ElectionState {
         self.unstable_until = now + UNSTABLE_DURATION;
     }
 
+    /// For a leader, which depends on the messages of all its followers.
     pub fn get_timeout(&self, node: &Node, now: Instant) -> Duration {
+        self.extend_timeout(node, node.rpc.get_congestion().get_max_delay(), now)
+    }
+
+    /// The congestion of a third node delays no message from `leader`.
+    fn get_follower_timeout(&self, node: &Node, leader: NodeId, now: Instant) -> Duration {
+        let leader_delay = node.find_peer(leader).map(|peer| *peer.announced_delay.lock());
+        let own_delay = node.rpc.get_congestion().get_own_delay();
+        self.extend_timeout(node, own_delay.max(leader_delay.unwrap_or_default()), now)
+    }
+
+    fn extend_timeout(&self, node: &Node, congestion_delay: Duration, now: Instant) -> Duration {
         let timeout = node.timing.election_timeout * (1 << self.count_contact_losses(now));
-        let extension = node.rpc.get_congestion().get_max_delay() * CONGESTION_FACTOR;
-        (timeout + extension).min(node.timing.max_election_timeout)
+        let extension = congestion_delay.saturating_mul(CONGESTION_FACTOR);
+        timeout.saturating_add(extension).min(node.timing.max_election_timeout)
     }
 
     /// No announcement changes the time afterwards.
@@ -165,7 +177,7 @@ impl Replica {
             self.raft.become_follower(term, leader.0);
         }
         let now = node.runtime.now();
-        let timeout = self.election.get_timeout(node, now);
+        let timeout = self.election.get_follower_timeout(node, leader, now);
         self.election.contact_end = now + timeout * 3 / 4;
         self.election.campaign_time = now + timeout + self.get_campaign_delay(node);
         (self.election.election_count, self.election.first_grant_time) = (0, None);

@@ -26,6 +26,9 @@ const MAX_INLINE_DURATION: Duration = Duration::from_micros(500);
 const LONG_POLL_DURATION: Duration = Duration::from_micros(500);
 /// The number of polls after a long one that are expected to be long too.
 const LONG_POLL_PENALTY: u32 = 16;
+/// With `tolerates_long_polls`, a long poll adds its multiple of `LONG_POLL_DURATION` to the penalty,
+/// and this much has no effect. That is 10 ms, a few time slices of another process.
+const TOLERATED_PENALTY: u32 = 20;
 
 #[derive(Clone, Copy, Debug, Default)]
 pub struct ThreadingOptions {
@@ -36,6 +39,26 @@ pub struct ThreadingOptions {
     /// How long threads poll for the next of several serial commits, while the machine has idle cores.
     /// Zero disables that. See journal/serial-commits.md.
     pub busy_poll_duration: Duration,
+    /// Hands a task off only once its long polls add up. For a process that serves short requests,
+    /// where a single long poll means a preemption or a page fault. See journal/commit-path.md.
+    pub tolerates_long_polls: bool,
+}
+
+impl ThreadingOptions {
+    fn update_penalty(&self, penalty: u32, poll_duration: Duration) -> u32 {
+        match poll_duration.div_duration_f32(LONG_POLL_DURATION) as u32 {
+            0 => penalty.saturating_sub(1),
+            multiple if self.tolerates_long_polls => {
+                penalty.saturating_add(multiple).min(TOLERATED_PENALTY + LONG_POLL_PENALTY)
+            }
+            _ => LONG_POLL_PENALTY,
+        }
+    }
+
+    fn runs_inline(&self, penalty: u32) -> bool {
+        let max_penalty = if self.tolerates_long_polls { TOLERATED_PENALTY } else { 0 };
+        !self.always_hands_off && penalty <= max_penalty
+    }
 }
 
 pub(crate) type Task = async_task::Runnable<TaskState>;
@@ -104,15 +127,13 @@ fn poll_task(task: Task, start: Instant) -> Instant {
     let _context = executor.handle.enter();
     task.run();
     let end = Instant::now();
-    let is_long = end - start >= LONG_POLL_DURATION;
-    let reduced = penalty.load(Relaxed).saturating_sub(1);
-    penalty.store(if is_long { LONG_POLL_PENALTY } else { reduced }, Relaxed);
+    penalty.store(executor.options.update_penalty(penalty.load(Relaxed), end - start), Relaxed);
     end
 }
 
 fn is_short(task: &Task) -> bool {
     let state = task.metadata();
-    !state.executor.options.always_hands_off && state.long_poll_penalty.load(Relaxed) == 0
+    state.executor.options.runs_inline(state.long_poll_penalty.load(Relaxed))
 }
 
 /// Polls `task` on the thread to which it was handed off.
@@ -267,6 +288,23 @@ mod tests {
                 .any(|_| find_polling_thread(&runtime, poll_duration) == thread::current().id());
             assert_eq!(has_run_inline, expected, "{options:?}, {poll_duration:?}");
         }
+    }
+
+    #[test]
+    fn tolerance_covers_preemptions_but_not_stalls_or_steady_long_polls() {
+        let options = ThreadingOptions { tolerates_long_polls: true, ..Default::default() };
+        let count_hand_offs = |cycle_microseconds: &[u64]| {
+            let mut penalty = 0;
+            let is_handed_off = |microseconds: &&u64| {
+                penalty = options.update_penalty(penalty, Duration::from_micros(**microseconds));
+                !options.runs_inline(penalty)
+            };
+            cycle_microseconds.iter().cycle().take(100).filter(is_handed_off).count()
+        };
+        assert_eq!(count_hand_offs(&[4000, 50, 50, 50, 50, 50, 50, 50, 50, 50]), 0);
+        assert_eq!(count_hand_offs(&[100_000, 50, 50, 50, 50, 50, 50, 50, 50, 50]), 100);
+        assert_eq!(count_hand_offs(&[1100]), 90);
+        assert_eq!(count_hand_offs(&[&[100_000][..], &[50; 99]].concat()), 16);
     }
 
     #[test]

@@ -93,7 +93,11 @@ impl DaemonOptions {
                 result => _ = result.transpose()?,
             }
             let Self { always_hands_off, busy_poll_duration, .. } = *self;
-            let options = ThreadingOptions { always_hands_off, busy_poll_duration };
+            let options = ThreadingOptions {
+                always_hands_off,
+                busy_poll_duration,
+                tolerates_long_polls: role == "metadata",
+            };
             task(Runtime::from_tokio_with_options(tokio.handle().clone(), options)).await
         });
         // Other threads use the runtime's timers until the process exits.

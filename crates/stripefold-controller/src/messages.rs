@@ -98,6 +98,20 @@ pub struct LeaderReport {
 pub struct ProbeMetadata;
 define_request!(12, ProbeMetadata => (NodeId, Vec<LeaderReport>), Role::NODE);
 
+/// Returns the counters of the groups that the node serves. Needs `Feature::LeaderWork`.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct GetLeaderWork;
+define_request!(6300, GetLeaderWork => Vec<LeaderWork>, Role::NODE);
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct LeaderWork {
+    pub group: RaftGroupId,
+    pub term: u64,
+    pub commit_index: u64,
+    /// In `term`.
+    pub read_count: u64,
+}
+
 /// Asks a metadata node which process answers it at this address.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct ProbeAddress(pub Address);

@@ -12,6 +12,8 @@ pub enum Feature {
     FormatMarkers,
     /// `Operation::CreateWholeFile`.
     WholeFiles,
+    /// `GetLeaderWork`, from which the controller spreads the leaders of busy shards.
+    LeaderWork,
     /// The controller sets one rate for all rebuilds.
     RebuildRate,
     /// Listings of fragments have log positions, and digests tell which ranges to list.

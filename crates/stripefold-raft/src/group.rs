@@ -36,6 +36,8 @@ pub struct GroupStatus {
     pub members: GroupMembers,
     pub commit_index: u64,
     pub applied_index: u64,
+    /// The reads that this node has begun as the leader of the current term.
+    pub read_count: u64,
     /// Empty unless this node leads.
     pub followers: BTreeMap<NodeId, FollowerStatus>,
     /// The members whose state was recently found to differ from the majority's.

@@ -10,6 +10,7 @@ mod rebuild_failures;
 mod rebuild_rate;
 mod requests;
 mod settings;
+mod shard_loads;
 mod slow_nodes;
 mod space;
 mod status;
@@ -111,8 +112,13 @@ impl Controller {
                     let leader = Arc::new(Leader::new(&self, group.clone()));
                     leader.publish_first_map().await;
                     *self.leader.lock() = Some(leader.clone());
-                    futures::future::join(control_loop::run(&leader), leader.verify_addresses())
-                        .await;
+                    let control_loop = control_loop::run(&leader);
+                    futures::future::join3(
+                        control_loop,
+                        leader.verify_addresses(),
+                        leader.balance_load(),
+                    )
+                    .await;
                 }
                 std::future::pending().await
             };

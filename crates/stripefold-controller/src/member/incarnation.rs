@@ -25,7 +25,8 @@ use super::replica::{AnyReplica, Replica};
 use super::witnesses::Witnesses;
 use super::{Member, MemberState};
 use crate::messages::{
-    AnnounceNode, ConfirmQuorum, ConfirmRemoval, LeaderReport, MetadataHeartbeat, ProbeMetadata,
+    AnnounceNode, ConfirmQuorum, ConfirmRemoval, GetLeaderWork, LeaderReport, MetadataHeartbeat,
+    ProbeMetadata,
 };
 use crate::planning::replicas::iterate_group_ids;
 use crate::state::ControllerMachine;
@@ -137,6 +138,12 @@ impl<S: StateMachine> Incarnation<S> {
                 let is_connected = incarnation.is_connected.load(Ordering::Relaxed);
                 incarnation.discovery.handle_announcement(announcement, is_connected).await
             }
+        });
+        let incarnation = self.clone();
+        router.route(move |_, _: GetLeaderWork| {
+            let replicas = incarnation.replicas.lock();
+            let rows = replicas.values().filter_map(|local| local.replica.count_leader_work());
+            std::future::ready(Ok(rows.collect()))
         });
         let incarnation = self.clone();
         router.route(move |_, _: ProbeMetadata| {

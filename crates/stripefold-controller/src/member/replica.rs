@@ -10,7 +10,7 @@ use stripefold_raft::{Group, GroupMembers, GroupStatus, MembershipChange, StateM
 use stripefold_rpc::ClusterClient;
 
 use super::reachability::Reachability;
-use crate::messages::LeaderReport;
+use crate::messages::{LeaderReport, LeaderWork};
 
 const CHANGE_RETRY_DELAY: Duration = Duration::from_millis(100);
 /// How often a leader that agrees with the map checks its followers.
@@ -30,6 +30,8 @@ const MAX_HANDOVER_TERM_COUNT: u64 = 4;
 pub trait AnyReplica: Send + Sync {
     /// Returns `None` unless this replica leads.
     fn build_report(&self, now: Instant) -> Option<LeaderReport>;
+    /// Returns `None` unless this replica serves.
+    fn count_leader_work(&self) -> Option<LeaderWork>;
     /// Returns true once a quorum has stored that `node` is no member.
     fn confirm_removal(&self, node: NodeId) -> BoxFuture<'_, Result<bool>>;
     /// Returns once a quorum has stored an entry that was appended after the call began.
@@ -72,6 +74,12 @@ impl<M: StateMachine> AnyReplica for Replica<M> {
                 && self.group.read(|machine, _, _| machine.needs_repair()),
         };
         (leadership.is_serving || is_disputed).then_some(report)
+    }
+
+    fn count_leader_work(&self) -> Option<LeaderWork> {
+        let GroupStatus { leadership, commit_index, read_count, .. } = self.group.get_status();
+        let (group, term) = (self.group.get_id(), leadership.term);
+        leadership.is_serving.then_some(LeaderWork { group, term, commit_index, read_count })
     }
 
     fn continue_handover(&self) -> bool {

@@ -39,6 +39,11 @@ impl StateMachine for Register {
 struct RaiseRegister(ShardId, u64);
 define_request!(100, RaiseRegister => u64, Role::ANY);
 
+/// Makes the leader read the register this many times.
+#[derive(Serialize, Deserialize)]
+struct ReadRegister(ShardId, u32);
+define_request!(101, ReadRegister => (), Role::ANY);
+
 /// What a storage node would keep on its disk, and what it reports.
 #[derive(Clone, Default)]
 pub struct StorageState {
@@ -137,7 +142,17 @@ impl Cluster {
     pub fn start_configured_metadata(&self, machine: &Machine, node: NodeConfig) {
         let (platform, config) = (machine.start(Role::Node), self.config.clone());
         let add_routes = |member: &Member<Register>, router: &mut Router| {
-            let member = member.clone();
+            let (member, reader) = (member.clone(), member.clone());
+            router.route(move |_, ReadRegister(shard, count)| {
+                let group = reader.get_shard(shard);
+                async move {
+                    let group = group?;
+                    for _ in 0..count {
+                        group.confirm_leadership().await?;
+                    }
+                    Ok(())
+                }
+            });
             router.route(move |_, RaiseRegister(shard, value)| {
                 let group = member.get_shard(shard);
                 async move { group?.propose(encode(&value).into()).await }
@@ -230,6 +245,10 @@ impl Cluster {
     pub async fn check_and_raise_shard(&self, shard: ShardId, expected: u64) {
         assert_eq!(self.call_leader(shard.into(), RaiseRegister(shard, 0)).await, Ok(expected));
         self.call_leader(shard.into(), RaiseRegister(shard, expected + 1)).await.unwrap();
+    }
+
+    pub async fn read_shard(&self, shard: ShardId, read_count: u32) {
+        self.call_leader(shard.into(), ReadRegister(shard, read_count)).await.unwrap();
     }
 
     pub async fn wait_for_status(

@@ -1,7 +1,7 @@
 //! Replacement, addition and removal of metadata nodes and shards.
 
 use stripefold_protocol::controller::{Administer, ClusterStatus, Health};
-use stripefold_protocol::{Error, NodeId, NodeKind};
+use stripefold_protocol::{Error, NodeId, NodeKind, ShardId};
 use stripefold_sim_platform::Machine;
 
 use crate::harness::*;
@@ -382,5 +382,33 @@ fn cluster_recovers_when_all_addresses_change_at_once() {
             assert_eq!(Vec::from_iter(map.nodes.keys().copied()), node_ids);
             assert!(map.nodes.values().all(|node| node.address.ends_with(&format!(":{port}"))));
         }
+    });
+}
+
+#[test]
+fn two_busy_shards_of_one_node_get_different_leaders_and_keep_them() {
+    run_scenario(3, 6, async |cluster| {
+        let map = cluster.fetch_map().await;
+        let get_preferred_leader = |shard: &ShardId| map.get_replicas((*shard).into())[0];
+        let mut shards = Vec::from_iter((0..map.shard_count).map(ShardId));
+        shards.retain(|shard| get_preferred_leader(shard) == get_preferred_leader(&ShardId(0)));
+        let run_load = async |second_count, read_count| {
+            for _ in 0..second_count {
+                for shard in &shards {
+                    cluster.read_shard(*shard, read_count).await;
+                }
+                cluster.world.sleep(SECOND).await;
+            }
+            [0, 1].map(|index| cluster.admin.get_leader_hint(shards[index].into()).unwrap())
+        };
+        let leaders = run_load(20, 1000).await;
+        assert_eq!(leaders[0], leaders[1]);
+        let leaders = run_load(25, 6000).await;
+        assert_ne!(leaders[0], leaders[1]);
+        let plan_version = cluster.fetch_map().await.replica_plan.version;
+        assert_eq!(run_load(20, 6000).await, leaders);
+        assert_eq!(cluster.fetch_map().await.replica_plan.version, plan_version);
+        assert!(is_balanced(&cluster.get_status().await.unwrap()));
+        cluster.check_and_raise_shards(0).await;
     });
 }

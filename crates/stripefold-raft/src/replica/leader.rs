@@ -67,6 +67,7 @@ pub(super) struct LeaderState {
     proposals: VecDeque<Proposal>,
     proposal_size: usize,
     reads: VecDeque<Read>,
+    pub read_count: u64,
     pub tickets: Tickets,
     pub fanout: Fanout,
 }
@@ -273,6 +274,7 @@ impl Replica {
     pub fn start_read(&mut self, node: &Node) -> Result<Option<oneshot::Receiver<Result<()>>>> {
         self.check_trusted()?;
         let Some(leader) = &mut self.leader else { return Err(self.create_not_leader_error()) };
+        leader.read_count += 1;
         let index = self.raft.raft_log.committed.max(leader.first_index);
         let index = index.max(leader.tickets.early_index);
         let has_lease = leader.transfer_deadline.is_none() && node.runtime.now() < leader.lease_end;

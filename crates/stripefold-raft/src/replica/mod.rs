@@ -185,6 +185,7 @@ impl Replica {
             members: self.members.clone(),
             commit_index: self.raft.raft_log.committed,
             applied_index: self.applied_index,
+            read_count: self.leader.as_ref().map_or(0, |leader| leader.read_count),
             followers: followers
                 .filter_map(|id| Some((*id, self.get_follower_status(node, *id)?)))
                 .collect(),

@@ -49,12 +49,13 @@ fn whole_job_passes_on_two_mounts_and_leaves_nothing() {
 }
 
 /// Requests that a timer causes, so that their number depends on the machine's speed.
-const PERIODIC_METHODS: [&str; 8] = [
+const PERIODIC_METHODS: [&str; 9] = [
     "RenewSessions",
     "PollRevocations",
     "PollLeaders",
     "ReportLatencies",
     "ProbeMetadata",
+    "GetLeaderWork",
     "GetClusterStatus",
     "PushSummaries",
     "PushUsage",

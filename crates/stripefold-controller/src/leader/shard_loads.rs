@@ -1,0 +1,93 @@
+//! Measures the load of each shard, and moves leaders away from a busy node.
+
+use std::collections::BTreeMap;
+use std::convert::Infallible;
+use std::time::Duration;
+
+use futures::future::join_all;
+use stripefold_platform::{Instant, Worker};
+use stripefold_protocol::{ClusterMap, Feature, NodeId, NodeKind, RaftGroupId, Result};
+
+use super::Leader;
+use crate::messages::{GetLeaderWork, LeaderWork, PROBE_TIMEOUT};
+use crate::planning::leader_swaps::{ShardLoads, apply_swap, choose_swap};
+use crate::planning::replicas::iterate_group_ids;
+use crate::state::ClusterState;
+
+/// A swap needs two such periods with the same leaders.
+const LOAD_PERIOD: Duration = Duration::from_secs(5);
+/// The leader's CPU time for a log entry is about that of this many reads.
+const READS_PER_ENTRY: u64 = 4;
+
+/// The counters of all shards, each from its preferred leader.
+struct Sample {
+    time: Instant,
+    shards: BTreeMap<RaftGroupId, (NodeId, LeaderWork)>,
+}
+
+impl Sample {
+    fn has_preferred_leaders(&self, map: &ClusterMap) -> bool {
+        let list_leader = |group| (group, map.get_replicas(group).first().copied());
+        let leaders = self.shards.iter().map(|(group, (node, _))| (*group, Some(*node)));
+        leaders.eq(iterate_group_ids(map).skip(1).map(list_leader))
+    }
+
+    /// Returns `None` if a shard has been added or has had an election since `earlier`.
+    fn compute_loads(&self, earlier: &Self) -> Option<ShardLoads> {
+        let seconds = (self.time - earlier.time).as_secs_f64();
+        let compute_load = |(group, (_, end)): (&RaftGroupId, &(NodeId, LeaderWork))| {
+            let (_, start) =
+                earlier.shards.get(group).filter(|(_, start)| start.term == end.term)?;
+            let entry_count = end.commit_index.checked_sub(start.commit_index)?;
+            let read_count = end.read_count.checked_sub(start.read_count)?;
+            let work = entry_count.saturating_add(read_count / READS_PER_ENTRY);
+            Some((*group, (work as f64 / seconds) as u64))
+        };
+        self.shards.iter().map(compute_load).collect()
+    }
+}
+
+impl Leader {
+    pub(super) async fn balance_load(&self) -> Infallible {
+        let runtime = self.cluster.get_runtime();
+        let mut worker = Worker::new(runtime, "swap the leaders of two shards");
+        let (mut last_sample, mut last_loads) = (None, None);
+        loop {
+            runtime.sleep(LOAD_PERIOD).await;
+            let sample = self.sample_work().await;
+            let loads = (sample.as_ref().zip(last_sample.as_ref()))
+                .and_then(|(sample, earlier)| sample.compute_loads(earlier));
+            if let (Some(sample), Some(loads), Some(last_loads)) = (&sample, &loads, &last_loads) {
+                worker.record_result(self.swap_leaders(sample, [loads, last_loads]).await);
+            }
+            (last_sample, last_loads) = (sample, loads);
+        }
+    }
+
+    /// Returns `None` during a failover or a transfer.
+    async fn sample_work(&self) -> Option<Sample> {
+        let state =
+            Some(self.get_state()).filter(|state| state.map.supports(Feature::LeaderWork))?;
+        let time = self.cluster.get_runtime().now();
+        let query_node = |node| async move {
+            let rows = self.cluster.call_node(node, &GetLeaderWork, PROBE_TIMEOUT).await;
+            rows.into_iter().flatten().map(move |work| (work.group, (node, work)))
+        };
+        let nodes = state.iterate_nodes(NodeKind::Metadata).filter(|node| node.is_up);
+        let rows = join_all(nodes.map(|node| query_node(node.id))).await.into_iter().flatten();
+        let shards = rows.filter(|(group, _)| group.to_shard().is_some()).collect();
+        Some(Sample { time, shards }).filter(|sample| sample.has_preferred_leaders(&state.map))
+    }
+
+    async fn swap_leaders(&self, sample: &Sample, periods: [&ShardLoads; 2]) -> Result<()> {
+        let swap_in_draft = |draft: &mut ClusterState| {
+            let is_current = sample.has_preferred_leaders(&draft.map);
+            let swap = is_current.then(|| choose_swap(&draft.map, periods)).flatten();
+            Ok(swap.inspect(|swap| apply_swap(&mut draft.map, *swap)))
+        };
+        if let Some([busy_group, other_group]) = self.edit_state(swap_in_draft).await? {
+            tracing::info!(%busy_group, %other_group, "swapped two leaders to spread the load");
+        }
+        Ok(())
+    }
+}

@@ -63,6 +63,9 @@ The delay is the lower median of the heartbeats' round trips, so a slow peer doe
 
 The price: a congested node that falls silent is replaced after up to 2.8 s. In the simulator its clients then wait 2.8 to 3.7 s, against 1.1 s without the fault.
 
+A follower's timeout first grew with the delay of any peer. In the [unlanded work](unlanded-work.md), with 1,000 mounts, a failover then took 2.4 s. Now only
+its own delay and its leader's count. That tree still had a stall of 3.3 s with 2,000 mounts, and this one has not run at that size.
+
 Wrong guesses:
 
 - Congestion first required 32 clients with a request in the last 70 ms. The model then announced almost no delay, probably because a full queue holds mostly acknowledgements and pings. Open connections count now.

@@ -286,8 +286,8 @@ impl Replica {
             node.apply_queues.schedule_group(core);
         }
         self.schedule_write(node, core);
-        self.update_fanout(node, core);
         self.schedule_replication(node, core);
+        self.update_fanout(node, core);
         self.route_messages(node, answers);
         self.acknowledge_tickets(node);
         self.complete_reads();

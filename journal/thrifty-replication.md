@@ -38,6 +38,8 @@ commit waits for the timer. In the simulator, the loss of both chosen followers 
 
 ## Wrong guesses
 
+- **That a group of three can defer one follower too.** No promise forbids it. But a test that loses two of three disks right after a `close` then
+  lost that file, which the third replica had always received in practice. So each entry goes at once to at least three replicas.
 - **That two fifths fewer appends are two fifths fewer syncs.** All nodes of that cluster share one disk. With fewer requests its syncs got
   shorter, and so did the batches.
 - **That it is enough not to queue an append.** raft-rs answers each acknowledgement with all pending entries, which would keep a deferred

@@ -23,6 +23,8 @@ use crate::node::Node;
 /// short, since the follower's other groups wait for the same sync.
 const MAX_DEFERRED_COUNT: u64 = 128;
 const MAX_DEFERRED_SIZE: usize = 256 << 10;
+/// Each entry goes at once to this many replicas, so that one of them has it after the loss of two.
+const MIN_PROMPT_REPLICA_COUNT: usize = 3;
 /// A commit is late after twice the duration of the last broadcast and this.
 const MIN_HEDGE_DELAY: Duration = Duration::from_millis(2);
 
@@ -116,10 +118,11 @@ impl Replica {
             let duration = node.runtime.now() - fanout.broadcast_time;
             fanout.hedge_delay =
                 (2 * duration + MIN_HEDGE_DELAY).min(node.timing.heartbeat_interval);
+            let may_defer = self.members.voters.len() / 2 + 1 >= MIN_PROMPT_REPLICA_COUNT;
             for (id, follower) in &mut leader.followers {
                 let progress = self.raft.prs().get(id.0);
-                follower.is_deferred =
-                    progress.is_some_and(|progress| progress.matched < fanout.broadcast_index);
+                follower.is_deferred = may_defer
+                    && progress.is_some_and(|progress| progress.matched < fanout.broadcast_index);
             }
         }
         let previous_entry = fanout.watched_entry;

@@ -61,6 +61,8 @@ own, where it should do best. FUSE threads have [their own design](fuse-readers.
 
 Design 3 has since been replaced by [polling between serial commits](serial-commits.md), which is off by default.
 
+Metadata nodes have since stopped handing a task off after a [single long poll](commit-path.md#designs).
+
 ## Wrong guesses
 
 - **That the switches were the latency.** Removing 43 of 114 barely changed one thread's rate on the idle

@@ -17,10 +17,10 @@ From the source, and from `perf record -e sched:sched_switch` of a sync. The ent
 | Wake-ups by a message: the request, appends, acknowledgements | 1 + 4 + 4 | 1 + 2 + 2 |
 | Hand-offs to a log thread | 5 | 3 |
 | Sleeps within the syncs | 15 | 9 |
-| Hand-offs to the executor, the applier and the pool | 0, or 2 to 6 after a long poll | 0 |
+| Hand-offs to the executor, the applier and the pool | 0, but several after each long poll | 0 |
 | Timers that are set and cancelled: Raft requests, late commit | 4 | 2 + 1 |
 | Messages for the commit index | 0 | 0 |
-| **Context switches** | **29 to 35** | **17** |
+| **Context switches** | **At least 29** | **17** |
 
 A sync sleeps three times here: for the data, for the inode and for the cache flush. The disk has no FUA, and its ext4 has no journal, so `fdatasync` also
 writes the new mtime. That costs 80 to 110 us of CPU time.
@@ -71,7 +71,8 @@ add up. Each of the later ones is added to the fourth, and the last four also ha
 - **Run to completion.** The log thread got a reactor of its own, and the connections with appends moved to it. That saves one hand-off of a follower's four context switches. It gained about 3% of the
   tier's CPU time and nothing for one client, at 2.5 ms per create in both. It needs a second connection per peer, and a stalled disk stops that connection. Not kept:
   `experiments/log-thread-reactor.patch` is the prototype.
-- **Without staging**, the mounts and storage nodes take over 850 us more than before, so staging stays.
+- **Without staging**, the mounts and storage nodes took 870 us more in the first run, so staging stays.
+- **The grid of timers, one worker and later purges** gained nothing beyond the noise, and were not kept.
 
 ### Cheaper syncs
 

@@ -14,5 +14,5 @@ The controller gave every metadata node the same number of leaders. Two busy sha
 | What is measured | A node's CPU time | Not built. It does not say which shard to move, and includes the work as a follower |
 | | **Entries and reads of each leader** | The controller asks for the counters every 5 s, so the heartbeat keeps its format |
 
-The weight of a read and the thresholds are estimates. Only the simulator has run this: two shards with 6,000 reads per second each get different leaders within 25 s and keep them. The gain on real
-machines is not measured.
+The weight of a read and the thresholds are estimates. On a local cluster, four mounts made 1,000 creates per second in two shards of one node, and one of them had
+another leader within 24 s. The gain in throughput needs separate machines, and is not measured.

@@ -69,10 +69,14 @@ impl Adapter {
         pages: Range<u64>,
     ) -> Result<Bytes> {
         let length = (pages.end - pages.start) as usize;
+        let change_count = self.client.get_change_count(handle)?;
         let data = self.client.load_pages(thread_id, handle, pages.start, length).await?;
         match self.find_load_conflict(inode, &pages, &data) {
             None => Ok(data),
-            Some(_) => Box::pin(self.resolve_load(thread_id, (inode, handle), pages, data)).await,
+            Some(_) => {
+                Box::pin(self.resolve_load(thread_id, (inode, handle), pages, (data, change_count)))
+                    .await
+            }
         }
     }
 
@@ -97,7 +101,7 @@ impl Adapter {
         thread_id: u32,
         (inode, handle): (InodeId, FileHandle),
         pages: Range<u64>,
-        mut data: Bytes,
+        (mut data, mut change_count): (Bytes, u64),
     ) -> Result<Bytes> {
         self.update_size(inode, |kernel| kernel.changes.waiting_loads.push(pages.clone()));
         scopeguard::defer!(self.access_size(inode, |kernel| end_load_wait(kernel, &pages)));
@@ -112,10 +116,14 @@ impl Adapter {
                 !self.access_size(inode, is_unknown) || self.observe_size(inode).await.is_some();
             let change = signal.notified();
             let end = pages.start + data.len() as u64;
-            if self
-                .client
-                .find_open_size(inode)
-                .is_some_and(|size| size.clamp(pages.start, pages.end) != end)
+            // A write does not drop the pages of a READ that waits.
+            let previous_count =
+                std::mem::replace(&mut change_count, self.client.get_change_count(handle)?);
+            if change_count != previous_count
+                || self
+                    .client
+                    .find_open_size(inode)
+                    .is_some_and(|size| size.clamp(pages.start, pages.end) != end)
                 || self.access_size(inode, |kernel| kernel.changes.hole.is_some())
                 || self.client.has_doubtful_bytes(inode, &pages)
             {

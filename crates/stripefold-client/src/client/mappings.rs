@@ -250,6 +250,11 @@ impl Client {
         inodes.iter().filter(|open| open.mappings.is_mappable()).map(|open| open.id).collect()
     }
 
+    /// Rises with each change of the file's data that this client accepts.
+    pub fn get_change_count(&self, handle: FileHandle) -> Result<u64> {
+        Ok(self.0.file_handles.get(handle.0)?.file.get_change_count())
+    }
+
     /// Like [`Self::read`], for whole pages that the kernel caches.
     pub async fn load_pages(
         &self,

@@ -58,6 +58,10 @@ impl OpenFile {
         self.file.state.lock().inode.data_version
     }
 
+    pub fn get_change_count(&self) -> u64 {
+        self.file.state.lock().change_count
+    }
+
     /// True if a page cache can hold bytes that were never stored.
     pub fn has_lost_writes(&self) -> bool {
         self.file.state.lock().failure_count > 0

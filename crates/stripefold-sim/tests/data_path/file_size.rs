@@ -584,3 +584,34 @@ fn slow_read_restores_no_bytes_of_a_page_that_is_shortened_and_extended() {
         });
     }
 }
+
+/// The write is beyond the kernel's size, but does not extend the file.
+#[test]
+fn page_fault_that_waits_for_the_size_has_a_later_write() {
+    for seed in 0..24 {
+        Simulation::new(seed).run(|world| async move {
+            let cluster = SimulatedCluster::start(&world, ClusterOptions::default()).await;
+            let other = cluster.add_mount("other").await;
+            let location = create_location(InodeId::ROOT, "file");
+            let inode = other.write_file(&location, &[1; 100]).await.unwrap();
+            let mount = cluster.with_kernel(Some(KernelOptions::HEALTHY)).add_mount("mount").await;
+            let [writer, mapper] = [(); 2].map(|()| Thread::new(mount.get_kernel()));
+            let path = Path::new(&mount.get_kernel().root, "file");
+            let file = mapper.open_file(&path, libc::O_RDWR).await.unwrap();
+            let direct_file = writer.open_file(&path, libc::O_WRONLY).await.unwrap();
+            mapper.map_file(&file).await;
+            let remote_file = other.open_for_writing(inode).await.unwrap();
+            other.client.write(remote_file.handle, 100, &[1; 200]).await.unwrap();
+            other.client.fsync(remote_file.handle).await.unwrap();
+            mount.client.lease_file_data(inode).await.unwrap();
+            let write_byte = async {
+                world.sleep(Duration::from_micros(10 * seed)).await;
+                writer.write_range(&direct_file, 200, &[2]).await.unwrap();
+            };
+            assert!(futures::join!(mapper.store_range(&file, 0, &[3]), write_byte).0.unwrap());
+            mapper.sync_file(&file).await.unwrap();
+            let data = mapper.read_range(&file, ALL_BYTES).await.unwrap();
+            assert_eq!((data.len(), data[0], data[200]), (300, 3, 2));
+        });
+    }
+}

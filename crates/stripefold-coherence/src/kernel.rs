@@ -65,6 +65,8 @@ pub struct WriteBack {
     pub is_open: OnceLock<()>,
     /// The `close` of a duplicate then waits for the inode lock.
     pub is_written: OnceLock<()>,
+    /// A helper with a duplicate then serves these.
+    pub queue: Option<Arc<crate::CallQueue>>,
 }
 
 pub struct HelperThread {

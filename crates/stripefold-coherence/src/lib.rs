@@ -7,6 +7,7 @@
 mod alias_ids;
 mod aliases;
 mod cached_names;
+mod call_queue;
 mod changes;
 mod directory;
 mod handover;
@@ -33,6 +34,7 @@ use stripefold_protocol::timing::Tunable;
 use stripefold_protocol::{Inode, InodeId, Name, Result};
 use tokio::sync::Notify;
 
+pub use self::call_queue::CallQueue;
 pub use self::changes::{Change, ChangeOutcome};
 use self::directory::Sequence;
 pub use self::handover::SavedCoherence;

@@ -40,6 +40,7 @@ use crate::slow_operations::OperationMonitor;
 use crate::snapshot_server::SnapshotServer;
 use crate::split_appends::SplitAppends;
 use crate::syncfs::ReportedLoss;
+use crate::write_back_helpers::WriteBackHelpers;
 
 /// The call can have used its one repetition, so the last failure reaches the caller.
 const MAX_CREATE_ATTEMPTS: usize = 32;
@@ -62,6 +63,7 @@ pub struct Adapter {
     /// it. The kernel's permission check sends a GETATTR before that `open` returns.
     pub opening_files: Mutex<FxHashMap<InodeId, u32>>,
     pub split_appends: SplitAppends,
+    pub write_back_helpers: WriteBackHelpers,
     pub reported_loss: Mutex<Option<ReportedLoss>>,
     /// The kernel's pages include the writes that precede this many grants of locks.
     pub refreshed_grant_count: tokio::sync::Mutex<u64>,
@@ -111,6 +113,7 @@ impl Adapter {
             should_update_atime: options.should_update_atime && !options.is_read_only,
             is_direct_io_coherent: AtomicBool::new(false),
             opening_files: Mutex::default(),
+            write_back_helpers: WriteBackHelpers::default(),
             split_appends: SplitAppends::default(),
             reported_loss: Mutex::default(),
             refreshed_grant_count: Default::default(),

@@ -26,7 +26,7 @@ use crate::size_changes::Exposure;
 
 /// A helper that cannot open handles needs the lock of the root directory, which its caller can hold.
 const HELPER_OPEN_TIMEOUT: Tunable = Tunable::from_secs(1);
-const HELPER_POLL_INTERVAL: Tunable = Tunable::from_millis(1);
+pub const HELPER_POLL_INTERVAL: Tunable = Tunable::from_millis(1);
 /// Limits the helpers of one file that wait for its inode lock in order to close their duplicate.
 const MAX_DUPLICATE_COUNT: usize = 16;
 
@@ -331,11 +331,15 @@ impl Adapter {
             return Ok(());
         }
         let runtime = self.client.get_runtime();
+        if self.write_back_helpers.repeat_write_back(runtime, inode).await {
+            return Ok(());
+        }
         let mut thread_ids = self.client.list_mapping_threads(inode);
         if self.coherence.list_descriptor_holders(inode.into()).len() >= MAX_DUPLICATE_COUNT {
             thread_ids.clear();
         }
-        let state = Arc::new(WriteBack { thread_ids, ..WriteBack::default() });
+        let queue = self.write_back_helpers.replace_helper(inode);
+        let state = Arc::new(WriteBack { thread_ids, queue, ..WriteBack::default() });
         let action = HelperAction::WriteBack(state.clone());
         let mut call = self.coherence.start_file_action(inode.into(), action);
         let open_deadline = runtime.now() + HELPER_OPEN_TIMEOUT.get_value();
@@ -359,6 +363,7 @@ impl Adapter {
     /// A helper's duplicate would keep the locks and the write access of a closed descriptor.
     pub async fn wait_for_duplicates(&self, inode: InodeId) {
         let holders = self.coherence.list_descriptor_holders(inode.into());
+        self.write_back_helpers.end_helper(inode);
         while holders.iter().any(|id| self.coherence.is_helper(*id)) {
             self.client.get_runtime().sleep(HELPER_POLL_INTERVAL.get_value()).await;
         }

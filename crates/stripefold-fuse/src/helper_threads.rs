@@ -4,6 +4,7 @@ use std::io;
 use std::os::fd::{AsRawFd, FromRawFd, OwnedFd};
 use std::os::unix::ffi::OsStrExt;
 use std::thread::Builder;
+use std::time::Duration;
 
 use fuser::INodeNo;
 use rustix::fs::{AtFlags, Mode, OFlags, ResolveFlags, Statx, StatxFlags, Timespec, Timestamps};
@@ -17,6 +18,8 @@ use crate::root_binding::RootBinding;
 
 /// `FILEID_INO64_GEN`.
 const FUSE_HANDLE_TYPE: u32 = 0x81;
+/// `restart-mount` waits for each helper.
+const MAX_REPETITION_DURATION: Duration = Duration::from_millis(50);
 
 /// Blocks until `call` has ended.
 pub fn run_helper(binding: RootBinding, node: INodeNo, call: HelperCall) -> io::Result<()> {
@@ -90,6 +93,17 @@ fn read_status(inode: &OwnedFd, flags: AtFlags) -> io::Result<Statx> {
     Ok(rustix::fs::statx(inode, "", AtFlags::EMPTY_PATH | flags, StatxFlags::BASIC_STATS)?)
 }
 
+fn write_back_pages(file: &OwnedFd) -> io::Result<()> {
+    let flags = libc::SYNC_FILE_RANGE_WAIT_BEFORE
+        | libc::SYNC_FILE_RANGE_WRITE
+        | libc::SYNC_FILE_RANGE_WAIT_AFTER;
+    // SAFETY: the call takes no pointer.
+    match unsafe { libc::sync_file_range(file.as_raw_fd(), 0, 0, flags) } {
+        0 => Ok(()),
+        _ => Err(io::Error::last_os_error()),
+    }
+}
+
 fn run_action(inode: &OwnedFd, action: HelperAction) -> io::Result<()> {
     match action {
         HelperAction::OpenName(name) => open_name(inode, name.as_bytes()).map(drop),
@@ -115,20 +129,19 @@ fn run_action(inode: &OwnedFd, action: HelperAction) -> io::Result<()> {
         }
         HelperAction::WriteBack(call) => {
             let path = format!("/proc/thread-self/fd/{}", inode.as_raw_fd());
-            let file = match duplicate_descriptor(inode, &call.thread_ids) {
+            let duplicate = duplicate_descriptor(inode, &call.thread_ids);
+            // No `close` would wait for a descriptor of its own, which makes `umount` fail.
+            let queue = call.queue.as_ref().filter(|_| duplicate.is_some());
+            let file = match duplicate {
                 Some(file) => file,
                 None => rustix::fs::open(path, OFlags::RDONLY | OFlags::NONBLOCK, Mode::empty())?,
             };
             let _ = call.is_open.set(());
-            let flags = libc::SYNC_FILE_RANGE_WAIT_BEFORE
-                | libc::SYNC_FILE_RANGE_WRITE
-                | libc::SYNC_FILE_RANGE_WAIT_AFTER;
-            // SAFETY: the call takes no pointer.
-            match unsafe { libc::sync_file_range(file.as_raw_fd(), 0, 0, flags) } {
-                0 => _ = call.is_written.set(()),
-                _ => return Err(io::Error::last_os_error()),
-            }
-            Ok(())
+            write_back_pages(&file)?;
+            let _ = call.is_written.set(());
+            queue.map_or(Ok(()), |queue| {
+                queue.serve_requests(MAX_REPETITION_DURATION, || write_back_pages(&file))
+            })
         }
         HelperAction::LockInode => {
             // The kernel checks no permission for this namespace, so it sends no GETATTR under the lock.

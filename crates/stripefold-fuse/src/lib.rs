@@ -51,6 +51,7 @@ mod suspend;
 mod syncfs;
 mod unlocked_loads;
 mod watchdog;
+mod write_back_helpers;
 
 pub use filesystem::RequestHandler;
 pub use handover::{Handover, Resumption, SavedMount};

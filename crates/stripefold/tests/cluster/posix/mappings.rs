@@ -288,6 +288,25 @@ fn close_frees_the_lock_of_a_mapped_file_during_stat_calls() {
     );
 }
 
+#[test]
+fn each_stat_of_a_loop_shows_the_last_store_and_close_then_frees_the_lock() {
+    let cluster = TestCluster::configure().with_mounts(1).start();
+    let path = cluster.get_mountpoint(0).join("file");
+    save_file(&path, [0]).unwrap();
+    for _ in 0..5 {
+        let (file, mapping) = create_mapped_file(&path, 1);
+        file.try_lock().unwrap();
+        let mut previous_mtime = file.metadata().unwrap().modified().unwrap();
+        for byte in 0..20 {
+            mapping.store_bytes(0, &[byte]);
+            let mtime = file.metadata().unwrap().modified().unwrap();
+            assert!(std::mem::replace(&mut previous_mtime, mtime) < mtime, "store {byte}");
+        }
+        drop(mapping);
+        close_file(file).unwrap();
+    }
+}
+
 /// Calls `access_target` with the path and a descriptor of the mapped file during the read.
 fn read_directly_into_mapping(access_target: impl Fn(&Path, &File)) {
     let cluster = TestCluster::start();

@@ -19,7 +19,7 @@ for such helpers, so a duplicate never keeps a lock or write access beyond a pro
 **What remains.** The helper opens the file if that thread has ended or closed the descriptor, is a hidden caller, or has it
 beyond its first 256; if 16 duplicates wait for the inode lock; and for handles from before `restart-mount`.
 
-**Cost.** Such a `stat` reads `fdinfo` up to that descriptor, and a `close` that overlaps it waits for about 1 ms.
+**Cost.** Such a `stat` reads `fdinfo` up to that descriptor, and a `close` that overlaps it waits for about 1 ms. A loop of them [shares one helper](../small-writes.md).
 
 **Tests.** `stat_of_a_mapped_file_causes_no_inotify_event`, `close_frees_the_lock_of_a_mapped_file_during_stat_calls`, and for
 what remains `known_issue_stat_of_a_mapped_file_without_a_descriptor_causes_no_inotify_event`.

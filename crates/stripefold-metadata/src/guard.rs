@@ -178,9 +178,10 @@ impl Guard {
     /// For a file that was in the scope once. Fails with `Stale` if all its names have left.
     async fn check_file(&self, scope: Scope, id: InodeId, permission: Permission) -> Result<()> {
         // The capability of reserved numbers also covers the directories that have got one of them.
-        let check_directory = async || self.check_directory(scope, id, permission).await.map(drop);
-        if self.directories.lock().contains_key(&id) {
-            return check_directory().await;
+        if self.directories.lock().contains_key(&id)
+            && self.check_directory(scope, id, permission).await.is_ok()
+        {
+            return Ok(());
         }
         let (runtime, mut backoff) = (self.cluster.get_runtime(), Backoff::FOREGROUND);
         // A new name in another shard reaches the file's own shard with a delay.
@@ -190,10 +191,12 @@ impl Guard {
             let is_last_attempt = runtime.now() >= deadline;
             // An absent file is deleted, or has a number that is reserved for this client.
             let Some((file, names)) = self.read_inode(id).await? else { return Ok(()) };
-            if file.kind == FileKind::Directory {
-                return check_directory().await;
+            let is_directory = file.kind == FileKind::Directory;
+            if is_directory && file.link_count > 0 {
+                return self.check_directory(scope, id, permission).await.map(drop);
             }
-            if !has_known_names(&names) {
+            // A log can repeat the operations in a removed directory whose parent is purged.
+            if is_directory || !has_known_names(&names) {
                 return scope.check_permission(&file, permission);
             }
             if self.has_name_in_scope(scope, names.into_iter(), max_age).await? {

@@ -202,6 +202,14 @@ impl Mutations {
             marks
                 .extend(self.cache.access_shard(other_shard, |cache| cache.find_inode_mark(&[id])));
         }
+        // A node authorizes a removal before it applies the log that creates its directory.
+        if let [Some(source), target] = list_changed_names(shard, operation)
+            && self.context.cluster.get_rpc().get_scope().needs_capabilities()
+        {
+            for (shard, id, _) in target.into_iter().chain([source]) {
+                marks.extend(self.cache.access_shard(shard, |cache| cache.find_inode_mark(&[id])));
+            }
+        }
         self.log.wait_for_marks(&marks).await
     }
 

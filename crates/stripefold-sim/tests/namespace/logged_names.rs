@@ -260,6 +260,18 @@ fn restricted_mount_logs_its_changes() {
 }
 
 #[test]
+fn restricted_mount_moves_a_name_out_of_a_logged_directory_without_a_replay() {
+    run_default_scenario(async |scenario| {
+        let (tenant, jobs, root) = start_tenant(scenario).await;
+        let directory = tenant.make_directory(root, "logged").now_or_never().unwrap().unwrap();
+        let [source, target] = [directory, jobs.0].map(|id| create_location(id, "result"));
+        tenant.make_node(&source, FileKind::Symlink).now_or_never().unwrap().unwrap();
+        tenant.rename(&source, &target, RenameMode::Replace).await.unwrap();
+        assert_eq!(tenant.client.count_replays(), 0);
+    });
+}
+
+#[test]
 fn restricted_mount_loses_its_logged_directories_with_their_ancestor() {
     run_default_scenario(async |scenario @ Scenario { a, .. }| {
         let (tenant, jobs, root) = start_tenant(scenario).await;

@@ -40,8 +40,24 @@ runs of 4 s, before and after all changes.
 | From a random name | 3,372, 3,386, 3,720 | 3,660, 3,948, 3,702 | 51% before, 53% after |
 | From a sibling directory | 2,305, 2,494, 2,065 | 2,518, 2,766, 2,603 | 35% before, 37% after |
 
+Release 0.4.0 and `b610398e`, which has these changes but not those of the commit path and the mount, alternated in three runs of 3 s.
+
+| | 0.4.0 | `b610398e` |
+|---|---|---|
+| Random name at 2,000 per second: CPU ms | 10.34, 9.52, 9.76 | 9.21, 9.00, 9.22 |
+| Packets | 57.1, 60.6, 63.9 | 54.9, 56.0, 54.9 |
+| Closed loop: creates per second | 5,705, 7,094, 7,015 | 6,647, 7,322, 6,079 |
+| Renames from `NAME.tmp` | 4,053, 4,295, 4,281 | 4,189, 4,317, 3,447 |
+| From a random name | 3,409, 3,947, 3,856 | 3,444, 4,088, 3,246 |
+| Unlinks by 64 threads on 4 mounts in 4 directories | 5,699, 5,620, 5,839 | 6,145, 5,682, 5,609 |
+| MooseFS 3 beside those | 16,731, 16,620, 17,503 | 17,510, 16,905, 16,301 |
+
+So the closed loops differ by less than their noise in that session. **Unlinks stay at a third of MooseFS's rate.** The kernel allows each mount one
+per directory, so 17,000 per second leaves 0.94 ms for a lookup and a durable commit, which take 2.8 ms. MooseFS syncs nothing. Only an answer
+before the commit would fit, as the [removal leases](removal-leases.md) gave.
+
 **The bound.** At saturation the cost follows the requests. A create has three from its client, and a publication six and one between
-shards. With equal costs per request, that allows 43 to 50%. Only the bytes of the file, which both pay, lift it.
+shards. With equal costs per request, that allows 43%. Only the bytes of the file, which both pay, lift it.
 
 ## Not built
 

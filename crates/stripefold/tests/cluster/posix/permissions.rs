@@ -304,7 +304,7 @@ fn setuid_bit_does_not_outlast_a_concurrent_remote_chown_needs_root() {
         run_script(&b, &format!("install -o 1001 -g 1001 /dev/null {name}"));
         let file = File::open(a.join(&name)).unwrap();
         let chmod = || file.set_permissions(Permissions::from_mode(0o4755));
-        run_as_user(1001, || repeat_if_hidden(chmod, is_stale).unwrap());
+        run_as_user(1001, || chmod().unwrap());
         std::thread::scope(|scope| {
             scope.spawn(|| run_as_user(1001, || while chmod().is_ok() {}));
             std::thread::sleep(std::time::Duration::from_millis(20));

@@ -34,10 +34,23 @@ The question is whether a snapshot's source was in the subtree.
 | 10,000 | 0.108, 0.104, 0.129 |
 | 100,000 | 0.557, 0.529, 0.583 |
 
-So the goal of a time proportional to the changes is missed: no file data is copied, but each inode costs 5 us. An image
-that refers to its predecessor's directories would avoid that. It needs a new record and a periodic full copy to bound the
-chain, and was not built. Now there is no chain: after six generations and the deletion of the old ones, only one
-generation's data is stored.
+That version copied no file data, but each inode cost 5 us. The options and figures below are from [the tree that did not land](unlanded-work.md).
+
+| Option | Result |
+|---|---|
+| The new image pins its predecessor | Not built. Quotas charge the holds of each snapshot, so a deleted predecessor would be free of charge. It would also keep every replaced file, and repair and `fsck` would have to follow the chain |
+| The snapshot appends to its predecessor | Not built. Every cache assumes that an image never changes, even after a rollback |
+| **The new content starts with the predecessor's extents, and has its own holds** | Chosen. The shards need no new record |
+
+A hold for each stripe remains, which is about one per MiB of packed data. To find the stripes without reading all records, a footer
+counts the extents in each, and the capture subtracts those of the replaced directories. In the simulator's test with 1,300 inodes,
+a generation writes 3.4 to 5.5 KB, of which most is the root directory, and a full copy 61 KB.
+
+After the incremental build of Linux (86,000 inodes), `--from` took 56, 82 and 64 ms, and a plain snapshot of the same workspace 462,
+404 and 282 ms. These were alternating runs of a release build on an idle machine.
+
+That tree did this only for `--from`. The port does it for each capture of a clone. A tree that is no clone has no record of what has changed, so
+its snapshot still reads each inode.
 
 ## Clones into an existing directory
 

@@ -8,7 +8,7 @@ Release 0.4.0 takes only fixes, so those were ported one by one, and each has it
 `experiments/unlanded-work.patch`, which applies to f1f088c and lacks one binary fixture. It also has the journal entries and
 measurements of what was not ported:
 
-- The release of sparse images, and inode numbers that stay the same between snapshots.
+- The release of sparse images, and equal inode numbers in two snapshots, which [was rejected](inode-numbers.md).
 - Sessions and storage connections that open at the mount, and fewer commits for a publication.
 - The crate `stripefold-shard`, a glossary, and many renames.
 

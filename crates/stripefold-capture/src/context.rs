@@ -12,6 +12,7 @@ use stripefold_protocol::{
     Errno, Error, Extent, ExtentData, Request, Result, ShardId, Stripe, StripeId, Timestamp,
 };
 use stripefold_rpc::ClusterClient;
+use stripefold_stripes::ImageReader;
 
 /// Limits the time for which one entry occupies a shard's state machine.
 const MAX_HOLD_COUNT: usize = 1024;
@@ -42,12 +43,16 @@ pub trait CaptureContext: Sync {
     /// `shard` becomes the image's home, and owns the stripes that it stores.
     fn open_image(&self, shard: ShardId) -> impl Future<Output = Result<Self::Image>> + Send;
 
+    fn get_image_reader(&self) -> &ImageReader;
+
     /// `image` must be sealed and pinned.
     fn read_image(
         &self,
         image: ImageId,
         range: Range<u64>,
-    ) -> impl Future<Output = Result<Bytes>> + Send;
+    ) -> impl Future<Output = Result<Bytes>> + Send {
+        self.get_image_reader().read_range(image, range)
+    }
 }
 
 /// A cache of an image's holds. Repeating a hold has no effect.

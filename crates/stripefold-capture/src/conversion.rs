@@ -3,11 +3,12 @@
 use bytes::Bytes;
 use stripefold_protocol::image::{ImageEncoder, ImageInode, ImageNames, ImageTree};
 use stripefold_protocol::{
-    EXECUTE_ACCESS, Extent, ExtentData, FileKind, InodeId, MAX_EMBEDDED_INLINE_BYTES, READ_ACCESS,
-    Result, SecurityXattr, UserCredentials,
+    EXECUTE_ACCESS, Extent, ExtentData, Feature, FileKind, InodeId, MAX_EMBEDDED_INLINE_BYTES,
+    READ_ACCESS, Result, SecurityXattr, UserCredentials,
 };
 
 use crate::context::concatenate_parts;
+use crate::predecessor::SharedContent;
 use crate::rounds::{read_tree, retry_stale_capture};
 use crate::tree::CapturedTree;
 use crate::{CaptureContext, OpenImage};
@@ -23,7 +24,7 @@ pub async fn capture_tree<C: CaptureContext>(
 ) -> Result<ImageTree> {
     retry_stale_capture(|| async move {
         let mut tree = read_tree(context, image, root, report_progress).await?;
-        let names = tree.take_names().await?;
+        let names = tree.take_names_with_inherited_keys(&[root.0], user).await?;
         tree.seal_image(names, &[root.0], user).await
     })
     .await
@@ -49,8 +50,13 @@ impl<C: CaptureContext> CapturedTree<'_, C> {
                 ImageEncoder::new(names, root_key, |key| Ok(directory_keys.contains(&key)));
             encoder.map(|encoder| (encoder.list_keys(), encoder))
         };
-        let ((keys, mut encoder), mut parts) =
-            (runtime.run_blocking(create_encoder).await?, Vec::new());
+        let (keys, mut encoder) = runtime.run_blocking(create_encoder).await?;
+        let SharedContent { extents, mut footer, directories } = std::mem::take(&mut self.shared);
+        encoder.continue_content(extents.last().map_or(0, Extent::get_end), directories);
+        let mut stripes = Vec::from_iter(extents.iter().filter_map(Extent::find_stripe));
+        stripes.extend(footer.stripes.values().map(|(stripe, _)| stripe));
+        let mut parts = Vec::from_iter(extents.into_iter().map(|extent| extent.data));
+        keys.iter().for_each(|key| footer.record_key(*key));
         // Each hard link repeats its inode.
         self.charge_memory(keys.iter().map(|key| self.get_encoded_length(*key)).sum()).await?;
         let mut remaining_keys = &keys[..];
@@ -59,6 +65,7 @@ impl<C: CaptureContext> CapturedTree<'_, C> {
         {
             let mut inodes = self.read_permitted_inodes(batch, ancestor_keys, user).await?;
             pack_staged_bytes(image, &mut inodes).await?;
+            inodes.iter().for_each(|inode| footer.count_extents(&inode.extents, 1));
             let encode_batch = move || {
                 inodes
                     .into_iter()
@@ -66,10 +73,19 @@ impl<C: CaptureContext> CapturedTree<'_, C> {
                     .map(|()| encoder)
             };
             encoder = runtime.run_blocking(encode_batch).await?;
-            let (content, stripes) = encoder.take_content();
-            parts.extend(image.store_content(content, stripes).await?);
+            if !remaining_keys.is_empty() {
+                let (content, stripes) = encoder.take_content();
+                parts.extend(image.store_content(content, stripes).await?);
+            }
         }
-        let directory = encoder.finish_tree();
+        let (directory, (content, last_stripes)) = (encoder.finish_tree(), encoder.take_content());
+        footer.descendant_count = directory.inode_count - ancestor_keys.len() as u64;
+        let mut content = Vec::from(content);
+        if self.context.get_cluster().get_map().supports(Feature::CloneOrigins) {
+            content.extend(footer.encode_records(encoder.get_position())?);
+        }
+        stripes.extend(last_stripes);
+        parts.extend(image.store_content(content.into(), stripes).await?);
         runtime.spawn_blocking(Box::new(move || drop(encoder)));
         image.seal_content(parts).await?;
         Ok(ImageTree { image: image.get_image_id(), root, directory })
@@ -94,20 +110,31 @@ impl<C: CaptureContext> CapturedTree<'_, C> {
     ) -> Result<Vec<ImageInode>> {
         let mut inodes = self.read_inodes(keys).await?;
         for (key, inode) in keys.iter().zip(&mut inodes) {
-            let access = match inode.kind {
-                FileKind::Directory if !ancestor_keys.contains(key) => READ_ACCESS | EXECUTE_ACCESS,
-                FileKind::Regular => READ_ACCESS,
-                _ => 0,
-            };
-            user.check_access(&inode.get_access_rules(), access)?;
-            // A user must not preserve a privileged program after its owner has replaced it.
-            if inode.kind == FileKind::Regular && !user.is_owner(inode.uid) {
-                inode.mode &= 0o1777;
-                inode.security.remove_value(SecurityXattr::Capability);
+            if !ancestor_keys.contains(key) {
+                restrict_captured_inode(inode, user)?;
             }
         }
         Ok(inodes)
     }
+}
+
+/// Fails unless `user` may read `inode`.
+pub(crate) fn restrict_captured_inode(
+    inode: &mut ImageInode,
+    user: &UserCredentials,
+) -> Result<()> {
+    let access = match inode.kind {
+        FileKind::Directory => READ_ACCESS | EXECUTE_ACCESS,
+        FileKind::Regular => READ_ACCESS,
+        _ => 0,
+    };
+    user.check_access(&inode.get_access_rules(), access)?;
+    // A user must not preserve a privileged program after its owner has replaced it.
+    if inode.kind == FileKind::Regular && !user.is_owner(inode.uid) {
+        inode.mode &= 0o1777;
+        inode.security.remove_value(SecurityXattr::Capability);
+    }
+    Ok(())
 }
 
 fn iterate_inline_bytes(inode: &ImageInode) -> impl Iterator<Item = &Bytes> {

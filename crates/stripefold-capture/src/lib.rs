@@ -3,6 +3,7 @@
 
 mod context;
 mod conversion;
+mod predecessor;
 mod record_log;
 mod rounds;
 mod snapshots;

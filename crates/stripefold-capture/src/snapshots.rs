@@ -140,15 +140,16 @@ async fn capture_snapshot<C: CaptureContext>(
         return Err(Error::Invalid("the content is an ancestor of the source".into()));
     }
     directories[depth].id = content;
+    let path_keys = Vec::from_iter(directories.iter().map(|directory| directory.id.0));
+    let mut names = tree.take_names_with_inherited_keys(&path_keys, user).await?;
     // Copies of the ancestors hide the snapshot from those who could not reach its source.
-    let (mut names, mut ancestor_rules) = (tree.take_names().await?, Vec::new());
+    let mut ancestor_rules = Vec::new();
     for (pair, name) in directories.windows(2).zip(&key.source) {
         tree.insert_inode(pair[0].id.0, &ImageInode::new(&pair[0], Vec::new(), Vec::new()));
         names.insert_entry(pair[0].id.0, name.clone(), pair[1].id.0)?;
         let rules = pair[0].get_access_rules();
         ancestor_rules.extend((!ancestor_rules.contains(&rules)).then_some(rules));
     }
-    let path_keys = Vec::from_iter(directories.iter().map(|directory| directory.id.0));
     let tree = tree.seal_image(names, &path_keys, user).await?;
     if content != source {
         // The usage does not include the content, so it must fit by itself, as the source has to.

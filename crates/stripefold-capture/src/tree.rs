@@ -1,13 +1,14 @@
 //! What a capture has read: the names in memory, and the inodes in a log.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
+use std::hash::Hash;
 use std::mem::{replace, take};
 use std::ops::Range;
 
 use rustc_hash::{FxHashMap, FxHashSet};
 use stripefold_protocol::image::{
-    ImageEntry, ImageInode, ImageNames, ImageRecord, ImageTarget, MAX_IMAGE_RECORD_LENGTH,
-    is_image_id,
+    FIRST_SYNTHETIC_KEY, ImageEntry, ImageInode, ImageNames, ImageRecord, ImageTarget,
+    MAX_IMAGE_RECORD_LENGTH, is_image_id,
 };
 use stripefold_protocol::metadata::{
     CaptureRecord, CaptureRoot, CapturedInode, LazyTree, MAX_CAPTURE_INODE_COUNT,
@@ -18,6 +19,7 @@ use stripefold_protocol::{
     decode, encode,
 };
 
+use crate::predecessor::SharedContent;
 use crate::record_log::RecordLog;
 use crate::{CaptureContext, OpenImage};
 
@@ -31,8 +33,6 @@ const INODE_BYTES: usize = 250;
 const BUFFER_COUNT: usize = 4;
 const MAX_RECORD_BYTES: u64 = 2 << 30;
 const MAX_UNHELD_STRIPE_COUNT: usize = 65_536;
-/// Above all inode ids.
-const FIRST_LAZY_KEY: u64 = (u16::MAX as u64) << 48;
 
 #[derive(Default)]
 struct CapturedPartition {
@@ -46,19 +46,20 @@ struct InodeLocation {
     is_directory: bool,
 }
 
-/// Can also contain inodes that have left the tree. The key of an inode is its id.
+/// Can also contain inodes that have left the tree. The key of an inode is at first its id.
 pub(crate) struct CapturedTree<'a, C: CaptureContext> {
     pub context: &'a C,
     /// Holds the stripes of the tree.
     pub image: &'a C::Image,
-    root: InodeId,
+    pub root: InodeId,
     pub log: RecordLog<'a, C>,
     inodes: FxHashMap<u64, InodeLocation>,
     /// The records with further extents of an inode.
     extent_ranges: FxHashMap<u64, Vec<Range<u64>>>,
     partitions: FxHashMap<(InodeId, ShardId), CapturedPartition>,
     split_directories: FxHashMap<InodeId, Inode>,
-    lazy_trees: FxHashMap<InodeId, Box<LazyTree>>,
+    pub lazy_trees: FxHashMap<InodeId, Box<LazyTree>>,
+    pub shared: SharedContent,
     /// For the descendants of lazy directories that have no reserved ids.
     next_lazy_key: u64,
     /// An estimate for the names and the lazy directories.
@@ -81,7 +82,8 @@ impl<'a, C: CaptureContext> CapturedTree<'a, C> {
             partitions: FxHashMap::default(),
             split_directories: FxHashMap::default(),
             lazy_trees: FxHashMap::default(),
-            next_lazy_key: FIRST_LAZY_KEY,
+            shared: SharedContent::default(),
+            next_lazy_key: FIRST_SYNTHETIC_KEY,
             memory_bytes: 0,
             log_bytes: 0,
             unread_roots: [(root.get_shard(), vec![CaptureRoot::Inode(root)])].into(),
@@ -204,29 +206,20 @@ impl<'a, C: CaptureContext> CapturedTree<'a, C> {
         if !self.is_directory(self.root.0)? {
             return Err(Errno::NotDirectory.into());
         }
-        let (mut names, mut stack) = (ImageNames::default(), vec![self.root]);
-        let mut directories = Vec::new();
-        while let Some(id) = stack.pop() {
+        let (mut names, mut directories) = (ImageNames::default(), Vec::new());
+        for id in self.list_reachable_directories()? {
             if let Some(tree) = self.lazy_trees.remove(&id) {
                 self.copy_lazy_tree(id, &tree, &mut names).await?;
             }
-            let split_directory = self.split_directories.get_mut(&id);
-            let shards = split_directory
-                .as_ref()
-                .map_or(vec![id.get_shard()], |inode| inode.partitions.clone());
+            let shards = self.list_partition_shards(id);
             let take_partition = |shard| self.partitions.remove(&(id, shard)).unwrap_or_default();
             let partitions = Vec::from_iter(shards.into_iter().map(take_partition));
-            if let Some(inode) = split_directory {
+            if let Some(inode) = self.split_directories.get_mut(&id) {
                 inode.merge_partitions(&Vec::from_iter(
                     partitions.iter().map(|part| part.attributes),
                 ));
             }
-            for CapturedPartition { entries, .. } in partitions {
-                for &child in entries.values() {
-                    stack.extend(self.is_directory(child.0)?.then_some(child));
-                }
-                directories.push((id, entries));
-            }
+            directories.extend(partitions.into_iter().map(|partition| (id, partition.entries)));
         }
         let insert_entries = move || {
             for (id, entries) in directories {
@@ -237,6 +230,41 @@ impl<'a, C: CaptureContext> CapturedTree<'a, C> {
             Ok(names)
         };
         self.context.get_cluster().get_runtime().run_blocking(insert_entries).await
+    }
+
+    /// In ascending order.
+    pub fn list_keys(&self) -> Vec<u64> {
+        let mut keys = Vec::from_iter(self.inodes.keys().copied());
+        keys.sort_unstable();
+        keys
+    }
+
+    fn list_partition_shards(&self, directory: InodeId) -> Vec<ShardId> {
+        let inode = self.split_directories.get(&directory);
+        inode.map_or(vec![directory.get_shard()], |inode| inode.partitions.clone())
+    }
+
+    /// Without the descendants of lazy directories.
+    pub fn list_reachable_directories(&self) -> Result<BTreeSet<InodeId>> {
+        let (mut directories, mut stack) = (BTreeSet::new(), vec![self.root]);
+        while let Some(id) = stack.pop() {
+            if self.is_directory(id.0)? && directories.insert(id) {
+                let shards = self.list_partition_shards(id).into_iter();
+                let partitions = shards.filter_map(|shard| self.partitions.get(&(id, shard)));
+                stack.extend(partitions.flat_map(|partition| partition.entries.values()));
+            }
+        }
+        Ok(directories)
+    }
+
+    /// Call it after the last inode is inserted.
+    pub fn replace_keys(&mut self, names: &mut ImageNames, keys: &FxHashMap<u64, u64>) {
+        let map_key = |id| *keys.get(&id).unwrap_or(&id);
+        names.replace_keys(map_key);
+        replace_keys(&mut self.inodes, map_key);
+        replace_keys(&mut self.extent_ranges, map_key);
+        replace_keys(&mut self.split_directories, |id| InodeId(map_key(id.0)));
+        replace_keys(&mut self.shared.directories, map_key);
     }
 
     /// The first of `count` keys for the descendants of the lazy directory `root`, in post-order.
@@ -315,7 +343,7 @@ impl<'a, C: CaptureContext> CapturedTree<'a, C> {
             .collect()
     }
 
-    fn is_directory(&self, key: u64) -> Result<bool> {
+    pub fn is_directory(&self, key: u64) -> Result<bool> {
         Ok(self.inodes.get(&key).ok_or(Errno::NotFound)?.is_directory)
     }
 
@@ -349,6 +377,10 @@ impl<'a, C: CaptureContext> CapturedTree<'a, C> {
         }
         Ok(inodes.into_iter().flatten().collect())
     }
+}
+
+fn replace_keys<K: Eq + Hash, V>(map: &mut FxHashMap<K, V>, map_key: impl Fn(K) -> K) {
+    *map = take(map).into_iter().map(|(key, value)| (map_key(key), value)).collect();
 }
 
 fn estimate_name_size(name: &Name) -> usize {

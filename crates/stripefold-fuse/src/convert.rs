@@ -98,12 +98,16 @@ fn to_system_time(time: Timestamp) -> SystemTime {
     if time.0 < 0 { UNIX_EPOCH - distance } else { UNIX_EPOCH + distance }
 }
 
-fn to_time_change(time: TimeOrNow) -> TimeChange {
-    let TimeOrNow::SpecificTime(time) = time else { return TimeChange::Now };
-    TimeChange::At(Timestamp(match time.duration_since(UNIX_EPOCH) {
+pub fn to_timestamp(time: SystemTime) -> Timestamp {
+    Timestamp(match time.duration_since(UNIX_EPOCH) {
         Ok(distance) => distance.as_nanos() as i128,
         Err(error) => -(error.duration().as_nanos() as i128),
-    }))
+    })
+}
+
+fn to_time_change(time: TimeOrNow) -> TimeChange {
+    let TimeOrNow::SpecificTime(time) = time else { return TimeChange::Now };
+    TimeChange::At(to_timestamp(time))
 }
 
 pub fn to_attribute_changes(changes: &SetAttr) -> AttributeChanges {

@@ -1,7 +1,7 @@
 //! Execution and interruption of requests.
 
 use std::pin::pin;
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 
 use fuser::Request;
 use futures::future::{Either, join, select};
@@ -133,6 +133,8 @@ pub struct Call {
     /// Set if the caller holds the lock of a regular file.
     pub inode_lock: Option<InodeLock>,
     pub is_truncation: bool,
+    /// Those in the reply that differ from the ids.
+    pub inode_numbers: OnceLock<FxHashMap<InodeId, u64>>,
 }
 
 impl Call {
@@ -163,6 +165,7 @@ impl Call {
             permit,
             inode_lock: None,
             is_truncation: false,
+            inode_numbers: OnceLock::new(),
         }
     }
 
@@ -202,7 +205,7 @@ impl Call {
     }
 
     /// Keep the permit until the reply is sent.
-    async fn run_admitted<T>(
+    async fn run_admitted<R, T: Response<R>>(
         &self,
         operation: impl Future<Output = Result<T>>,
     ) -> (Result<T>, Option<Permit>) {
@@ -226,7 +229,7 @@ impl Call {
             if !matches!(self.opcode, Opcode::Read | Opcode::Write) {
                 self.adapter.wait_for_split_append(self.caller, self.inode).await;
             }
-            operation.await
+            self.load_inode_numbers(operation.await?).await
         }
         .await;
         if self.gate.is_none() {

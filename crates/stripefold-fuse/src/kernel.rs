@@ -44,6 +44,9 @@ pub trait Device: Send + Sync + 'static {
     /// Never blocks.
     fn invalidate_attributes(&self, node: INodeNo) -> io::Result<()>;
 
+    /// Writes an encoded reply.
+    fn send_reply(&self, message: &[u8]) -> io::Result<()>;
+
     /// Sends `notifications` in order until one fails, in the background, and then calls `callback`.
     fn send_notifications(&self, notifications: Vec<Notification>, callback: NotificationCallback);
 

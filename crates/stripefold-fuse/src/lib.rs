@@ -22,6 +22,7 @@ mod helper_threads;
 mod inline_notifications;
 mod inode_filter;
 mod inode_lock;
+mod inode_numbers;
 mod invalidation;
 mod job_guards;
 mod kernel;
@@ -51,6 +52,7 @@ mod suspend;
 mod syncfs;
 mod unlocked_loads;
 mod watchdog;
+mod wire;
 mod write_back_helpers;
 
 pub use filesystem::RequestHandler;

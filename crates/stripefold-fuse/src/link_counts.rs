@@ -114,6 +114,7 @@ impl Call {
     pub fn export_attributes(&self, id: KernelId, inode: &Inode, lookup_count: u64) -> FileAttr {
         let (adapter, thread_id) = (&self.adapter, self.caller.thread_id);
         let mut attributes = adapter.export_attributes(id, inode, lookup_count);
+        attributes.ino = self.get_inode_number(inode.id);
         attributes.size = self.export_size(id, inode);
         if inode.kind != FileKind::Directory && self.record_link_count(inode) {
             // The kernel applies the reply to a CREATE even after an invalidation.

@@ -135,6 +135,10 @@ impl Device for LinuxDevice {
         self.notifier.inval_inode(node, -1, 0)
     }
 
+    fn send_reply(&self, message: &[u8]) -> io::Result<()> {
+        Ok(rustix::io::write(&self.descriptor, message).map(drop)?)
+    }
+
     fn send_notifications(&self, notifications: Vec<Notification>, callback: NotificationCallback) {
         // These often wait for a directory lock.
         let has_names = matches!(notifications.first(), Some(Notification::InvalidateName { .. }));

@@ -23,6 +23,8 @@ use crate::adapter::Adapter;
 use crate::convert::{build_empty_attributes, to_file_type};
 use crate::dispatch::Call;
 use crate::file_handles::UnnamedEntry;
+use crate::inode_numbers::{list_clone_entries, list_clone_inode};
+use crate::wire;
 
 /// Inode ids are never reused.
 const GENERATION: Generation = Generation(0);
@@ -51,6 +53,11 @@ implement_error_reply!(ReplyCopyFileRange, ReplyIoctl, ReplyWrite, ReplyXattr);
 /// The result of a successful request.
 pub trait Response<R>: Send + Sized + 'static {
     fn send(&self, reply: R, call: &Call);
+
+    /// The files in it whose inode numbers can differ from their ids.
+    fn list_clone_files(&self) -> Vec<InodeId> {
+        Vec::new()
+    }
 
     /// Frees what the kernel would have released, for a request that was answered with `EINTR`.
     fn discard(self, _adapter: &Arc<Adapter>) {}
@@ -136,6 +143,10 @@ impl Response<ReplyLseek> for u64 {
 
 /// The kernel itself discards a GETATTR reply that an invalidation has overtaken.
 impl Response<ReplyAttr> for AttributeReply {
+    fn list_clone_files(&self) -> Vec<InodeId> {
+        list_clone_inode(&self.inode)
+    }
+
     fn send(&self, reply: ReplyAttr, call: &Call) {
         let request = call.tracking.as_ref().expect("GETATTR is tracked");
         let timeout = call.adapter.coherence.grant_attributes(request, call.kernel_id, self);
@@ -150,23 +161,39 @@ impl Response<ReplyAttr> for AttributeReply {
 pub struct ChangedAttributes(pub AttributeReply);
 
 impl Response<ReplyAttr> for ChangedAttributes {
+    fn list_clone_files(&self) -> Vec<InodeId> {
+        self.0.list_clone_files()
+    }
+
     fn send(&self, reply: ReplyAttr, call: &Call) {
         reply.attr(&Duration::ZERO, &call.export_attributes(call.kernel_id, &self.0.inode, 0));
     }
 }
 
 impl Response<ReplyEntry> for EntryReply {
+    fn list_clone_files(&self) -> Vec<InodeId> {
+        self.attributes.list_clone_files()
+    }
+
     fn send(&self, reply: ReplyEntry, call: &Call) {
         let (attributes, timeouts) = call.grant_own_entry(self);
         let EntryTimeouts { attribute_timeout, name_timeout, .. } = timeouts;
+        let (id, timeouts) = (self.attributes.inode.id, [name_timeout, attribute_timeout]);
+        call.send_renumbered_reply(|| call.encode_entry(id, &attributes, timeouts));
         reply.entry_with_ttls(&attribute_timeout, &name_timeout, &attributes, GENERATION);
     }
 }
 
 impl Response<ReplyEntry> for UnnamedEntry {
+    fn list_clone_files(&self) -> Vec<InodeId> {
+        list_clone_inode(&self.inode)
+    }
+
     fn send(&self, reply: ReplyEntry, call: &Call) {
         let id = call.adapter.invalidator.to_kernel_id(self.node);
         let attributes = FileAttr { ino: self.node, ..call.export_attributes(id, &self.inode, 1) };
+        let timeouts = [Duration::ZERO; 2];
+        call.send_renumbered_reply(|| call.encode_entry(self.inode.id, &attributes, timeouts));
         reply.entry(&Duration::ZERO, &attributes, GENERATION);
     }
 
@@ -176,6 +203,13 @@ impl Response<ReplyEntry> for UnnamedEntry {
 }
 
 impl Response<ReplyEntry> for Resolution {
+    fn list_clone_files(&self) -> Vec<InodeId> {
+        match self {
+            Self::Name(name) => name.list_clone_files(),
+            Self::Node(_, inode) => list_clone_inode(inode),
+        }
+    }
+
     fn send(&self, reply: ReplyEntry, call: &Call) {
         match self {
             Self::Name(name) => name.send(reply, call),
@@ -194,6 +228,13 @@ impl Response<ReplyEntry> for Resolution {
 }
 
 impl Response<ReplyEntry> for LookupReply {
+    fn list_clone_files(&self) -> Vec<InodeId> {
+        match self {
+            Self::Found(entry) => entry.list_clone_files(),
+            Self::Absent(_) => Vec::new(),
+        }
+    }
+
     fn send(&self, reply: ReplyEntry, call: &Call) {
         match self {
             Self::Found(entry) => entry.send(reply, call),
@@ -236,6 +277,10 @@ impl Response<ReplyOpen> for OpenedFile {
 }
 
 impl Response<ReplyCreate> for (EntryReply, OpenedFile) {
+    fn list_clone_files(&self) -> Vec<InodeId> {
+        self.0.list_clone_files()
+    }
+
     fn send(&self, reply: ReplyCreate, call: &Call) {
         let (entry, file) = self;
         let (attributes, timeouts) = call.grant_own_entry(entry);
@@ -244,6 +289,11 @@ impl Response<ReplyCreate> for (EntryReply, OpenedFile) {
             call.record_opening_file(entry.attributes.inode.id);
         }
         let handle = fuser::FileHandle(file.handle.0);
+        call.send_renumbered_reply(|| {
+            let (id, timeouts) = (entry.attributes.inode.id, [name_timeout, attribute_timeout]);
+            let open_fields = wire::encode_fields(&[handle.0], &[file.flags.bits(), 0]);
+            [call.encode_entry(id, &attributes, timeouts), open_fields].concat()
+        });
         reply.created_with_ttls(
             &attribute_timeout,
             &name_timeout,
@@ -282,13 +332,22 @@ pub struct Listing<T> {
 }
 
 impl Response<ReplyDirectory> for Listing<DirectoryEntry> {
-    fn send(&self, mut reply: ReplyDirectory, _: &Call) {
+    fn list_clone_files(&self) -> Vec<InodeId> {
+        list_clone_entries(self.entries.iter().map(|row| row.entry))
+    }
+
+    fn send(&self, mut reply: ReplyDirectory, call: &Call) {
         for (cookie, name, inode) in &self.dot_entries {
             let _ = reply.add(INodeNo(inode.0), *cookie, FileType::Directory, name);
         }
         for DirectoryEntry { name, entry, cookie } in &self.entries {
             let name = OsStr::from_bytes(name.as_bytes());
-            if reply.add(INodeNo(entry.inode.0), *cookie, to_file_type(entry.kind), name) {
+            if reply.add(
+                call.get_inode_number(entry.inode),
+                *cookie,
+                to_file_type(entry.kind),
+                name,
+            ) {
                 break;
             }
         }
@@ -297,8 +356,25 @@ impl Response<ReplyDirectory> for Listing<DirectoryEntry> {
 }
 
 impl Response<ReplyDirectoryPlus> for Listing<(DirectoryEntry, Option<EntryReply>)> {
+    fn list_clone_files(&self) -> Vec<InodeId> {
+        list_clone_entries(self.entries.iter().map(|(row, _)| row.entry))
+    }
+
     fn send(&self, mut reply: ReplyDirectoryPlus, call: &Call) {
+        let mut body = Vec::new();
+        let mut append_entry = |(id, kind), grant: Option<(_, EntryTimeouts)>, name, cookie| {
+            if call.has_other_numbers() {
+                body.extend(match grant {
+                    Some((attributes, EntryTimeouts { attribute_timeout, name_timeout, .. })) => {
+                        call.encode_entry(id, &attributes, [name_timeout, attribute_timeout])
+                    }
+                    None => wire::encode_entry(None),
+                });
+                wire::append_name(&mut body, (call.get_inode_number(id).0, kind), name, cookie);
+            }
+        };
         for (cookie, name, inode) in &self.dot_entries {
+            append_entry((*inode, FileType::Directory), None, name.as_bytes(), *cookie);
             let attributes = build_empty_attributes(INodeNo(inode.0));
             let _ = reply.add(*cookie, name, &Duration::ZERO, &attributes, GENERATION);
         }
@@ -310,6 +386,7 @@ impl Response<ReplyDirectoryPlus> for Listing<(DirectoryEntry, Option<EntryReply
             }
             let grant =
                 found.as_ref().and_then(|found| call.grant_entry(ReplyKind::Listing, name, found));
+            append_entry((entry.inode, to_file_type(entry.kind)), grant, name.as_bytes(), *cookie);
             let name = OsStr::from_bytes(name.as_bytes());
             let is_full = match grant {
                 Some((attributes, EntryTimeouts { attribute_timeout, name_timeout, .. })) => reply
@@ -330,6 +407,7 @@ impl Response<ReplyDirectoryPlus> for Listing<(DirectoryEntry, Option<EntryReply
             };
             debug_assert!(!is_full, "an entry is longer than {length} bytes");
         }
+        call.send_renumbered_reply(|| body);
         reply.ok();
     }
 }

@@ -10,6 +10,8 @@ use serde::{Deserialize, Serialize};
 pub enum Feature {
     /// The markers that make the previous release refuse data directories and backups.
     FormatMarkers,
+    /// The footers of images, images that continue another, and the requests for the origins of clones.
+    CloneOrigins,
     /// `Operation::CreateWholeFile`.
     WholeFiles,
     /// `GetLeaderWork`, from which the controller spreads the leaders of busy shards.

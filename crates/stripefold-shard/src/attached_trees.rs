@@ -8,12 +8,13 @@ use std::ops::Range;
 use rustc_hash::FxHashSet;
 use serde::{Deserialize, Serialize};
 use stripefold_protocol::image::{
-    AttachedTree, FoundTree, IMAGE_ID_FLAG, MAX_IMAGE_ENTRY_COUNT, PinId, get_tree_lease_key,
-    is_image_id,
+    AttachedTree, CloneOrigin, FoundTree, IMAGE_ID_FLAG, MAX_IMAGE_ENTRY_COUNT, PinId,
+    get_tree_lease_key, is_image_id,
 };
 use stripefold_protocol::metadata::LeaseKey;
 use stripefold_protocol::{InodeId, Result, encode};
 
+use super::attachments::Attachment;
 use super::keys::{Prefix, build_key, parse_key};
 use super::{Applier, Reader};
 
@@ -28,6 +29,13 @@ pub struct TreeRecord {
     pub first_id: u64,
     /// The records of the root directory.
     pub range: Range<u64>,
+}
+
+impl TreeRecord {
+    fn describe_tree(&self, root: InodeId, attachment: Attachment) -> AttachedTree {
+        let (first_id, Attachment { image, options }) = (InodeId(self.first_id), attachment);
+        AttachedTree { first_id, root, image, range: self.range.clone(), options }
+    }
 }
 
 pub(super) fn build_tree_key(root: u64) -> Vec<u8> {
@@ -50,20 +58,34 @@ impl Reader<'_> {
     }
 
     pub fn find_attached_tree(&self, id: InodeId) -> Result<FoundTree> {
-        let Some((root, TreeRecord { attachment, first_id, range })) = self.find_tree_record(id)?
-        else {
+        let Some((root, record)) = self.find_tree_record(id)? else {
             return self.find_ids_without_tree(id).map(FoundTree::Absent);
         };
-        let changes = self.list_changes(first_id..root.0 + 1, MAX_CHANGE_COUNT)?;
+        let ids = record.first_id..root.0 + 1;
+        let changes = self.list_changes(ids.clone(), MAX_CHANGE_COUNT)?;
         let is_linked = self.find_partition(root)?.is_some();
-        Ok(match self.find_attachment(attachment)? {
+        Ok(match self.find_attachment(record.attachment)? {
             Some(attachment) if is_linked && changes.len() < MAX_CHANGE_COUNT => {
-                let (first_id, image, options) =
-                    (InodeId(first_id), attachment.image, attachment.options);
-                FoundTree::Present(AttachedTree { first_id, root, image, range, options }, changes)
+                FoundTree::Present(record.describe_tree(root, attachment), changes)
             }
-            _ => FoundTree::Absent(first_id..root.0 + 1),
+            _ => FoundTree::Absent(ids),
         })
+    }
+
+    pub fn find_clone_origin(&self, id: InodeId) -> Result<CloneOrigin> {
+        let Some((root, record)) = self.find_tree_record(id)? else {
+            return self.find_ids_without_tree(id).map(CloneOrigin::Absent);
+        };
+        Ok(match self.find_attachment(record.attachment)? {
+            Some(attachment) if !attachment.options.is_read_only => {
+                CloneOrigin::Present(record.describe_tree(root, attachment), record.attachment)
+            }
+            _ => CloneOrigin::Absent(record.first_id..root.0 + 1),
+        })
+    }
+
+    pub fn has_attachment(&self, pin: PinId) -> Result<bool> {
+        Ok(self.find_attachment(pin)?.is_some())
     }
 
     /// A range around `id`, which has no tree record, so that the client need not ask for each id.

@@ -12,8 +12,9 @@ use quick_cache::unsync::{Cache, DefaultLifecycle};
 use rustc_hash::FxBuildHasher;
 use stripefold_platform::Backoff;
 use stripefold_protocol::image::{
-    DirectoryTrailer, GetImageExtents, ImageDirectory, ImageEntry, ImageId, ImageRecord,
-    ImageTarget, MAX_IMAGE_RECORD_LENGTH, MAX_TRAILER_RECORD_LENGTH, decode_image_entries,
+    DirectoryTrailer, FOOTER_LOCATOR_LENGTH, GetImageExtents, ImageDirectory, ImageEntry,
+    ImageFooter, ImageId, ImageRecord, ImageTarget, MAX_IMAGE_RECORD_LENGTH,
+    MAX_TRAILER_RECORD_LENGTH, decode_image_entries,
 };
 use stripefold_protocol::timing::Tunable;
 use stripefold_protocol::{Error, Extent, ExtentData, InodeId, Name, Result};
@@ -168,6 +169,19 @@ impl ImageReader {
         let mut trailer = DirectoryTrailer::default();
         let Some(record) = ImageRecord::take_from(&mut &bytes[..])? else { return Ok(None) };
         Ok(trailer.add_record(&record)?.then_some(trailer.digest))
+    }
+
+    /// The range of the footer's records. `None` for an import, and for an image of release 0.4.0.
+    pub async fn find_footer(&self, image: ImageId) -> Result<Option<Range<u64>>> {
+        let length = self.read_extents(image).await?.last().map_or(0, Extent::get_end);
+        let locator = length.saturating_sub(FOOTER_LOCATOR_LENGTH)..length;
+        Ok(ImageFooter::find_records(&self.read_range(image, locator).await?, length))
+    }
+
+    /// Also returns its offset.
+    pub async fn read_footer(&self, image: ImageId) -> Result<Option<(u64, ImageFooter)>> {
+        let Some(range) = self.find_footer(image).await? else { return Ok(None) };
+        Ok(Some((range.start, ImageFooter::decode_records(&self.read_range(image, range).await?)?)))
     }
 
     /// The entries whose records are `range`, each with all its extents.
@@ -342,7 +356,7 @@ impl ImageReader {
         Ok(concatenate(parts))
     }
 
-    async fn read_extents(&self, image: ImageId) -> Result<Arc<[Extent]>> {
+    pub async fn read_extents(&self, image: ImageId) -> Result<Arc<[Extent]>> {
         let load_extents = || async {
             let (cluster, request) = (&self.cluster, GetImageExtents { image });
             let deadline = cluster.get_runtime().now() + cluster.get_settings().request_timeout;

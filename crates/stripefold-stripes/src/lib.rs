@@ -6,6 +6,7 @@ mod compression;
 mod fragment_reader;
 mod hedge;
 mod image_index;
+mod image_keys;
 mod image_reader;
 mod nodes;
 mod outage;
@@ -19,6 +20,7 @@ mod stripe_writer;
 
 pub use buffer_pool::{BufferPool, PooledBuffer};
 pub use image_index::DirectoryIndex;
+pub use image_keys::KeyCursor;
 pub use image_reader::{ImageLocation, ImageReader, REFUSAL_TIMEOUT};
 pub use nodes::StorageNodes;
 pub use pack_store::{PackStore, StoredPack};

@@ -321,13 +321,19 @@ pub async fn visit_image_stripes(
     let mut visit_extent = |extent: &Extent| extent.find_stripe().map_or(Ok(()), &mut visit_stripe);
     extents.iter().try_for_each(&mut visit_extent)?;
     let (mut position, length) = (0, extents.last().map_or(0, Extent::get_end));
+    let footer = match reader.read_footer(image).await {
+        Ok(footer) => footer.unwrap_or_default().1,
+        Err(error) => return Ok(Err(error)),
+    };
     while position < length {
         let records = match reader.read_records(image, position..length, usize::MAX).await {
             Ok(records) => records,
             Err(error) => return Ok(Err(error)),
         };
         for (range, record) in records {
-            record.get_extents().iter().try_for_each(&mut visit_extent)?;
+            if footer.is_record_used(range.start) {
+                record.get_extents().iter().try_for_each(&mut visit_extent)?;
+            }
             position = range.end;
         }
     }

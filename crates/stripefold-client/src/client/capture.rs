@@ -1,16 +1,14 @@
 //! Runs captures with this client's sessions.
 
-use std::ops::Range;
-
-use bytes::Bytes;
 use stripefold_capture::{CaptureContext, capture_tree, resolve_directory_path};
 use stripefold_platform::Backoff;
-use stripefold_protocol::image::{ImageId, ImageTree};
+use stripefold_protocol::image::ImageTree;
 use stripefold_protocol::metadata::{Effects, Operation, Versioned};
 use stripefold_protocol::{
     Errno, Error, InodeId, Request, Result, ShardId, Timestamp, UserCredentials,
 };
 use stripefold_rpc::ClusterClient;
+use stripefold_stripes::ImageReader;
 
 use super::Client;
 use crate::ImageWriter;
@@ -83,7 +81,7 @@ impl CaptureContext for Client {
         self.begin_image(shard).await
     }
 
-    async fn read_image(&self, image: ImageId, range: Range<u64>) -> Result<Bytes> {
-        self.0.files.get_image_reader().read_range(image, range).await
+    fn get_image_reader(&self) -> &ImageReader {
+        self.0.files.get_image_reader()
     }
 }

@@ -12,6 +12,7 @@ use stripefold_rpc::{CapabilityTable, SavedCapabilities};
 
 use super::directories::OpenDirectory;
 use super::files::OpenHandle;
+use super::inode_numbers::InodeNumbers;
 use super::page_bases::SavedPageBases;
 use super::{Client, Permissions};
 use crate::FileHandle;
@@ -24,6 +25,8 @@ pub struct SavedClient {
     locks: Vec<SavedLocks>,
     files: Vec<SavedHandle>,
     page_bases: SavedPageBases,
+    #[serde(default)]
+    inode_numbers: InodeNumbers,
     directories: Vec<(u64, InodeId)>,
     /// The handles of those with a pin.
     pinned_directories: Vec<u64>,
@@ -114,6 +117,7 @@ impl Client {
             pinned_directories: (directories.list_entries().iter())
                 .filter_map(|(id, open)| open.pin.get().and(Some(*id)))
                 .collect(),
+            inode_numbers: self.0.inode_numbers.lock().clone(),
             kernel_pins: self.0.metadata.kernel_pins.list_inodes(),
             last_file_handle: files.last_id.load(SeqCst),
             last_directory_handle: directories.last_id.load(SeqCst),
@@ -154,6 +158,7 @@ impl Client {
         }
         saved.files.into_iter().for_each(|handle| self.restore_handle(handle));
         self.0.page_bases.restore_state(saved.page_bases);
+        *self.0.inode_numbers.lock() = saved.inode_numbers;
         self.0.locks.restore_state(saved.locks);
         self.0.metadata.sessions.request_pin_update();
     }

@@ -7,6 +7,7 @@ mod files;
 mod handover;
 mod images;
 mod import;
+mod inode_numbers;
 mod locks;
 mod mappings;
 mod names;
@@ -80,6 +81,7 @@ struct ClientState {
     directory_handles: HandleTable<OpenDirectory>,
     open_inodes: Arc<OpenInodes>,
     page_bases: PageBases,
+    inode_numbers: parking_lot::Mutex<inode_numbers::InodeNumbers>,
     subscriptions: Arc<Subscriptions>,
     statistics: tokio::sync::Mutex<Option<RecentStatistics>>,
 }
@@ -121,6 +123,7 @@ impl Client {
             directory_handles: HandleTable::default(),
             open_inodes,
             page_bases: PageBases::default(),
+            inode_numbers: Default::default(),
             statistics: tokio::sync::Mutex::default(),
         }));
         client.0.metadata.context.clock.cluster_clock.synchronize_time().await?;

@@ -171,7 +171,7 @@ fn ignore_read_error<T>(id: InodeId, result: Result<T>) -> Option<T> {
 
 impl Metadata {
     /// An image can have files outside a restricted client's scope.
-    pub(super) fn can_read_images(&self) -> bool {
+    pub fn can_read_images(&self) -> bool {
         !self.context.cluster.get_rpc().get_scope().is_restricted()
     }
 

@@ -21,12 +21,12 @@ use stripefold_protocol::image::ImageId;
 use super::ServerContext;
 use super::mountpoint::{Mountpoint, SavedMountpoint, take_descriptor};
 use super::views::{View, ViewKey, ViewState, Views};
-use super::wire::{self, Invalidation, Request};
 use crate::admission::Gate;
 use crate::filesystem::{MAX_BACKGROUND_REQUESTS, MAX_REQUEST_BYTES};
 use crate::linux::LinuxHost;
 use crate::mount::raise_readahead;
 use crate::procfs::ProcessTable;
+use crate::wire::{self, Invalidation, Request};
 
 const SUBTYPE: &str = "stripefold-snapshots";
 const CAPABILITIES: InitFlags = InitFlags::FUSE_DO_READDIRPLUS

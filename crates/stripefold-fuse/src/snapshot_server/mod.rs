@@ -7,7 +7,6 @@ mod nodes;
 mod requests;
 mod updates;
 mod views;
-mod wire;
 
 use std::io;
 use std::path::PathBuf;

@@ -7,7 +7,7 @@ use stripefold_protocol::{Errno, Error, Inode, Name, Result, SecurityXattr};
 use super::connection::Connection;
 use super::nodes::Node;
 use super::views::{ROOT_NODE, find_node_uid, get_user_node};
-use super::wire::{self, Request};
+use crate::wire::{self, Request};
 
 /// The files of a longer directory are not prefetched.
 const MAX_SIBLING_RECORD_BYTES: u64 = 1 << 20;

@@ -9,7 +9,7 @@ use stripefold_protocol::{FileKind, Result};
 
 use super::connection::Connection;
 use super::views::{ReportedEntry, View, ViewState, get_user_node, is_directory_node};
-use super::wire::Invalidation;
+use crate::wire::Invalidation;
 
 /// With more entries in changed directories, a new view is faster.
 const MAX_COMPARED_ENTRY_COUNT: usize = 200_000;

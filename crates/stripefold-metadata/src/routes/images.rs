@@ -1,7 +1,8 @@
 //! Routes for images, lazy directories and temporary trees.
 
 use stripefold_protocol::image::{
-    FindAttachedTree, FindImageTree, FindLazyDirectory, GetImageExtents, ScanReferences,
+    FindAttachedTree, FindCloneOrigin, FindImageTree, FindLazyDirectory, GetImageExtents,
+    HasAttachment, ScanReferences,
 };
 use stripefold_protocol::metadata::*;
 use stripefold_shard::Reader;
@@ -28,6 +29,18 @@ pub fn add_image_routes(routes: &mut Routes<'_>) {
         |request: &FindAttachedTree| request.inode.get_shard(),
         |leader, _, request| async move {
             leader.query_in_pool(move |reader| reader.find_attached_tree(request.inode)).await
+        },
+    );
+    routes.add(
+        |request: &FindCloneOrigin| request.inode.get_shard(),
+        |leader, _, request| async move {
+            leader.query_in_pool(move |reader| reader.find_clone_origin(request.inode)).await
+        },
+    );
+    routes.add(
+        |request: &HasAttachment| request.shard,
+        |leader, _, request| async move {
+            leader.query_in_pool(move |reader| reader.has_attachment(request.attachment)).await
         },
     );
     routes.add(

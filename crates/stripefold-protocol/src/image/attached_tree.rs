@@ -6,18 +6,32 @@
 use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
+use xxhash_rust::xxh3::xxh3_64_with_seed;
 
-use super::{AttachOptions, ImageId, ImageInode};
+use super::{AttachOptions, ImageId, ImageInode, PinId};
 use crate::metadata::{LeaseKey, Versioned};
-use crate::{FileKind, Inode, InodeId, Role, define_request};
+use crate::{FileKind, Inode, InodeId, Role, ShardId, define_request};
 
 /// Set in the ids that attachments reserve.
 pub const IMAGE_ID_FLAG: u64 = 1 << 47;
+/// Set in the inode numbers that are not ids. overlayfs keeps the higher bits for `xino`.
+pub const CLONE_NUMBER_FLAG: u64 = 1 << 60;
+pub const CLONE_PREFIX_COUNT: u32 = (CLONE_NUMBER_FLAG >> 32) as u32;
 /// A client asks the shard for an entry whose records are longer, because it has many extents.
 pub const MAX_UNSTORED_ENTRY_LENGTH: u64 = 128 << 10;
 
 pub fn is_image_id(id: InodeId) -> bool {
     id.0 & IMAGE_ID_FLAG != 0
+}
+
+/// The preferred prefix for the files of the clone at `root` whose keys have the upper half of `key`.
+pub fn hash_clone_prefix(root: InodeId, key: u64) -> u32 {
+    xxh3_64_with_seed(&(key >> 32).to_le_bytes(), root.0) as u32 % CLONE_PREFIX_COUNT
+}
+
+/// The inode number of a clone's file that has `key` in the image.
+pub fn compose_clone_number(prefix: u32, key: u64) -> u64 {
+    CLONE_NUMBER_FLAG | u64::from(prefix) << 32 | u64::from(key as u32)
 }
 
 /// The *tree lease* of the attachment at `root`. It implies both read leases of each directory that
@@ -72,6 +86,36 @@ pub struct AttachedTree {
     pub range: Range<u64>,
     pub options: AttachOptions,
 }
+
+impl AttachedTree {
+    /// Including the root's.
+    pub fn get_ids(&self) -> Range<u64> {
+        self.first_id.0..self.root.0 + 1
+    }
+}
+
+/// Describes the writable attachment that has reserved `inode`, however much it has changed, until its
+/// root is purged.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct FindCloneOrigin {
+    pub inode: InodeId,
+}
+define_request!(6200, FindCloneOrigin => Versioned<CloneOrigin>, Role::ANY);
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum CloneOrigin {
+    Present(AttachedTree, PinId),
+    /// None of these ids will ever have an origin.
+    Absent(Range<u64>),
+}
+
+/// False once all inodes of the attachment are purged.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct HasAttachment {
+    pub shard: ShardId,
+    pub attachment: PinId,
+}
+define_request!(6201, HasAttachment => Versioned<bool>, Role::ANY);
 
 /// Returns `None` unless `directory` is stored and has entries that are not.
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -46,6 +46,15 @@ impl ImageNames {
         Ok(())
     }
 
+    /// `map_key` must be injective.
+    pub fn replace_keys(&mut self, map_key: impl Fn(u64) -> u64) {
+        let directories = std::mem::take(&mut self.directories).into_iter();
+        self.directories = directories.map(|(key, entries)| (map_key(key), entries)).collect();
+        for key in self.directories.values_mut().flat_map(BTreeMap::values_mut) {
+            *key = map_key(*key);
+        }
+    }
+
     pub(super) fn iterate_entries(&self, key: u64) -> impl Iterator<Item = (u64, &Name)> {
         self.directories.get(&key).into_iter().flatten().map(|(name, key)| (*key, name))
     }

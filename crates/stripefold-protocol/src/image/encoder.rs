@@ -101,6 +101,17 @@ impl<N: Borrow<ImageNames>> ImageEncoder<N> {
         Ok(encoder)
     }
 
+    /// Makes a new encoder continue a content of `length` bytes, which has the descendants of the
+    /// directories in `summaries`. Those must have no names.
+    pub fn continue_content(
+        &mut self,
+        length: u64,
+        summaries: FxHashMap<u64, (ImageDirectory, DirectoryTrailer)>,
+    ) {
+        (self.taken_length, self.summaries) = (length, summaries);
+        self.begin_directory();
+    }
+
     /// The inodes that a new encoder expects, in order.
     pub fn list_keys(&self) -> Vec<u64> {
         let directories = self.order.iter().rev();
@@ -151,7 +162,7 @@ impl<N: Borrow<ImageNames>> ImageEncoder<N> {
         take(&mut self.summaries).into_values().next().expect("the root is finished").0
     }
 
-    fn get_position(&self) -> u64 {
+    pub fn get_position(&self) -> u64 {
         self.taken_length + self.content.len() as u64
     }
 
@@ -172,7 +183,7 @@ impl<N: Borrow<ImageNames>> ImageEncoder<N> {
             let mut directory = take(&mut self.directory);
             directory.has_external_links =
                 first_link_index < self.order.len() as u32 || last_link_index > ordered.last_index;
-            self.summaries.insert(ordered.key, (directory, take(&mut self.trailer)));
+            self.summaries.entry(ordered.key).or_insert((directory, take(&mut self.trailer)));
             if let Some(parent) = self.order.get_mut(ordered.parent_index as usize) {
                 parent.last_index = parent.last_index.max(ordered.last_index);
                 parent.link_indexes = merge_bounds(parent.link_indexes, ordered.link_indexes);

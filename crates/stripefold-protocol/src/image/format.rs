@@ -227,6 +227,18 @@ pub fn validate_extents(extents: &[Extent], mut range: Range<u64>) -> Result<()>
 }
 
 impl ImageRecord {
+    /// A record of a trailer or footer.
+    pub(super) fn wrap_bytes(bytes: Vec<u8>) -> Self {
+        Self::Extents(vec![Extent { offset: 0, data: ExtentData::Inline(bytes.into()) }])
+    }
+
+    pub(super) fn unwrap_bytes(&self) -> Option<&[u8]> {
+        match (self, self.get_extents()) {
+            (Self::Extents(_), [Extent { data: ExtentData::Inline(bytes), .. }]) => Some(bytes),
+            _ => None,
+        }
+    }
+
     pub(super) fn append_to(&self, bytes: &mut Vec<u8>) -> Result<()> {
         let start = bytes.len();
         bytes.extend([0; 4]);

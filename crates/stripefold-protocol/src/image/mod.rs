@@ -4,6 +4,7 @@
 mod attached_tree;
 mod builder;
 mod encoder;
+mod footer;
 mod format;
 mod references;
 mod requests;
@@ -15,6 +16,7 @@ mod tests;
 pub use attached_tree::*;
 pub use builder::*;
 pub use encoder::*;
+pub use footer::*;
 pub use format::*;
 pub use references::*;
 pub use requests::*;

@@ -5,8 +5,10 @@
 use xxhash_rust::xxh3::xxh3_128;
 
 use super::{ImageInode, ImageRecord};
-use crate::{Extent, ExtentData, Name, Result, decode, encode};
+use crate::{Name, Result, decode, encode};
 
+/// Above all inode ids. From here on, keys are not inode numbers and differ only within their image.
+pub const FIRST_SYNTHETIC_KEY: u64 = (u16::MAX as u64) << 48;
 const MAX_RECORD_KEY_COUNT: usize = 256;
 pub const MAX_TRAILER_RECORD_LENGTH: u64 = 4096;
 
@@ -42,19 +44,14 @@ impl DirectoryTrailer {
         for keys in self.keys.chunks(MAX_RECORD_KEY_COUNT) {
             let deltas = keys.iter().map(|key| key - std::mem::replace(&mut previous, *key));
             let bytes = encode(&(Vec::from_iter(deltas), self.has_xattrs, self.digest));
-            let extent = Extent { offset: 0, data: ExtentData::Inline(bytes.into()) };
-            ImageRecord::Extents(vec![extent]).append_to(content)?;
+            ImageRecord::wrap_bytes(bytes).append_to(content)?;
         }
         Ok(())
     }
 
     /// Returns false if `record` is not part of a trailer.
     pub fn add_record(&mut self, record: &ImageRecord) -> Result<bool> {
-        let (ImageRecord::Extents(_), [Extent { data: ExtentData::Inline(bytes), .. }]) =
-            (record, record.get_extents())
-        else {
-            return Ok(false);
-        };
+        let Some(bytes) = record.unwrap_bytes() else { return Ok(false) };
         let deltas: Vec<u64>;
         (deltas, self.has_xattrs, self.digest) = decode(bytes)?;
         for delta in deltas {

@@ -33,7 +33,7 @@ pub struct Connection {
     runtime: Runtime,
     socket: UnixDatagram,
     /// The other end of `socket`.
-    device: UnixDatagram,
+    pub device: UnixDatagram,
     reply_buffer: Mutex<Vec<u8>>,
     state: Mutex<State>,
 }

@@ -22,6 +22,10 @@ impl Device for ModelDevice {
         Ok(())
     }
 
+    fn send_reply(&self, message: &[u8]) -> io::Result<()> {
+        self.0.connection.device.send(message).map(drop)
+    }
+
     fn send_notifications(&self, notifications: Vec<Notification>, callback: NotificationCallback) {
         let kernel = self.0.clone();
         self.0.runtime.spawn(async move {

@@ -10,13 +10,18 @@ use futures::future::join;
 use stripefold_capture::{CaptureContext, capture_tree, prepare_snapshot};
 use stripefold_client::{Client, ImageWriter};
 use stripefold_protocol::image::{
-    AttachOptions, ImageBuilder, ImageId, ImageInode, decode_image_entries,
+    AttachOptions, ImageBuilder, ImageId, ImageInode, ImageTree, decode_image_entries,
 };
 use stripefold_protocol::metadata::{
-    Effects, NewInode, Operation, SchedulePolicy, Snapshot, SnapshotKey, SnapshotQuery, Versioned,
+    Effects, NewInode, Operation, RenameMode, SchedulePolicy, Snapshot, SnapshotKey, SnapshotQuery,
+    Versioned,
 };
 use stripefold_protocol::{NodeKind, Request, Scope, Timestamp, UserCredentials};
-use stripefold_sim::{describe_new_inode, generate_content, read_snapshot, resolve_path};
+use stripefold_sim::{
+    FileModel, TreeModel, describe_new_inode, generate_content, locate_path, read_snapshot,
+    resolve_path,
+};
+use stripefold_stripes::{ImageReader, audit_references};
 
 use super::images::{RETENTION, create_model, run_image_scenario};
 use super::*;
@@ -370,6 +375,10 @@ impl CaptureContext for PausingContext {
         CaptureContext::open_image(&self.client, shard).await
     }
 
+    fn get_image_reader(&self) -> &ImageReader {
+        self.client.get_image_reader()
+    }
+
     async fn read_image(
         &self,
         image: ImageId,
@@ -430,4 +439,98 @@ fn capture_restarts_after_the_collection_of_a_removed_import() {
 #[should_panic(expected = "the capture failed: Posix(Stale)")]
 fn known_issue_capture_fails_if_each_attempt_loses_a_removed_import() {
     check_capture_of_replaced_import(true, 16);
+}
+
+async fn find_source_tree(mount: &SimulatedMount, snapshot: &Snapshot) -> ImageTree {
+    let root = mount.lookup(&(snapshot.directory, snapshot.get_entry_name().unwrap())).await;
+    let directory = resolve_path(mount, root.unwrap().unwrap(), "/source").await.unwrap();
+    mount.client.find_image_tree(directory).await.unwrap().unwrap()
+}
+
+#[test]
+fn snapshot_of_a_clone_writes_only_changed_directories_and_holds_only_its_files() {
+    run_image_scenario(async |scenario @ Scenario { cluster, a, b }| {
+        let (mut model, job) = (TreeModel::default(), create_location(ROOT, "job"));
+        let build_file = |id| FileModel { id, content: generate_content(id, 100_000).into() };
+        let source = a.make_directory(ROOT, "source").await.unwrap();
+        for index in 1..=60 {
+            let (directory, file) =
+                (a.make_directory(source, index.to_string()).await.unwrap(), build_file(index));
+            a.write_file(&create_location(directory, "file"), &file.content).await.unwrap();
+            model.0.extend([(format!("/{index}"), None), (format!("/{index}/file"), Some(file))]);
+            for (_, name) in create_files(a, directory, "empty", 20).await {
+                let file =
+                    FileModel { id: 1000 + model.0.len() as u64, content: [].as_slice().into() };
+                model.0.insert(format!("/{index}/{}", name.as_bytes().escape_ascii()), Some(file));
+            }
+        }
+        let (mut snapshot, mut written_lengths) = (create_snapshot(a, "0").await, Vec::new());
+        for version in 1..=18 {
+            let tree = find_source_tree(a, &snapshot).await;
+            let root = a.attach_image(&job, tree, Default::default()).await.unwrap();
+            let locate = async |path: &str| locate_path(a, root, path).await.unwrap();
+            let [changed, moved, removed] =
+                [0, 20, 40].map(|start| format!("/{}", start + version));
+            // The second job changes nothing.
+            if version != 2 {
+                let (path, file) = (format!("{changed}/file"), build_file(100 + version));
+                a.unlink(&locate(&path).await).await.unwrap();
+                a.write_file(&locate(&path).await, &file.content).await.unwrap();
+                model.0.insert(path, Some(file));
+                let target = locate(&format!("{changed}{moved}")).await;
+                a.rename(&locate(&moved).await, &target, RenameMode::NoReplace).await.unwrap();
+                a.remove_tree(&locate(&removed).await, USER).await.unwrap();
+                model.0.retain(|path, _| !path.starts_with(&removed));
+                let rows =
+                    Vec::from_iter(model.0.extract_if(.., |path, _| path.starts_with(&moved)));
+                model
+                    .0
+                    .extend(rows.into_iter().map(|(path, file)| (changed.clone() + &path, file)));
+            }
+            let key = build_key(&version.to_string());
+            let prepared = b.client.prepare_snapshot(key, Some(root), USER, &drop).await.unwrap();
+            a.client.delete_snapshot(snapshot.key, USER).await.unwrap();
+            snapshot = b.client.publish_snapshot(prepared).await.unwrap();
+            a.remove_tree(&job, USER).await.unwrap();
+
+            let (reader, image) =
+                (a.client.get_image_reader(), find_source_tree(a, &snapshot).await.image);
+            let (extents, audit) = (
+                reader.read_extents(image).await.unwrap(),
+                audit_references(cluster.get_admin(), &Default::default()).await.unwrap(),
+            );
+            let footer_start = reader.read_footer(image).await.unwrap().unwrap().0;
+            written_lengths.push(footer_start - extents.last().unwrap().offset);
+            let hold_count = audit.holds.iterate_prefix(&image).count();
+            let file_count = model.0.keys().filter(|path| path.ends_with("/file")).count();
+            assert_eq!(hold_count, file_count + extents.len(), "version {version}");
+        }
+        // One full copy drops the unused records.
+        written_lengths.sort_unstable();
+        let full_length = written_lengths.pop().unwrap();
+        assert!(
+            written_lengths.iter().all(|length| *length < full_length / 5),
+            "{written_lengths:?}, {full_length}"
+        );
+
+        a.remove_tree(&create_location(ROOT, "source"), USER).await.unwrap();
+        let audit_last_image = async || {
+            let audit = audit_references(cluster.get_admin(), &Default::default()).await?;
+            anyhow::ensure!(
+                audit.images.count_rows() == 1 && audit.errors.is_empty(),
+                "{:?}",
+                audit.errors
+            );
+            Ok(())
+        };
+        cluster.wait_until_ok("one image is left", 60 * LEASE_TERM, audit_last_image).await;
+        let tree = find_source_tree(b, &snapshot).await;
+        let root = b.attach_image(&job, tree, Default::default()).await.unwrap();
+        let actual = TreeModel::read_tree(b, root).await.unwrap();
+        assert_eq!(actual.describe_paths(), model.describe_paths());
+        a.client.delete_snapshot(snapshot.key, USER).await.unwrap();
+        a.remove_tree(&job, USER).await.unwrap();
+        stripefold_sim::checks::remove_tree(a, ROOT).await.unwrap();
+        scenario.wait_for_reclamation().await;
+    });
 }

@@ -7,6 +7,7 @@ use std::path::{Component, Path};
 
 use anyhow::{Context, Result, bail, ensure};
 use futures::{StreamExt, stream};
+use stripefold_protocol::image::CLONE_NUMBER_FLAG;
 use stripefold_protocol::metadata::Lookup;
 use stripefold_protocol::{
     CacheId, ClusterId, Extent, ExtentData, FileKind, Inode, InodeId, Name, get_entry_shard,
@@ -101,16 +102,25 @@ pub async fn resolve_path(
     is_relative_from_root: bool,
 ) -> Result<Inode> {
     let get_inode = async |id| reader.get_inode(id).await?.context("the file was deleted");
-    if let Some(id) = find_mounted_inode(path, reader.cluster.get_config().cluster_id) {
-        return get_inode(id).await;
-    }
+    let find_inode = |path: &Path| find_mounted_inode(path, reader.cluster.get_config().cluster_id);
+    let (start, path) = match find_inode(path) {
+        Some(id) if id.0 & CLONE_NUMBER_FLAG == 0 => return get_inode(id).await,
+        // Only its directory shows an id.
+        Some(_) => {
+            let parent = find_inode(&path.with_file_name(".")).zip(path.file_name());
+            let (parent, name) =
+                parent.context("its directory is not on a mount of this cluster")?;
+            (Some(parent), Path::new(name))
+        }
+        None => (None, path),
+    };
     // A mount with `--source` is not recognized, and there `.` would mean the whole file system.
     ensure!(
-        is_relative_from_root || path.is_absolute(),
+        is_relative_from_root || path.is_absolute() || start.is_some(),
         "a relative path must be on a mount of this cluster that was started without --source; \
          give the path from the root of the file system, starting with /"
     );
-    let mut inode = get_inode(InodeId::ROOT).await?;
+    let mut inode = get_inode(start.unwrap_or(InodeId::ROOT)).await?;
     for component in path.components() {
         if inode.kind != FileKind::Directory {
             bail!("the component before {:?} is not a directory", component.as_os_str());

@@ -1,7 +1,6 @@
 //! Runs captures in a metadata node. Its sessions are short-lived and have no lease, so no change
 //! waits for them if the node fails or loses its leadership.
 
-use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 
@@ -137,8 +136,8 @@ impl CaptureContext for NodeContext {
         image.change_image(ImageChange::Begin).await.map(|()| image)
     }
 
-    async fn read_image(&self, image: ImageId, range: Range<u64>) -> Result<Bytes> {
-        self.image_reader.read_range(image, range).await
+    fn get_image_reader(&self) -> &ImageReader {
+        &self.image_reader
     }
 }
 

@@ -36,6 +36,11 @@ fn build_tools_see_only_the_change_of_their_job() {
 }
 
 #[test]
+fn git_reads_no_file_of_a_clone_and_no_tool_confuses_it_with_its_source() {
+    run_fixture(&TestCluster::start(), "inode_numbers", "");
+}
+
+#[test]
 fn faults_leave_whole_targets_and_no_workspace() {
     let builder =
         TestCluster::configure().with_setting("lease_term=1s").with_setting("garbage_retention=4s");

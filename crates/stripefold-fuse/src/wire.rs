@@ -1,9 +1,12 @@
-//! The messages of `linux/fuse.h` that a read-only connection needs.
+//! The messages of `linux/fuse.h` that do not pass through fuser.
+
+use std::time::Duration;
 
 use bytes::BufMut;
-use stripefold_protocol::{FileKind, Inode, MAX_NAME_LENGTH};
+use fuser::{FileAttr, FileType};
+use stripefold_protocol::{Inode, MAX_NAME_LENGTH};
 
-use crate::convert::{NANOSECONDS_PER_SECOND, PREFERRED_IO_BYTES};
+use crate::convert::{NANOSECONDS_PER_SECOND, to_attributes, to_file_type, to_timestamp};
 
 pub const LOOKUP: u32 = 1;
 const FORGET: u32 = 2;
@@ -23,7 +26,7 @@ const IN_HEADER_LENGTH: usize = 40;
 const OUT_HEADER_LENGTH: usize = 16;
 const ATTRIBUTES_LENGTH: usize = 88;
 /// 68 years.
-const MAX_TIMEOUT_SECONDS: u64 = i32::MAX as u64;
+const MAX_TIMEOUT: Duration = Duration::from_secs(i32::MAX as u64);
 
 /// `fuse_in_header` and the arguments.
 pub struct Request(Vec<u8>);
@@ -100,63 +103,68 @@ pub fn encode_fields(long_fields: &[u64], short_fields: &[u32]) -> Vec<u8> {
     bytes
 }
 
-fn get_type_bits(kind: FileKind) -> u32 {
+fn get_type_bits(kind: FileType) -> u32 {
     match kind {
-        FileKind::Regular => libc::S_IFREG,
-        FileKind::Directory => libc::S_IFDIR,
-        FileKind::Symlink => libc::S_IFLNK,
-        FileKind::Fifo => libc::S_IFIFO,
-        FileKind::Socket => libc::S_IFSOCK,
-        FileKind::CharacterDevice => libc::S_IFCHR,
-        FileKind::BlockDevice => libc::S_IFBLK,
+        FileType::RegularFile => libc::S_IFREG,
+        FileType::Directory => libc::S_IFDIR,
+        FileType::Symlink => libc::S_IFLNK,
+        FileType::NamedPipe => libc::S_IFIFO,
+        FileType::Socket => libc::S_IFSOCK,
+        FileType::CharDevice => libc::S_IFCHR,
+        FileType::BlockDevice => libc::S_IFBLK,
     }
 }
 
 /// `fuse_attr`.
-fn append_attributes(bytes: &mut Vec<u8>, inode: &Inode) {
-    let times = [inode.atime.0, inode.mtime.0, inode.ctime.0];
-    let seconds = times.map(|time| {
-        time.div_euclid(NANOSECONDS_PER_SECOND).clamp(i64::MIN.into(), i64::MAX.into()) as u64
-    });
-    append_fields(bytes, &[inode.id.0, inode.size, inode.allocated_bytes.div_ceil(512)], &[]);
-    append_fields(
-        bytes,
-        &seconds,
-        &times.map(|time| time.rem_euclid(NANOSECONDS_PER_SECOND) as u32),
-    );
-    let &Inode { link_count, uid, gid, device, .. } = inode;
-    let mode = get_type_bits(inode.kind) | u32::from(inode.mode);
-    append_fields(bytes, &[], &[mode, link_count, uid, gid, device, PREFERRED_IO_BYTES, 0]);
+fn append_attributes(bytes: &mut Vec<u8>, attributes: &FileAttr) {
+    let &FileAttr { ino, size, blocks, atime, mtime, ctime, kind, perm, .. } = attributes;
+    let times = [atime, mtime, ctime].map(|time| to_timestamp(time).0);
+    let seconds = times.map(|time| time.div_euclid(NANOSECONDS_PER_SECOND) as u64);
+    let nanoseconds = times.map(|time| time.rem_euclid(NANOSECONDS_PER_SECOND) as u32);
+    append_fields(bytes, &[ino.0, size, blocks], &[]);
+    append_fields(bytes, &seconds, &nanoseconds);
+    let &FileAttr { nlink, uid, gid, rdev, blksize, .. } = attributes;
+    let mode = get_type_bits(kind) | u32::from(perm);
+    append_fields(bytes, &[], &[mode, nlink, uid, gid, rdev, blksize, 0]);
 }
 
 /// `fuse_attr_out`.
 pub fn encode_attributes(inode: &Inode) -> Vec<u8> {
-    let mut bytes = encode_fields(&[MAX_TIMEOUT_SECONDS], &[0, 0]);
-    append_attributes(&mut bytes, inode);
+    let mut bytes = encode_fields(&[MAX_TIMEOUT.as_secs()], &[0, 0]);
+    append_attributes(&mut bytes, &to_attributes(inode));
     bytes
 }
 
-/// `fuse_entry_out` for a node id and its inode, or for an absent name.
-pub fn encode_entry(entry: Option<(u64, &Inode)>) -> Vec<u8> {
-    let node = entry.map_or(0, |(node, _)| node);
-    let mut bytes = encode_fields(&[node, 0, MAX_TIMEOUT_SECONDS, MAX_TIMEOUT_SECONDS], &[0, 0]);
+/// `fuse_entry_out` for a node id and its attributes, or for an absent name. `timeouts` are those of the
+/// name and of the attributes.
+pub fn encode_expiring_entry(entry: Option<(u64, &FileAttr)>, timeouts: [Duration; 2]) -> Vec<u8> {
+    let mut bytes = encode_fields(&[entry.map_or(0, |(node, _)| node), 0], &[]);
+    let seconds = timeouts.map(|timeout| timeout.as_secs());
+    append_fields(&mut bytes, &seconds, &timeouts.map(|timeout| timeout.subsec_nanos()));
     match entry {
-        Some((_, inode)) => append_attributes(&mut bytes, inode),
+        Some((_, attributes)) => append_attributes(&mut bytes, attributes),
         None => bytes.put_bytes(0, ATTRIBUTES_LENGTH),
     }
     bytes
 }
 
-/// `fuse_direntplus`. `cookie` continues the listing after it.
-pub fn encode_listed_entry(node: u64, inode: &Inode, name: &[u8], cookie: u64) -> Vec<u8> {
-    let mut bytes = encode_entry(Some((node, inode)));
-    append_fields(
-        &mut bytes,
-        &[inode.id.0, cookie],
-        &[name.len() as u32, get_type_bits(inode.kind) >> 12],
-    );
+pub fn encode_entry(entry: Option<(u64, &Inode)>) -> Vec<u8> {
+    let entry = entry.map(|(node, inode)| (node, to_attributes(inode)));
+    let entry = entry.as_ref().map(|(node, attributes)| (*node, attributes));
+    encode_expiring_entry(entry, [MAX_TIMEOUT; 2])
+}
+
+/// The `fuse_dirent` that follows an entry in `fuse_direntplus`. `cookie` continues the listing after it.
+pub fn append_name(bytes: &mut Vec<u8>, (number, kind): (u64, FileType), name: &[u8], cookie: u64) {
+    append_fields(bytes, &[number, cookie], &[name.len() as u32, get_type_bits(kind) >> 12]);
     bytes.put_slice(name);
     bytes.resize(bytes.len().next_multiple_of(8), 0);
+}
+
+/// `fuse_direntplus`.
+pub fn encode_listed_entry(node: u64, inode: &Inode, name: &[u8], cookie: u64) -> Vec<u8> {
+    let mut bytes = encode_entry(Some((node, inode)));
+    append_name(&mut bytes, (inode.id.0, to_file_type(inode.kind)), name, cookie);
     bytes
 }
 

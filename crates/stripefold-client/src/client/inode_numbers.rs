@@ -1,0 +1,210 @@
+//! The inode numbers that programs see in clones. See journal/inode-numbers.md.
+//!
+//! A file of a clone keeps the lower half of its key, which is all of its source's number that git compares.
+//! The upper half is a *prefix* that this client has reserved for the clone and the key's upper half, so
+//! no two files share a number. Any other inode, and every directory, shows its id.
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+use std::sync::Arc;
+
+use rustc_hash::{FxHashMap, FxHashSet};
+use serde::{Deserialize, Serialize};
+use stripefold_protocol::image::{
+    AttachedTree, CLONE_PREFIX_COUNT, CloneOrigin, FindCloneOrigin, HasAttachment, PinId,
+    compose_clone_number, hash_clone_prefix, is_image_id,
+};
+use stripefold_protocol::{Feature, InodeId, Result};
+use stripefold_stripes::KeyCursor;
+
+use super::Client;
+
+/// Beyond it, the files of further clones show their ids.
+const MAX_CLONE_COUNT: usize = 65_536;
+const MAX_RESERVED_PREFIX_COUNT: usize = 1 << 20;
+const MAX_ABSENT_RANGE_COUNT: usize = 65_536;
+/// From this count on, each new clone checks whether two others still exist.
+const MIN_CHECKED_CLONE_COUNT: usize = 1024;
+
+#[derive(Clone, Serialize, Deserialize)]
+struct NumberedClone {
+    tree: Arc<AttachedTree>,
+    attachment: PinId,
+    /// By the upper half of the key. `None` stands for the ids.
+    prefixes: BTreeMap<u32, Option<u32>>,
+}
+
+/// A clone stays here while any of its inodes exists, so a number never changes while it is mounted.
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub(super) struct InodeNumbers {
+    /// By the id of the root.
+    clones: BTreeMap<u64, NumberedClone>,
+    reserved_prefixes: FxHashSet<u32>,
+    /// The start of each range of inodes that show their ids, by its end.
+    #[serde(skip)]
+    absent_ranges: BTreeMap<u64, u64>,
+    #[serde(skip)]
+    last_checked_root: u64,
+}
+
+impl InodeNumbers {
+    /// `None` if only the shard knows whether `id` is in a clone.
+    fn find_clone(&self, id: InodeId) -> Option<Option<Arc<AttachedTree>>> {
+        match self.clones.range(id.0..).next() {
+            Some((_, clone)) if clone.tree.first_id <= id => Some(Some(clone.tree.clone())),
+            _ => {
+                let range = self.absent_ranges.range(id.0.saturating_add(1)..).next();
+                range.filter(|(_, start)| **start <= id.0).map(|_| None)
+            }
+        }
+    }
+
+    fn insert_absent_range(&mut self, ids: Range<u64>) {
+        if self.absent_ranges.len() >= MAX_ABSENT_RANGE_COUNT {
+            self.absent_ranges.clear();
+        }
+        self.absent_ranges.insert(ids.end, ids.start);
+    }
+
+    /// The prefix is a hash, and so the same on all mounts, unless another clone has reserved that.
+    fn compose_number(&mut self, root: InodeId, key: u64) -> Option<u64> {
+        let (upper_half, reserved_prefixes) = ((key >> 32) as u32, &mut self.reserved_prefixes);
+        let reserve_prefix = || {
+            (reserved_prefixes.len() < MAX_RESERVED_PREFIX_COUNT).then_some(())?;
+            let mut prefixes =
+                (hash_clone_prefix(root, key)..).map(|prefix| prefix % CLONE_PREFIX_COUNT);
+            prefixes.find(|prefix| reserved_prefixes.insert(*prefix))
+        };
+        let prefixes = &mut self.clones.get_mut(&root.0)?.prefixes;
+        let prefix = (*prefixes.entry(upper_half).or_insert_with(reserve_prefix))?;
+        Some(compose_clone_number(prefix, key))
+    }
+
+    /// Returns each clone in turn.
+    fn select_checked_clone(&mut self) -> Option<(InodeId, PinId)> {
+        (self.clones.len() >= MIN_CHECKED_CLONE_COUNT).then_some(())?;
+        let later_clones = self.clones.range(self.last_checked_root + 1..);
+        let (root, clone) = later_clones.chain(&self.clones).next()?;
+        self.last_checked_root = *root;
+        Some((InodeId(*root), clone.attachment))
+    }
+
+    fn remove_clone(&mut self, root: InodeId) {
+        let clone = self.clones.remove(&root.0);
+        for prefix in clone.iter().flat_map(|clone| clone.prefixes.values().flatten()) {
+            self.reserved_prefixes.remove(prefix);
+        }
+    }
+}
+
+/// The stored inodes of a deleted or damaged image stay usable, and show their ids.
+fn ignore_permanent_error<T>(id: InodeId, result: Result<Option<T>>) -> Result<Option<T>> {
+    match result {
+        Err(error) if !error.is_transient() => {
+            tracing::debug!(%id, %error, "cannot read an inode number from its image");
+            Ok(None)
+        }
+        result => result,
+    }
+}
+
+impl Client {
+    /// The numbers of those `files` that do not show their ids. None may be a directory.
+    pub async fn find_inode_numbers(&self, files: &[InodeId]) -> Result<FxHashMap<InodeId, u64>> {
+        let (mut numbers, mut last_cursor) = (FxHashMap::default(), None::<KeyCursor>);
+        for &id in files {
+            let Some(tree) = self.find_numbered_clone(id).await? else { continue };
+            let root = tree.root;
+            last_cursor.take_if(|cursor| cursor.tree.root != root);
+            let cursor =
+                last_cursor.get_or_insert_with(|| KeyCursor::new(self.get_image_reader(), tree));
+            let key = ignore_permanent_error(id, cursor.find_key(id).await)?;
+            let number = key.and_then(|key| self.0.inode_numbers.lock().compose_number(root, key));
+            numbers.extend(number.map(|number| (id, number)));
+        }
+        Ok(numbers)
+    }
+
+    async fn find_numbered_clone(&self, id: InodeId) -> Result<Option<Arc<AttachedTree>>> {
+        if !is_image_id(id) {
+            return Ok(None);
+        }
+        if let Some(tree) = self.0.inode_numbers.lock().find_clone(id) {
+            return Ok(tree);
+        }
+        if !self.0.metadata.can_read_images()
+            || !self.get_cluster().get_map().supports(Feature::CloneOrigins)
+        {
+            return Ok(None);
+        }
+        let origin = self.read_clone_origin(id).await?;
+        let mut numbers = self.0.inode_numbers.lock();
+        // A concurrent call can have reported numbers already.
+        if let Some(tree) = numbers.find_clone(id) {
+            return Ok(tree);
+        }
+        match origin {
+            CloneOrigin::Present(tree, attachment) if numbers.clones.len() < MAX_CLONE_COUNT => {
+                let clone = NumberedClone { tree: tree.into(), attachment, prefixes: [].into() };
+                numbers.clones.insert(clone.tree.root.0, clone);
+            }
+            CloneOrigin::Present(tree, _) => numbers.insert_absent_range(tree.get_ids()),
+            CloneOrigin::Absent(ids) => numbers.insert_absent_range(ids),
+        }
+        for (root, attachment) in (0..2).filter_map(|_| numbers.select_checked_clone()) {
+            self.get_runtime().spawn(self.clone().remove_clone_if_purged(root, attachment));
+        }
+        Ok(numbers.find_clone(id).flatten())
+    }
+
+    /// Imports and the clones of earlier releases' snapshots have no footer, and keep showing their ids.
+    async fn read_clone_origin(&self, inode: InodeId) -> Result<CloneOrigin> {
+        let (sessions, request) = (&self.0.metadata.sessions, FindCloneOrigin { inode });
+        let origin = sessions.query_shard(inode.get_shard(), &request).await?.value;
+        let CloneOrigin::Present(tree, _) = &origin else { return Ok(origin) };
+        let footer = self.get_image_reader().find_footer(tree.image).await;
+        Ok(match ignore_permanent_error(inode, footer)? {
+            Some(_) => origin,
+            None => CloneOrigin::Absent(tree.get_ids()),
+        })
+    }
+
+    async fn remove_clone_if_purged(self, root: InodeId, attachment: PinId) {
+        let request = HasAttachment { shard: root.get_shard(), attachment };
+        let reply = self.0.metadata.sessions.query_shard(request.shard, &request).await;
+        if reply.is_ok_and(|reply| !reply.value) {
+            self.0.inode_numbers.lock().remove_clone(root);
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use stripefold_protocol::decode;
+
+    use super::*;
+
+    /// So many prefixes of 28 bits contain about 7 pairs with equal hashes.
+    #[test]
+    fn clones_with_equal_hashes_get_distinct_and_stable_numbers() {
+        let (mut numbers, key) = (InodeNumbers::default(), 3 << 48 | 77);
+        let roots = Vec::from_iter((1..=60_000).map(|index| InodeId(index * 100)));
+        for root in &roots {
+            let (image, attachment, options) = decode(&[0; 8]).unwrap();
+            let (first_id, root) = (InodeId(root.0 - 9), *root);
+            let tree = AttachedTree { first_id, root, image, range: 0..1, options }.into();
+            numbers.clones.insert(root.0, NumberedClone { tree, attachment, prefixes: [].into() });
+        }
+        let mut list_numbers =
+            || Vec::from_iter(roots.iter().map(|root| numbers.compose_number(*root, key).unwrap()));
+        let first_numbers = list_numbers();
+        assert_eq!(list_numbers(), first_numbers);
+        assert!(first_numbers.iter().all(|number| *number as u32 == 77));
+        assert_eq!(FxHashSet::from_iter(&first_numbers).len(), roots.len());
+
+        while let Some((root, _)) = numbers.select_checked_clone() {
+            numbers.remove_clone(root);
+        }
+        assert_eq!(numbers.reserved_prefixes.len(), MIN_CHECKED_CLONE_COUNT - 1);
+    }
+}

@@ -17,7 +17,7 @@ profile. The machine's load was 70, and the local job's own time varied 2.6-fold
 
 The overlay saves a third or more where reads dominate, and nothing where writes do. It is not exact: a read-only mapping
 misses the writes after a copy-up. The default must be exact, so
-it is the clone. A clone has new inode numbers, so its first `git status` still reads every file.
+it is the clone. It keeps enough of the source's [inode numbers](inode-numbers.md) for git.
 
 ## Keeping `--local-writes` right
 
@@ -27,6 +27,21 @@ it is the clone. A clone has new inode numbers, so its first `git status` still 
 - A kept upper directory would look like a tree that has lost most files, so `--keep` uses that copy too.
 - The stale mapping remains, because overlayfs offers no way to prevent or detect it. A seccomp filter could copy the file up at
   each `mmap`, but that does not help: on Linux 7.3, even a later mapping of an earlier descriptor shows the lower file.
+
+## An overlay for an ordinary user
+
+A user without `CAP_SYS_ADMIN` got a copy of the whole snapshot for each job.
+
+| Option | Result |
+|---|---|
+| An overlay in the job's user namespace | It has no index and no redirects, so it splits hard links and cannot rename a directory |
+| The job creates the file system context, and the mount completes it | Not built. overlayfs requires the creator to be in the context's user namespace |
+| The mount creates the overlay on the user's directories | Not built. overlayfs cleans its work directory and opens the upper files with the mounter's privileges, whatever the user has put there |
+| The mount opens the user's path, with the user's ids | Not built. That ignores a chroot or container of the caller |
+| **The layers are in a directory of root, inside a workspace that the user passes as a descriptor** | Chosen. Only a running mount can remove them |
+
+`nodev` is not enough against devices, because the flags of a mount that is moved into the job's namespace are not locked. A check of the snapshot is not
+enough either, because the user can release the view and have it updated to another snapshot. So the view itself refuses device nodes.
 
 ## Removal after a machine's death
 

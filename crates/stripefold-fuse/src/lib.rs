@@ -5,6 +5,7 @@
 #![recursion_limit = "256"]
 
 pub mod commands;
+pub mod overlays;
 
 mod acls;
 mod adapter;

@@ -30,9 +30,7 @@ impl MountCommand for InspectLayer {
 
     async fn execute(self, context: &CommandContext) -> Result<Timestamp> {
         ensure!(context.is_operator, "only root can mount an exact overlay");
-        let tree = (context.client.find_image_tree(context.directory).await?)
-            .context("it is not in a snapshot, or a file in it has a hard link outside it")?;
-        let newest_ctime = context.run_until_cancelled(inspect_tree(context, tree)).await??;
+        let newest_ctime = inspect_layer(context).await?;
         change_overlay_count(context, 1);
         Ok(newest_ctime)
     }
@@ -53,9 +51,16 @@ impl MountCommand for ReleaseLayer {
     }
 }
 
-fn change_overlay_count(context: &CommandContext, change: i64) {
-    let snapshots = &context.adapter.snapshots;
-    snapshots.change_overlay_count(context.directory, context.credentials.uid, change);
+/// Only an operator's view has the owners of the snapshot.
+pub(super) fn change_overlay_count(context: &CommandContext, change: i64) {
+    let CommandContext { adapter, directory, credentials, is_operator, .. } = context;
+    adapter.snapshots.change_overlay_count(*directory, credentials, !is_operator, change);
+}
+
+pub(super) async fn inspect_layer(context: &CommandContext) -> Result<Timestamp> {
+    let tree = (context.client.find_image_tree(context.directory).await?)
+        .context("it is not in a snapshot, or a file in it has a hard link outside it")?;
+    context.run_until_cancelled(inspect_tree(context, tree)).await?
 }
 
 fn check_inode(context: &CommandContext, inode: &ImageInode) -> Result<()> {
@@ -64,6 +69,10 @@ fn check_inode(context: &CommandContext, inode: &ImageInode) -> Result<()> {
     }
     match inode.kind {
         FileKind::CharacterDevice if inode.device == 0 => bail!("it is a whiteout"),
+        // The job's user namespace could remount the overlay without `nodev`.
+        FileKind::CharacterDevice | FileKind::BlockDevice if !context.is_operator => {
+            bail!("it is a device node")
+        }
         FileKind::Directory => {
             let rules = inode.get_access_rules();
             Ok(context.credentials.check_access(&rules, READ_ACCESS | EXECUTE_ACCESS)?)
@@ -89,15 +98,17 @@ async fn inspect_tree(context: &CommandContext, tree: ImageTree) -> Result<Times
             })?;
         let index = reader.read_index(tree.image, directory.range.clone()).await?;
         let digest = reader.read_trailer(&index).await?.map(|trailer| trailer.digest);
-        anyhow::Ok(match digest.and_then(|digest| inspected_trees.get(&digest)) {
-            Some((ctime, max_length)) if max_length <= spare_length => {
-                (path, Vec::new(), None, Some(ctime))
-            }
-            _ => {
-                let entries = reader.read_entries(tree.image, directory.range).await?;
-                (path, entries, digest.map(|digest| (digest, spare_length)), None)
-            }
-        })
+        anyhow::Ok(
+            match digest.and_then(|digest| inspected_trees.get(&(digest, context.is_operator))) {
+                Some((ctime, max_length)) if max_length <= spare_length => {
+                    (path, Vec::new(), None, Some(ctime))
+                }
+                _ => {
+                    let entries = reader.read_entries(tree.image, directory.range).await?;
+                    (path, entries, digest.map(|digest| (digest, spare_length)), None)
+                }
+            },
+        )
     };
     check_inode(context, &tree.root)?;
     let (mut newest_ctime, mut digests) = (tree.root.ctime, Vec::new());
@@ -120,7 +131,7 @@ async fn inspect_tree(context: &CommandContext, tree: ImageTree) -> Result<Times
     }
     // The root's digest is first, and the most useful.
     for (digest, max_length) in digests.into_iter().rev() {
-        inspected_trees.insert(digest, (newest_ctime, max_length));
+        inspected_trees.insert((digest, context.is_operator), (newest_ctime, max_length));
     }
     Ok(newest_ctime)
 }

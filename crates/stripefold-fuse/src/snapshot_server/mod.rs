@@ -26,14 +26,17 @@ use crate::invalidation::Invalidator;
 
 const MAX_INSPECTED_TREE_COUNT: usize = 100_000;
 
+type InspectedTrees = Cache<(u128, bool), (Timestamp, usize)>;
+
 #[derive(Clone)]
 pub struct SnapshotServer {
     context: ServerContext,
     connections: Arc<Mutex<Vec<Arc<Connection>>>>,
     start_lock: Arc<Mutex<()>>,
-    /// By digest, the subtrees that an overlay shows exactly, with a bound of their ctimes.
+    /// The subtrees that an overlay shows exactly, by digest and by whether they may have device nodes, with
+    /// a bound of their ctimes.
     /// The second value is an upper bound for the length of the paths of its subdirectories.
-    pub inspected_trees: Arc<Cache<u128, (Timestamp, usize)>>,
+    pub inspected_trees: Arc<InspectedTrees>,
 }
 
 #[derive(Clone)]
@@ -67,11 +70,7 @@ impl SnapshotServer {
         if client.get_scope().is_restricted() {
             return Ok(None);
         }
-        let key = ViewKey {
-            directory,
-            uid: user.uid,
-            new_owner: should_assign_owner.then(|| user.clone()),
-        };
+        let key = ViewKey::new(directory, user, should_assign_owner);
         if let Some(path) = self.list_attached().find_map(|connection| connection.reuse_view(&key))
         {
             return Ok(Some(path));
@@ -104,8 +103,14 @@ impl SnapshotServer {
     }
 
     /// A view with overlays is never updated to another snapshot.
-    pub fn change_overlay_count(&self, directory: InodeId, uid: u32, change: i64) {
-        let key = ViewKey { directory, uid, new_owner: None };
+    pub fn change_overlay_count(
+        &self,
+        directory: InodeId,
+        user: &UserCredentials,
+        has_assigned_owner: bool,
+        change: i64,
+    ) {
+        let key = ViewKey::new(directory, user, has_assigned_owner);
         for connection in self.list_connections() {
             connection.views.lock().change_overlay_count(&key, change);
         }

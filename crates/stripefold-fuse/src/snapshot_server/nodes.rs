@@ -8,7 +8,9 @@ use bytes::Bytes;
 use rustc_hash::FxBuildHasher;
 use stripefold_protocol::image::{AttachOptions, DirectoryTrailer, ImageInode, ImageTarget};
 use stripefold_protocol::metadata::NewInode;
-use stripefold_protocol::{Errno, FileKind, Inode, InodeId, Name, Result, Timestamp, encode};
+use stripefold_protocol::{
+    Capability, Errno, FileKind, Inode, InodeId, Name, Result, Timestamp, encode,
+};
 use stripefold_stripes::DirectoryIndex;
 
 use super::connection::Connection;
@@ -84,6 +86,13 @@ impl Connection {
         let entry =
             reader.read_entries(index.image, records.clone()).await?.pop().ok_or(Errno::Io)?;
         entry.inode.validate()?;
+        // Its new owner could open the device through an overlay, also after an update of the view.
+        let is_device =
+            matches!(entry.inode.kind, FileKind::CharacterDevice | FileKind::BlockDevice);
+        let new_owner = view.key.new_owner.as_ref();
+        if is_device && new_owner.is_some_and(|user| !user.has_capability(Capability::Mknod)) {
+            return Err(Errno::NotPermitted.into());
+        }
         let number = match (trailer, &entry.target) {
             (Some(trailer), _) => trailer.keys[entry_index],
             (None, ImageTarget::HardLink { id, .. }) => id << 2 | 3,

@@ -42,6 +42,12 @@ pub struct ViewKey {
     pub new_owner: Option<UserCredentials>,
 }
 
+impl ViewKey {
+    pub fn new(directory: InodeId, user: &UserCredentials, should_assign_owner: bool) -> Self {
+        Self { directory, uid: user.uid, new_owner: should_assign_owner.then(|| user.clone()) }
+    }
+}
+
 #[derive(Clone, Serialize, Deserialize)]
 pub struct View {
     pub key: ViewKey,

@@ -14,6 +14,7 @@ use rustix::fs::{AtFlags, CWD, Mode, OFlags};
 use rustix::mount::MoveMountFlags;
 use rustix::time::{ClockId, clock_gettime};
 use stripefold_fuse::commands::CommandChannel;
+use stripefold_fuse::overlays::{LAYERS_NAME, UPPER_NAME, WORK_NAME};
 use stripefold_protocol::Timestamp;
 
 use super::Workspace;
@@ -32,8 +33,9 @@ pub struct LocalWorkspace {
     directory: File,
     /// `None` if the workspace is kept.
     lock_file: Option<File>,
-    /// The mount and its lower directory. `None` if the workspace is a copy.
-    overlay: Option<(OwnedFd, LowerDirectory)>,
+    lower_directory: LowerDirectory,
+    /// The mount. `None` if the workspace is a copy.
+    overlay: Option<OwnedFd>,
     /// The newest ctime in the snapshot.
     newest_ctime: Timestamp,
 }
@@ -50,12 +52,13 @@ impl LocalWorkspace {
             "with --local-writes it must be on a local disk"
         );
         let lower_directory = LowerDirectory::open(snapshot)?;
-        remove_abandoned_workspaces(&path.with_file_name(""));
+        remove_abandoned_workspaces(&path.with_file_name(""), &lower_directory);
         DirBuilder::new().mode(0o700).create(path)?;
         let directory = File::open(path)?;
         let (path, newest_ctime) = (path.into(), Timestamp(0));
-        let mut workspace = Self { path, directory, lock_file: None, overlay: None, newest_ctime };
-        match workspace.add_files(supervisor, lower_directory, is_kept) {
+        let mut workspace =
+            Self { path, directory, lock_file: None, lower_directory, overlay: None, newest_ctime };
+        match workspace.add_files(supervisor, is_kept) {
             Ok(newest_ctime) => Ok(Self { newest_ctime, ..workspace }),
             Err(error) => {
                 drop(workspace.remove_directory());
@@ -91,35 +94,30 @@ impl LocalWorkspace {
     }
 
     /// Returns the newest ctime in the snapshot.
-    fn add_files(
-        &mut self,
-        supervisor: &Supervisor,
-        lower_directory: LowerDirectory,
-        is_kept: bool,
-    ) -> Result<Timestamp> {
+    fn add_files(&mut self, supervisor: &Supervisor, is_kept: bool) -> Result<Timestamp> {
         if !is_kept {
             let file = self.lock_file.insert(File::create_new(self.path.join(LOCK_FILE_NAME))?);
             file.lock()?;
             file.write_all(&describe_directory(&self.path, &self.directory.metadata()?))?;
-            let upper = self.get_files_path();
-            match lower_directory.create_overlay(&upper, &self.path.join("overlay")) {
+            match self.lower_directory.create_overlay(&self.directory) {
                 Ok(overlay) => {
-                    self.overlay = Some((overlay.mount, lower_directory));
+                    self.overlay = Some(overlay.mount);
                     return Ok(overlay.newest_ctime);
                 }
                 Err(error) => {
                     print_message(format_args!("note: copying the whole snapshot: {error:#}"));
-                    remove_directory_tree(&upper)?;
+                    remove_layers(&self.path, &self.lower_directory)?;
                 }
             }
         }
-        let newest_ctime = copy_snapshot(supervisor, &lower_directory.path, &self.get_files_path());
-        lower_directory.check_not_deleted().and(newest_ctime)
+        let newest_ctime =
+            copy_snapshot(supervisor, &self.lower_directory.path, &self.get_files_path());
+        self.lower_directory.check_not_deleted().and(newest_ctime)
     }
 
     /// The copy, or the upper directory.
     fn get_files_path(&self) -> PathBuf {
-        if self.lock_file.is_some() { self.path.join("files") } else { self.path.clone() }
+        if self.lock_file.is_some() { self.path.join(UPPER_NAME) } else { self.path.clone() }
     }
 
     fn has_its_path(&self) -> Result<bool> {
@@ -134,12 +132,16 @@ impl LocalWorkspace {
     /// Spares a successor. A renamed workspace loses only its lock file, and so stays for good.
     pub fn remove_directory(mut self) -> Result<()> {
         // After a failure, the next snapshot only gets a new view.
-        drop(self.overlay.take().map(|(mount, lower)| lower.close_overlay(mount)));
+        drop(self.overlay.take().map(|mount| self.lower_directory.close_overlay(mount)));
         if !self.has_its_path()? {
             _ = rustix::fs::unlinkat(&self.directory, LOCK_FILE_NAME, AtFlags::empty());
             return Ok(());
         }
-        remove_workspace(&self.path).with_context(|| format!("cannot remove {:?}", self.path))
+        let result = match self.lock_file {
+            Some(_) => remove_workspace(&self.path, &self.lower_directory),
+            None => remove_directory_tree(&self.path),
+        };
+        result.with_context(|| format!("cannot remove {:?}", self.path))
     }
 }
 
@@ -147,15 +149,17 @@ impl Workspace for LocalWorkspace {
     fn mount_at(&self, mountpoint: &Path) -> Result<()> {
         let flags = MoveMountFlags::MOVE_MOUNT_F_EMPTY_PATH;
         Ok(match &self.overlay {
-            Some((mount, _)) => rustix::mount::move_mount(mount, "", CWD, mountpoint, flags),
+            Some(mount) => rustix::mount::move_mount(mount, "", CWD, mountpoint, flags),
             None => rustix::mount::mount_bind(self.get_files_path(), mountpoint),
         }?)
     }
 
     fn check_not_removed(&self) -> Result<()> {
-        let is_present = self.get_files_path().try_exists()? && self.has_its_path()?;
+        let has_files = self.get_files_path().try_exists()?
+            || self.overlay.is_some() && self.path.join(LAYERS_NAME).try_exists()?;
+        let is_present = has_files && self.has_its_path()?;
         ensure!(is_present, "workspace {:?} was removed or renamed", self.path);
-        self.overlay.iter().try_for_each(|(_, lower)| lower.check_not_deleted())
+        self.overlay.iter().try_for_each(|_| self.lower_directory.check_not_deleted())
     }
 
     fn commit_changes(&self) -> Result<()> {
@@ -178,7 +182,7 @@ fn describe_directory(path: &Path, metadata: &fs::Metadata) -> Vec<u8> {
 }
 
 /// Removes this user's workspaces whose supervisor has died, as after a power loss.
-fn remove_abandoned_workspaces(parent: &Path) {
+fn remove_abandoned_workspaces(parent: &Path, lower_directory: &LowerDirectory) {
     let remove_if_abandoned = |entry: fs::DirEntry| {
         let flags = OFlags::NOFOLLOW | OFlags::NONBLOCK | OFlags::CLOEXEC;
         let file = rustix::fs::open(entry.path().join(LOCK_FILE_NAME), flags, Mode::empty())?;
@@ -192,7 +196,7 @@ fn remove_abandoned_workspaces(parent: &Path) {
             file.try_lock()?;
             // Its supervisor may just have removed it, and another job may have its name.
             if file.metadata()?.nlink() > 0 {
-                remove_workspace(&entry.path())?;
+                remove_workspace(&entry.path(), lower_directory)?;
             }
         }
         anyhow::Ok(())
@@ -203,10 +207,14 @@ fn remove_abandoned_workspaces(parent: &Path) {
 }
 
 /// The lock file is last, so that a later job finishes an interrupted removal.
-fn remove_workspace(path: &Path) -> Result<()> {
-    [&path.join("files"), &path.join("overlay"), path]
-        .into_iter()
-        .try_for_each(remove_directory_tree)
+fn remove_workspace(path: &Path, lower_directory: &LowerDirectory) -> Result<()> {
+    remove_layers(path, lower_directory)?;
+    remove_directory_tree(path)
+}
+
+fn remove_layers(workspace: &Path, lower_directory: &LowerDirectory) -> Result<()> {
+    lower_directory.remove_private_layers(workspace)?;
+    [UPPER_NAME, WORK_NAME].iter().try_for_each(|name| remove_directory_tree(&workspace.join(name)))
 }
 
 fn remove_directory_tree(directory: &Path) -> Result<()> {

@@ -14,13 +14,13 @@ mod target_resolver;
 mod temporary_tree;
 
 use std::ffi::{OsStr, OsString};
-use std::os::fd::{AsFd, AsRawFd};
 use std::os::unix::ffi::OsStrExt;
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
 use clap::builder::{OsStringValueParser, TypedValueParser};
+use stripefold_fuse::overlays::get_descriptor_path;
 use stripefold_protocol::metadata::SNAPSHOT_DIRECTORY_NAME;
 
 use self::copy::InexactCopy;
@@ -220,10 +220,6 @@ fn resolve_path(path: &Path) -> Result<PathBuf> {
 fn resolve_parent(path: &Path) -> Result<PathBuf> {
     let name = path.file_name().with_context(|| format!("{path:?} does not end in a name"))?;
     Ok(resolve_path(&path.with_file_name("."))?.join(name))
-}
-
-fn get_descriptor_path(descriptor: impl AsFd) -> PathBuf {
-    format!("/proc/self/fd/{}", descriptor.as_fd().as_raw_fd()).into()
 }
 
 /// Maps `ROOT/.snapshots/NAME/PATH` to `ROOT/PATH`.

@@ -1,14 +1,18 @@
 //! An overlay of a snapshot that behaves like a clone.
 
 use std::fs::{self, File};
+use std::io::ErrorKind;
 use std::os::fd::OwnedFd;
+use std::os::unix::fs::{MetadataExt, fchown};
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
-use rustix::fs::StatVfsMountFlags;
 use rustix::fs::inotify::{self, CreateFlags, WatchFlags};
-use rustix::mount::{self, FsMountFlags, FsOpenFlags, MountAttrFlags};
-use stripefold_fuse::commands::{CommandChannel, InspectLayer, OpenSnapshot, ReleaseLayer};
+use rustix::mount::MountAttrFlags;
+use stripefold_fuse::commands::{
+    CommandChannel, InspectLayer, MountOverlay, OpenSnapshot, ReleaseLayer, RemoveOverlayLayers,
+};
+use stripefold_fuse::overlays::{LAYERS_NAME, lend_directory, mount_overlay};
 use stripefold_protocol::Timestamp;
 
 use super::get_descriptor_path;
@@ -31,7 +35,8 @@ pub struct Overlay {
 impl LowerDirectory {
     pub fn open(snapshot: &Path) -> Result<Self> {
         let channel = CommandChannel::open_directory(snapshot)?;
-        let view = channel.run_command(&OpenSnapshot { should_assign_owner: false }, drop)?;
+        let view =
+            channel.run_command(&OpenSnapshot { should_assign_owner: !can_mount()? }, drop)?;
         // A container can lack the mount of the read-only connection.
         let view = view.filter(|path| path.exists());
         Ok(Self { is_view: view.is_some(), path: view.unwrap_or(snapshot.into()), channel })
@@ -43,23 +48,28 @@ impl LowerDirectory {
         result.with_context(|| format!("snapshot {:?} was deleted or is unreachable", self.path))
     }
 
-    /// Creates the directories `upper` and `work`. Fails if an overlay would differ from a clone.
-    pub fn create_overlay(&self, upper: &Path, work: &Path) -> Result<Overlay> {
-        ensure!(can_mount()?, "an overlay keeps hard links only with CAP_SYS_ADMIN");
+    /// Creates the other layers in `workspace`. Fails if an overlay would differ from a clone.
+    pub fn create_overlay(&self, workspace: &File) -> Result<Overlay> {
         ensure!(self.is_view, "no snapshot connection serves it here");
-        let newest_ctime = self.channel.reopen_directory()?.run_command(&InspectLayer, drop)?;
-        let create_directory = |path| fs::create_dir(path).and_then(|()| File::open(path));
-        let layers = [File::open(&self.path)?, create_directory(upper)?, create_directory(work)?];
+        let (channel, lower) = (self.channel.reopen_directory()?, File::open(&self.path)?);
+        let (newest_ctime, mount) = if can_mount()? {
+            let newest_ctime = channel.run_command(&InspectLayer, drop)?;
+            let parent = get_descriptor_path(workspace);
+            (newest_ctime, mount_overlay(&lower, &parent, MountAttrFlags::empty())?)
+        } else {
+            let run_command = |socket| channel.run_command(&MountOverlay(socket), drop);
+            let (newest_ctime, mount) = lend_directory(workspace, run_command)?;
+            (newest_ctime, mount.context("the mount has sent no overlay")?)
+        };
         // The overlay's root has the attributes of the upper directory.
-        copy_attributes(&layers[0], &layers[1])?;
-        let mount = mount_layers(&layers).context("the kernel has refused an overlay")?;
-        // The kernel silently omits the index if it cannot use the layers' file handles.
-        ensure!(work.join("index").try_exists()?, "the kernel has refused an overlay's index");
+        let root = File::open(get_descriptor_path(&mount))?;
+        fchown(&root, None, Some(lower.metadata()?.gid()))?;
+        copy_attributes(&lower, &root)?;
         Ok(Overlay { mount, newest_ctime })
     }
 
     /// Lets the mount reuse the view for a later snapshot, unless another process keeps the overlay.
-    pub fn close_overlay(self, mount: OwnedFd) -> Result<()> {
+    pub fn close_overlay(&self, mount: OwnedFd) -> Result<()> {
         // The root is never moved, so only the end of the file system sends an event.
         let instance = inotify::init(CreateFlags::CLOEXEC)?;
         inotify::add_watch(&instance, get_descriptor_path(&mount), WatchFlags::MOVE_SELF)?;
@@ -69,25 +79,18 @@ impl LowerDirectory {
         }
         self.channel.reopen_directory()?.run_command(&ReleaseLayer, drop)
     }
-}
 
-/// `layers` are the lower, the upper and the work directory.
-fn mount_layers(layers: &[File; 3]) -> rustix::io::Result<OwnedFd> {
-    let context = mount::fsopen("overlay", FsOpenFlags::FSOPEN_CLOEXEC)?;
-    for (key, layer) in ["lowerdir", "upperdir", "workdir"].into_iter().zip(layers) {
-        mount::fsconfig_set_string(&context, key, get_descriptor_path(layer))?;
+    /// Removes the layers that any mount has created in `workspace` for this user, if there are any.
+    pub fn remove_private_layers(&self, workspace: &Path) -> Result<()> {
+        let path = workspace.join(LAYERS_NAME);
+        match fs::remove_dir(&path) {
+            Err(error) if error.kind() == ErrorKind::DirectoryNotEmpty => {}
+            Err(error) if error.kind() == ErrorKind::NotFound => return Ok(()),
+            result => return Ok(result?),
+        }
+        let channel = self.channel.reopen_directory()?;
+        let run_command = |socket| channel.run_command(&RemoveOverlayLayers(socket), drop);
+        lend_directory(&File::open(workspace)?, run_command)?;
+        Ok(fs::remove_dir(path)?)
     }
-    mount::fsconfig_set_string(&context, "source", "workspace")?;
-    for key in ["xino", "redirect_dir", "index"] {
-        mount::fsconfig_set_string(&context, key, "on")?;
-    }
-    // Otherwise the unmount would sync the whole local file system.
-    mount::fsconfig_set_flag(&context, "volatile")?;
-    mount::fsconfig_create(&context)?;
-    let (lower_flags, mut flags) =
-        (rustix::fs::fstatvfs(&layers[0])?.f_flag, MountAttrFlags::empty());
-    flags.set(MountAttrFlags::MOUNT_ATTR_NOSUID, lower_flags.contains(StatVfsMountFlags::NOSUID));
-    flags.set(MountAttrFlags::MOUNT_ATTR_NODEV, lower_flags.contains(StatVfsMountFlags::NODEV));
-    flags.set(MountAttrFlags::MOUNT_ATTR_NOEXEC, lower_flags.contains(StatVfsMountFlags::NOEXEC));
-    mount::fsmount(&context, FsMountFlags::FSMOUNT_CLOEXEC, flags)
 }

@@ -48,7 +48,7 @@ fn exit_with_status(result: Result<i32>) -> ! {
 }
 
 fn fork_process(action: impl FnOnce() -> Result<i32>) -> Result<Pid> {
-    // SAFETY: only the caller's process and the supervisor fork, and neither starts a thread.
+    // SAFETY: only the caller's process and the supervisor fork, and neither has another thread then.
     match unsafe { nix::unistd::fork() }.context("cannot create a process")? {
         ForkResult::Parent { child } => Ok(child),
         ForkResult::Child => exit_with_status(action()),

@@ -41,6 +41,12 @@ fn git_reads_no_file_of_a_clone_and_no_tool_confuses_it_with_its_source() {
 }
 
 #[test]
+fn user_gets_an_overlay_from_the_mount_and_no_privilege_needs_root() {
+    require_root();
+    run_fixture(&TestCluster::start(), "user_overlay", "");
+}
+
+#[test]
 fn faults_leave_whole_targets_and_no_workspace() {
     let builder =
         TestCluster::configure().with_setting("lease_term=1s").with_setting("garbage_retention=4s");

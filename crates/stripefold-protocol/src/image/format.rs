@@ -304,4 +304,4 @@ pub fn decode_image_entries(mut bytes: &[u8]) -> Result<Vec<ImageEntry>> {
 }
 
 #[cfg(test)]
-stripefold_golden::define_golden_tests!("disk-2", image_record: ImageRecord);
+stripefold_golden::define_golden_tests!("disk-2", image_record: ImageRecord, image_footer: super::ImageFooter);

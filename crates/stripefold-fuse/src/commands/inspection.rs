@@ -16,6 +16,8 @@ const CONCURRENT_READ_COUNT: usize = 16;
 /// An overlay refuses to move a directory whose path in the lower layer is longer than this parameter.
 const REDIRECT_LIMIT_PATH: &str = "/sys/module/overlay/parameters/redirect_max";
 const DEFAULT_REDIRECT_LIMIT: usize = 256;
+/// The copy-up of a file fails if its attributes and the overlay's do not fit into one block of ext4.
+const MAX_XATTR_BYTES: usize = 3072;
 
 /// Fails unless the command's directory can be the lower layer of an overlay with an index. Its view
 /// then counts as used until [`ReleaseLayer`].
@@ -67,6 +69,12 @@ fn check_inode(context: &CommandContext, inode: &ImageInode) -> Result<()> {
     if inode.xattrs.iter().any(|(name, _)| name.starts_with(b"trusted.overlay.")) {
         bail!("it has an extended attribute of overlayfs");
     }
+    let xattr_bytes: usize =
+        inode.xattrs.iter().map(|(name, value)| name.len() + value.len()).sum();
+    ensure!(
+        xattr_bytes <= MAX_XATTR_BYTES,
+        "its extended attributes exceed {MAX_XATTR_BYTES} bytes"
+    );
     match inode.kind {
         FileKind::CharacterDevice if inode.device == 0 => bail!("it is a whiteout"),
         // The job's user namespace could remount the overlay without `nodev`.

@@ -96,9 +96,9 @@ Waiting for its end deadlocks with a truncation whose suspended write-back keeps
 
 | Case | Why |
 |---|---|
-| A direct read into a mapping loses its bytes if the mapped file's pages are dropped | `invalidate_inode_pages2` ignores pinned pages, and `fuse_do_setattr` calls it at each new size. A READ does not name its buffer, and can be another file system's |
+| A direct read into a mapping loses its bytes if the mapped file's pages are dropped | `invalidate_inode_pages2` ignores pinned pages, and `fuse_do_setattr` calls it at each new size. Nothing else lowers the size before a truncation returns, because `FUSE_I_SIZE_UNSTABLE` disables GETATTR and short READs. Nor can the mount refuse: a READ does not name its buffer, and can be another file system's |
 | `RWF_APPEND` of a hidden caller is a write at the kernel's size | `fuse_write_flags` sends only the descriptor's flags, and no total length. The request equals that of a `pwrite`, so only refusing those would refuse it |
-| A preempted `read` of a hidden caller can return padding | Nothing shows when it leaves `filemap_read`. Only direct I/O for all hidden callers would prevent it |
+| A preempted `read` of a hidden caller can return padding | Nothing shows when it leaves `filemap_read`. Only direct I/O for all hidden callers would prevent it. `fuse_notify_store` cannot fill the padding first, since it sets the size before it copies. Eviction with `POSIX_FADV_DONTNEED` would show that no reader holds the page, but skips a mapped one for good |
 | A hidden `read` can be short if a starved `chmod` or `truncate` applies its size just then, and the kernel has taken other attributes since that reply | Its ctime then shows nothing, and its GETATTR equals that of `SEEK_END`, which holds the lock and must be answered. Stores to the new bytes fail |
 | A READ fails after 1.5 s if a write waits for its page, another mount has shortened the file, and the earlier version is gone | The writer raises the size as soon as it has passed the page, so a short page would show its padding. Nothing saved is lost |
 | A running `read` can see the old bytes of a cached write's last page if that page is dirty and its write-back takes 100 ms | The sleeping invalidation looks like one that waits for the writer's lock, and only `FUSE_NOTIFY_RETRIEVE` would tell. Later reads drop the page, and stores to it fail |

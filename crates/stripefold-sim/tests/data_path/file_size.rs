@@ -491,6 +491,30 @@ fn starved_holder_of_the_inode_lock_fails_no_store_beside_a_remote_append() {
 }
 
 #[test]
+fn write_that_waits_for_the_page_of_a_store_keeps_a_remote_append() {
+    for seed in 0..8 {
+        run_on_mapped_file(seed, async |(thread, file), (other, handle)| {
+            let (writer, world) = (Thread::new(&thread.kernel), &thread.kernel.world);
+            let offset = [50, 300][seed as usize / 4];
+            other.client.write(handle, 100, &[2; 100]).await.unwrap();
+            other.client.fsync(handle).await.unwrap();
+            let write_byte = async {
+                world.sleep(Duration::from_micros(1)).await;
+                writer.write_range(file, offset, &[4]).await
+            };
+            futures::try_join!(thread.store_range(file, 0, &[3]), write_byte).unwrap();
+            let is_saved = thread.sync_file(file).await.is_ok();
+            // Only a write beyond the kernel's size zeroes a part of the page.
+            assert!(is_saved || offset > 100, "a write within the file has failed the store");
+            let mut expected = [&[3][..], &[1; 99], &[2; 100]].concat();
+            expected.resize(expected.len().max(offset + 1), 0);
+            expected[offset] = 4;
+            assert_eq!(thread.read_range(file, ALL_BYTES).await.unwrap(), expected);
+        });
+    }
+}
+
+#[test]
 fn slow_truncation_fails_no_store_beside_a_remote_overwrite() {
     for seed in 0..4 {
         run_on_mapped_file(seed, async |(thread, file), (other, handle)| {
@@ -544,7 +568,7 @@ fn truncations_of_two_mounts_with_dirty_pages_do_not_wait_for_a_revocation_timeo
     });
 }
 
-/// The scenario of `journal/bugs/untraced-seeds.md`.
+/// The scenario of seed 466 in `journal/bugs/untraced-seeds.md`.
 #[test]
 fn slow_read_restores_no_bytes_of_a_page_that_is_shortened_and_extended() {
     for seed in 0..12 {

@@ -350,6 +350,13 @@ impl Call {
             });
             return Some(size);
         }
+        // A helper that cannot open handles looks the file up, which would outdate the size that it then reads.
+        if matches!(self.opcode, Opcode::Lookup)
+            && adapter.coherence.is_helper(thread_id)
+            && adapter.access_size(inode.id, |kernel| kernel.changes.is_resize_exclusive.is_some())
+        {
+            return None;
+        }
         if !has_readers() {
             adapter.update_size(inode.id, |kernel| kernel.include_size(size));
         }

@@ -64,6 +64,13 @@ fn mount_without_ptrace_that_opens_file_handles_is_coherent_needs_root() {
 }
 
 #[test]
+fn mount_without_file_handles_opens_a_file_that_has_shrunk_needs_root() {
+    let name = "cached_append_after_a_truncation_keeps_the_append_of_another_mount";
+    let output = run_command(&mut build_isolated_command("no-ptrace", ":", &[name]));
+    assert!(output.contains(&format!("{name} ... ok")), "{name} did not run");
+}
+
+#[test]
 fn kernel_caches_names_only_for_visible_threads() {
     let cluster = TestCluster::configure().with_mounts(1).start();
     let path = cluster.get_mountpoint(0).join("absent");

@@ -101,7 +101,7 @@ Waiting for its end deadlocks with a truncation whose suspended write-back keeps
 | A preempted `read` of a hidden caller can return padding | Nothing shows when it leaves `filemap_read`. Only direct I/O for all hidden callers would prevent it. `fuse_notify_store` cannot fill the padding first, since it sets the size before it copies. Eviction with `POSIX_FADV_DONTNEED` would show that no reader holds the page, but skips a mapped one for good |
 | A hidden `read` can be short if a starved `chmod` or `truncate` applies its size just then, and the kernel has taken other attributes since that reply | Its ctime then shows nothing, and its GETATTR equals that of `SEEK_END`, which holds the lock and must be answered. Stores to the new bytes fail |
 | A READ fails after 1.5 s if a write waits for its page, another mount has shortened the file, and the earlier version is gone | The writer raises the size as soon as it has passed the page, so a short page would show its padding. Nothing saved is lost |
-| On a mount that cannot open file handles, a `link` into the root stalls for `request_timeout` beside a remote append, if no helper has run before | The first helper needs the root's lock to find its own directory. The next attempt is to look that up when the mount starts |
+| On a mount that cannot open file handles, a `link` or `rename` in the root stalls for `request_timeout` beside a read that waits for the size, if no helper has run before | The first helper needs the root's lock to find its own directory. The next attempt is to look that up when the mount starts |
 | A running `read` can see the old bytes of a cached write's last page if that page is dirty and its write-back takes 100 ms | The sleeping invalidation looks like one that waits for the writer's lock, and only `FUSE_NOTIFY_RETRIEVE` would tell. Later reads drop the page, and stores to it fail |
 | A reply from before the file's first open could zero a page later | Its thread would have to lose its CPU within `fuse_change_attributes` for a whole open, append and load. Known only by reading |
 

@@ -14,7 +14,7 @@ use stripefold_protocol::image::{
     AttachedTree, CLONE_PREFIX_COUNT, CloneOrigin, FindCloneOrigin, HasAttachment, PinId,
     compose_clone_number, hash_clone_prefix, is_image_id,
 };
-use stripefold_protocol::{Feature, InodeId, Result};
+use stripefold_protocol::{Error, Feature, InodeId, Result};
 use stripefold_stripes::KeyCursor;
 
 use super::Client;
@@ -32,6 +32,8 @@ struct NumberedClone {
     attachment: PinId,
     /// By the upper half of the key. `None` stands for the ids.
     prefixes: BTreeMap<u32, Option<u32>>,
+    /// Its image was unreadable before it had any prefix, so its files show their ids.
+    is_unreadable: bool,
 }
 
 /// A clone stays here while any of its inodes exists, so a number never changes while it is mounted.
@@ -51,7 +53,9 @@ impl InodeNumbers {
     /// `None` if only the shard knows whether `id` is in a clone.
     fn find_clone(&self, id: InodeId) -> Option<Option<Arc<AttachedTree>>> {
         match self.clones.range(id.0..).next() {
-            Some((_, clone)) if clone.tree.first_id <= id => Some(Some(clone.tree.clone())),
+            Some((_, clone)) if clone.tree.first_id <= id => {
+                Some((!clone.is_unreadable).then(|| clone.tree.clone()))
+            }
             _ => {
                 let range = self.absent_ranges.range(id.0.saturating_add(1)..).next();
                 range.filter(|(_, start)| **start <= id.0).map(|_| None)
@@ -75,9 +79,21 @@ impl InodeNumbers {
                 (hash_clone_prefix(root, key)..).map(|prefix| prefix % CLONE_PREFIX_COUNT);
             prefixes.find(|prefix| reserved_prefixes.insert(*prefix))
         };
-        let prefixes = &mut self.clones.get_mut(&root.0)?.prefixes;
+        let prefixes =
+            &mut self.clones.get_mut(&root.0).filter(|clone| !clone.is_unreadable)?.prefixes;
         let prefix = (*prefixes.entry(upper_half).or_insert_with(reserve_prefix))?;
         Some(compose_clone_number(prefix, key))
+    }
+
+    /// Keeps the stored files of a damaged image usable, unless that could change a reported number.
+    fn handle_read_error(&mut self, root: InodeId, error: Error) -> Result<()> {
+        match self.clones.get_mut(&root.0) {
+            Some(clone) if clone.prefixes.is_empty() && !error.is_transient() => {
+                clone.is_unreadable = true;
+                Ok(())
+            }
+            _ => Err(error),
+        }
     }
 
     /// Returns each clone in turn.
@@ -97,17 +113,6 @@ impl InodeNumbers {
     }
 }
 
-/// The stored inodes of a deleted or damaged image stay usable, and show their ids.
-fn ignore_permanent_error<T>(id: InodeId, result: Result<Option<T>>) -> Result<Option<T>> {
-    match result {
-        Err(error) if !error.is_transient() => {
-            tracing::debug!(%id, %error, "cannot read an inode number from its image");
-            Ok(None)
-        }
-        result => result,
-    }
-}
-
 impl Client {
     /// The numbers of those `files` that do not show their ids. None may be a directory.
     pub async fn find_inode_numbers(&self, files: &[InodeId]) -> Result<FxHashMap<InodeId, u64>> {
@@ -118,8 +123,14 @@ impl Client {
             last_cursor.take_if(|cursor| cursor.tree.root != root);
             let cursor =
                 last_cursor.get_or_insert_with(|| KeyCursor::new(self.get_image_reader(), tree));
-            let key = ignore_permanent_error(id, cursor.find_key(id).await)?;
-            let number = key.and_then(|key| self.0.inode_numbers.lock().compose_number(root, key));
+            let number = match cursor.find_key(id).await {
+                Ok(key) => {
+                    key.and_then(|key| self.0.inode_numbers.lock().compose_number(root, key))
+                }
+                Err(error) => {
+                    self.0.inode_numbers.lock().handle_read_error(root, error).map(|()| None)?
+                }
+            };
             numbers.extend(number.map(|number| (id, number)));
         }
         Ok(numbers)
@@ -137,7 +148,7 @@ impl Client {
         {
             return Ok(None);
         }
-        let origin = self.read_clone_origin(id).await?;
+        let (origin, is_unreadable) = self.read_clone_origin(id).await?;
         let mut numbers = self.0.inode_numbers.lock();
         // A concurrent call can have reported numbers already.
         if let Some(tree) = numbers.find_clone(id) {
@@ -145,7 +156,12 @@ impl Client {
         }
         match origin {
             CloneOrigin::Present(tree, attachment) if numbers.clones.len() < MAX_CLONE_COUNT => {
-                let clone = NumberedClone { tree: tree.into(), attachment, prefixes: [].into() };
+                let clone = NumberedClone {
+                    tree: tree.into(),
+                    attachment,
+                    prefixes: [].into(),
+                    is_unreadable,
+                };
                 numbers.clones.insert(clone.tree.root.0, clone);
             }
             CloneOrigin::Present(tree, _) => numbers.insert_absent_range(tree.get_ids()),
@@ -158,15 +174,16 @@ impl Client {
     }
 
     /// Imports and the clones of earlier releases' snapshots have no footer, and keep showing their ids.
-    async fn read_clone_origin(&self, inode: InodeId) -> Result<CloneOrigin> {
+    /// Also returns whether the image is unreadable.
+    async fn read_clone_origin(&self, inode: InodeId) -> Result<(CloneOrigin, bool)> {
         let (sessions, request) = (&self.0.metadata.sessions, FindCloneOrigin { inode });
         let origin = sessions.query_shard(inode.get_shard(), &request).await?.value;
-        let CloneOrigin::Present(tree, _) = &origin else { return Ok(origin) };
-        let footer = self.get_image_reader().find_footer(tree.image).await;
-        Ok(match ignore_permanent_error(inode, footer)? {
-            Some(_) => origin,
-            None => CloneOrigin::Absent(tree.get_ids()),
-        })
+        let CloneOrigin::Present(tree, _) = &origin else { return Ok((origin, false)) };
+        match self.get_image_reader().find_footer(tree.image).await {
+            Ok(None) => Ok((CloneOrigin::Absent(tree.get_ids()), false)),
+            Err(error) if error.is_transient() => Err(error),
+            footer => Ok((origin, footer.is_err())),
+        }
     }
 
     async fn remove_clone_if_purged(self, root: InodeId, attachment: PinId) {
@@ -184,17 +201,34 @@ mod tests {
 
     use super::*;
 
+    fn insert_clones(roots: &[InodeId]) -> InodeNumbers {
+        let mut numbers = InodeNumbers::default();
+        for &root in roots {
+            let (image, attachment, options) = decode(&[0; 8]).unwrap();
+            let (first_id, prefixes) = (InodeId(root.0 - 9), [].into());
+            let tree = AttachedTree { first_id, root, image, range: 0..1, options }.into();
+            let clone = NumberedClone { tree, attachment, prefixes, is_unreadable: false };
+            numbers.clones.insert(root.0, clone);
+        }
+        numbers
+    }
+
+    #[test]
+    fn unreadable_image_changes_no_reported_number() {
+        let roots @ [used_root, unused_root] = [100, 200].map(InodeId);
+        let (mut numbers, error) = (insert_clones(&roots), Error::Unavailable("stripe".into()));
+        let number = numbers.compose_number(used_root, 1).unwrap();
+        numbers.handle_read_error(used_root, error.clone()).unwrap_err();
+        assert_eq!(numbers.compose_number(used_root, 1), Some(number));
+        numbers.handle_read_error(unused_root, error).unwrap();
+        assert_eq!(numbers.compose_number(unused_root, 1), None);
+    }
+
     /// So many prefixes of 28 bits contain about 7 pairs with equal hashes.
     #[test]
     fn clones_with_equal_hashes_get_distinct_and_stable_numbers() {
-        let (mut numbers, key) = (InodeNumbers::default(), 3 << 48 | 77);
         let roots = Vec::from_iter((1..=60_000).map(|index| InodeId(index * 100)));
-        for root in &roots {
-            let (image, attachment, options) = decode(&[0; 8]).unwrap();
-            let (first_id, root) = (InodeId(root.0 - 9), *root);
-            let tree = AttachedTree { first_id, root, image, range: 0..1, options }.into();
-            numbers.clones.insert(root.0, NumberedClone { tree, attachment, prefixes: [].into() });
-        }
+        let (mut numbers, key) = (insert_clones(&roots), 3 << 48 | 77);
         let mut list_numbers =
             || Vec::from_iter(roots.iter().map(|root| numbers.compose_number(*root, key).unwrap()));
         let first_numbers = list_numbers();

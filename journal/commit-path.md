@@ -68,6 +68,7 @@ add up. Each of the later ones is added to the fourth, and the last four also ha
 - **Long polls.** One poll in 30 to 50 took over 500 us on a loaded machine, probably from preemptions and page faults. Each sent its task, and all that it woke, to other threads
   for 16 polls, so the executor and the appliers nearly always ran on their own threads. No hand-off at all would leave a slow store on the network thread. So on a metadata node long polls now
   have to add up to 10 ms, while each short one deducts 0.5 ms. The limit of 500 us for inline tasks stays, because a busy node needs more than one core.
+  This rule lies between the third and the fourth row, and has not run on an idle machine. At a load of 125, one run with it and thrifty replication took 2,428 us and 19.5 switches, and one without both 2,511 us and 28.3.
 - **Run to completion.** The log thread got a reactor of its own, and the connections with appends moved to it. That saves one hand-off of a follower's four context switches. It gained about 3% of the
   tier's CPU time and nothing for one client, at 2.5 ms per create in both. It needs a second connection per peer, and a stalled disk stops that connection. Not kept:
   `experiments/log-thread-reactor.patch` is the prototype.

@@ -2,13 +2,13 @@
 //!
 //! Waking a thread costs more than most polls do. So a task whose polls are short runs on the thread
 //! that woke it, once that thread holds no lock, and only long polls and backlogs go to other
-//! threads. Tokio provides those threads, sockets and timers. See journal/threading.md.
+//! threads. Tokio provides those threads and the sockets. See journal/threading.md.
 
 use std::cell::RefCell;
 use std::collections::VecDeque;
-use std::sync::Arc;
 use std::sync::atomic::AtomicU32;
 use std::sync::atomic::Ordering::Relaxed;
+use std::sync::{Arc, OnceLock};
 use std::thread;
 use std::time::{Duration, Instant};
 
@@ -19,6 +19,7 @@ use tokio::sync::mpsc;
 use tokio::task::coop::has_budget_remaining;
 
 use crate::polling::PollingPolicy;
+use crate::timers::Timers;
 
 /// After this time a thread hands its remaining tasks to the others.
 const MAX_INLINE_DURATION: Duration = Duration::from_micros(500);
@@ -175,6 +176,8 @@ pub(crate) struct Executor {
     pub handle: Handle,
     pub options: ThreadingOptions,
     pub polling: PollingPolicy,
+    /// Started by the first sleep, since a runtime for disk I/O alone has no reactor.
+    timers: OnceLock<Arc<Timers>>,
     /// Not empty while a pool thread is about to take the tasks.
     shared_tasks: Mutex<VecDeque<Task>>,
     /// Counts the jobs that Tokio has been given.
@@ -183,8 +186,8 @@ pub(crate) struct Executor {
 
 impl Executor {
     pub fn new(handle: Handle, options: ThreadingOptions, polling: PollingPolicy) -> Arc<Self> {
-        let (shared_tasks, job_count) = Default::default();
-        Arc::new(Self { handle, options, polling, shared_tasks, job_count })
+        let (timers, shared_tasks, job_count) = Default::default();
+        Arc::new(Self { handle, options, polling, timers, shared_tasks, job_count })
     }
 
     /// `create_job` gets the job's number.
@@ -193,6 +196,10 @@ impl Executor {
         create_job: impl FnOnce(u32) -> F,
     ) {
         self.handle.spawn(create_job(self.job_count.fetch_add(1, Relaxed).wrapping_add(1)));
+    }
+
+    pub fn get_timers(&self) -> &Arc<Timers> {
+        self.timers.get_or_init(|| Timers::start(&self.handle).expect("cannot create a timerfd"))
     }
 
     pub fn should_poll(&self) -> bool {

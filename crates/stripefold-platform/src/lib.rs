@@ -13,6 +13,7 @@ mod network;
 mod polling;
 mod runtime;
 mod system;
+mod timers;
 mod worker;
 
 use std::sync::Arc;

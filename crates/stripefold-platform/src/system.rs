@@ -2,15 +2,15 @@
 
 use std::cell::Cell;
 use std::sync::Arc;
-use std::time::{Duration, SystemTime};
+use std::time::SystemTime;
 
 use futures::future::BoxFuture;
-use rustix::time::{ClockId, clock_gettime};
 use stripefold_protocol::Timestamp;
 use tokio::runtime::Handle;
 
 use crate::executor::{Executor, hand_off_task, run_task, schedule_task};
 use crate::polling::PollingPolicy;
+use crate::timers::read_clock;
 use crate::{Instant, Runtime, Scheduler, ThreadingOptions};
 
 /// The log target of the reason for which a process exits. No log level hides it.
@@ -94,9 +94,7 @@ impl Scheduler for SystemScheduler {
     }
 
     fn now(&self) -> Instant {
-        // CLOCK_BOOTTIME counts suspended time, so a lease expires while its machine is suspended.
-        let time = clock_gettime(ClockId::Boottime);
-        Instant(Duration::new(time.tv_sec as u64, time.tv_nsec as u32))
+        read_clock()
     }
 
     fn read_wall_clock(&self) -> Timestamp {
@@ -108,8 +106,7 @@ impl Scheduler for SystemScheduler {
     }
 
     fn sleep_until(&self, deadline: Instant) -> BoxFuture<'static, ()> {
-        let _context = self.0.handle.enter();
-        Box::pin(tokio::time::sleep(deadline - self.now()))
+        Box::pin(self.0.get_timers().sleep_until(deadline))
     }
 
     fn generate_u64(&self) -> u64 {

@@ -4,7 +4,7 @@ use std::pin::pin;
 use std::sync::{Arc, OnceLock};
 
 use fuser::Request;
-use futures::future::{Either, join, select};
+use futures::future::{BoxFuture, Either, join, select};
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
 use stripefold_client::{AbandonedChange, RootAccess};
@@ -246,11 +246,8 @@ impl Call {
     /// Answers with the result of `operation`. A signal ends the wait only if it ends the process,
     /// so that no program sees `EINTR` for an operation that takes effect. The thread can be parked
     /// before this returns, so it is a handler's last step.
-    pub fn run<R, T>(
-        mut self,
-        reply: R,
-        operation: impl Future<Output = Result<T>> + Send + 'static,
-    ) where
+    pub fn run<R, T>(mut self, reply: R, operation: BoxFuture<'static, Result<T>>)
+    where
         R: ErrorReply,
         T: Response<R>,
     {
@@ -261,9 +258,9 @@ impl Call {
         if let Some((request, change)) = self.tracking.as_ref().zip(self.change.as_ref()) {
             adapter.coherence.begin_change(request, change);
         }
-        let task = async move {
+        // Boxed at once, since each move would copy the whole future.
+        let task = Box::pin(async move {
             let (mut is_registered, inode_lock) = (false, self.inode_lock.take());
-            let operation = pin!(operation);
             let mut operation = pin!(self.run_admitted(operation));
             let (result, _permit) = {
                 let termination = pin!(async {
@@ -314,7 +311,7 @@ impl Call {
                         stripefold_client::finish_abandoned_call(operation).await
                     {
                         response.discard(&self.adapter);
-                        self.invalidate_changes().await;
+                        Box::pin(self.invalidate_changes()).await;
                     }
                 }
             }
@@ -324,7 +321,7 @@ impl Call {
             if is_registered {
                 self.adapter.pending_requests.0.lock().remove(&self.caller.request_id);
             }
-        };
+        });
         adapter.readers.finish_handler(task);
     }
 

@@ -2,6 +2,7 @@
 
 use std::future::ready;
 use std::ops::Range;
+use std::pin::pin;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 
@@ -210,28 +211,35 @@ impl Adapter {
         // A cancelled change of the mode takes effect without invalidating the kernel's attributes.
         let can_change_mode = !request.is_privileged() && self.has_known_setid_bits(request.inode);
         let can_cancel = !can_change_mode && !self.can_be_split(request, data.len());
-        can_cancel.then(|| self.write(request, data).now_or_never()).flatten()
+        can_cancel.then(|| pin!(self.write(request, data)).now_or_never()).flatten()
     }
 
     /// Pass the result to [`Self::finish_write`].
     pub async fn write(&self, request: WriteRequest, data: &[u8]) -> Result<Option<DirectChange>> {
         let WriteRequest { inode, handle, offset, .. } = request;
         if request.is_write_back() {
-            return self.client.write_back_pages(handle, offset, data).await.map(|()| None);
+            return Box::pin(self.client.write_back_pages(handle, offset, data))
+                .await
+                .map(|()| None);
         }
         let range = request.get_range(data.len());
         if !request.is_direct() {
-            self.check_cached_write(inode, offset, data).await?;
+            Box::pin(self.check_cached_write(inode, offset, data)).await?;
         }
-        let write = async {
+        // Pinned here, since each function would keep a copy of a future that it takes by value.
+        let write = pin!(async {
             match request.is_append() {
                 true => self.client.append_at(handle, offset, data).await,
                 false if request.is_direct() => self.client.write(handle, offset, data).await,
                 false => self.client.write_through_pages(handle, offset, data).await,
             }
-        };
-        let write =
-            self.change_data_as(request.caller, request.is_privileged(), (inode, handle), write);
+        });
+        let write = pin!(self.change_data_as(
+            request.caller,
+            request.is_privileged(),
+            (inode, handle),
+            write
+        ));
         match request.is_direct() || request.is_append() {
             true => self.client.change_directly(handle, range, write).await.map(Some),
             false => self.client.change_cached_pages(request.caller.0, handle, range, write).await,

@@ -4,6 +4,7 @@ use std::ffi::OsStr;
 use std::io;
 use std::os::unix::ffi::OsStrExt;
 use std::path::Path;
+use std::pin::pin;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
@@ -80,7 +81,7 @@ macro_rules! respond {
     ($call:expr, $reply:ident, |$adapter:ident| $operation:expr) => {{
         let call: Call = $call;
         let $adapter = call.adapter.clone();
-        call.run($reply, async move { $operation });
+        call.run($reply, Box::pin(async move { $operation }));
     }};
 }
 
@@ -534,7 +535,7 @@ impl Filesystem for RequestHandler {
         let gate = if request.is_direct() { Gate::Calls } else { Gate::Transfers };
         (call.gate, call.permit) = (Some(gate), self.0.invalidator.get_admission().try_acquire_permit(gate));
         // `data` borrows the request buffer, so it is copied only for a write that has to wait.
-        let resolved = call.permit.as_ref().and_then(|_| self.0.apply_call_flags(request).now_or_never());
+        let resolved = call.permit.as_ref().and_then(|_| pin!(self.0.apply_call_flags(request)).now_or_never());
         let result = resolved.and_then(|request| self.0.try_write(request, data));
         let data = if result.is_none() { data.to_vec() } else { Vec::new() };
         respond!(call, reply, |adapter| async {
@@ -544,7 +545,7 @@ impl Filesystem for RequestHandler {
             };
             match result {
                 Some(result) => adapter.finish_write(request, length, result?).await,
-                None => adapter.write_part(request, &data).await,
+                None => Box::pin(adapter.write_part(request, &data)).await,
             }.map(|()| length as u32)
         }.await);
     }

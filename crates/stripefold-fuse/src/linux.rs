@@ -1,8 +1,8 @@
 //! The [`Device`] and [`Host`] of a real mount.
 
-use std::cell::Cell;
 use std::ffi::OsStr;
 use std::fs::File;
+use std::hash::BuildHasher;
 use std::io;
 use std::io::Read;
 use std::os::fd::{AsFd, AsRawFd, OwnedFd};
@@ -13,6 +13,8 @@ use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use fuser::{INodeNo, Notifier, Session};
+use parking_lot::Mutex;
+use rustc_hash::FxBuildHasher;
 use rustix::fs::Access;
 use rustix::io::Errno;
 use rustix::process::{Pid, getpriority_process};
@@ -32,6 +34,7 @@ use crate::{helper_directory, suspend};
 
 const BARRIER_POLL_INTERVAL: Duration = Duration::from_millis(1);
 const FUSE_NOTIFY_STORE: i32 = 4;
+const OPEN_PROC_FILE_COUNT: usize = 64;
 
 struct LinuxDevice {
     runtime: Runtime,
@@ -177,17 +180,21 @@ impl Device for LinuxDevice {
     }
 }
 
-/// Keeps the last file open, because each WRITE needs that of its thread.
+/// Keeps the files of recent callers open, because each WRITE needs that of its thread, and an `open` in
+/// `/proc` takes longer than the read.
 fn read_system_call(path: &str) -> Option<String> {
-    thread_local!(static LAST_FILE: Cell<Option<(String, File)>> = const { Cell::new(None) });
+    type Slot = Mutex<Option<(String, File)>>;
+    static FILES: [Slot; OPEN_PROC_FILE_COUNT] = [const { Mutex::new(None) }; _];
+    let slot = &FILES[FxBuildHasher.hash_one(path) as usize % FILES.len()];
     let read_line = |(path, file): (String, File)| {
         let mut bytes = [0; 256];
         let length = file.read_at(&mut bytes, 0).ok()?;
-        LAST_FILE.set(Some((path, file)));
+        *slot.lock() = Some((path, file));
         Some(String::from_utf8_lossy(&bytes[..length]).into_owned())
     };
-    // The first read fails if a new thread has the same id.
-    (LAST_FILE.take().filter(|(last_path, _)| last_path == path).and_then(read_line))
+    // The read can block, so it holds no lock. It fails if a new thread has the same id.
+    let cached = slot.lock().take_if(|(cached_path, _)| cached_path == path);
+    (cached.and_then(read_line))
         .or_else(|| read_line((path.to_owned(), File::open(format!("/proc/{path}")).ok()?)))
 }
 

@@ -6,12 +6,17 @@
 
 use std::cell::RefCell;
 use std::io;
+use std::mem::discriminant;
 use std::os::fd::OwnedFd;
 use std::sync::{Arc, OnceLock};
 use std::time::{Duration, Instant};
 
 use parking_lot::{Condvar, Mutex, MutexGuard};
-use stripefold_platform::{Runtime, is_readable};
+use rustix::time::{
+    Itimerspec, TimerfdClockId, TimerfdFlags, TimerfdTimerFlags, Timespec, timerfd_create,
+    timerfd_settime,
+};
+use stripefold_platform::{BoxFuture, Runtime, is_readable};
 
 use crate::inline_notifications::InlineNotifications;
 use crate::kernel::TaskSpawner;
@@ -22,7 +27,7 @@ use crate::request_barrier::parse_thread_index;
 const CHECK_INTERVAL: Duration = Duration::from_millis(5);
 /// After this time without a request, no thread stays parked: fuser answers the DESTROY of a `fuseblk`
 /// mount only once every handler has returned.
-const MAX_IDLE_PARKING_DURATION: Duration = Duration::from_millis(100);
+const MAX_IDLE_PARKING_DURATION: Duration = Duration::from_millis(300);
 /// A reader is added after this many consecutive handlers that ended with a request waiting.
 const BACKLOG_LIMIT: u32 = 16;
 /// A backlog of this length shows concurrent callers, who keep two readers for the next requests.
@@ -43,7 +48,24 @@ pub struct Readers {
     pub task_spawner: OnceLock<TaskSpawner>,
     poll_duration: Duration,
     state: Mutex<State>,
-    monitor_wakeup: Condvar,
+    /// Wakes the monitor.
+    timer: OnceLock<OwnedFd>,
+}
+
+/// What the monitor's timer is set for.
+#[derive(Clone, Copy, Default, PartialEq, Eq)]
+enum Alarm {
+    #[default]
+    Off,
+    /// Adds a reader if there is none, and no request has followed the first `request_count`.
+    Check {
+        request_count: u64,
+    },
+    /// Ends all parking if no request has followed.
+    Idle {
+        request_count: u64,
+    },
+    Close,
 }
 
 #[derive(Default)]
@@ -65,7 +87,7 @@ struct State {
     /// The calling thread of the last request, if that was a WRITE.
     last_writer: Option<u32>,
     poll_credit: u32,
-    is_monitor_idle: bool,
+    alarm: Alarm,
     is_closed: bool,
 }
 
@@ -112,21 +134,14 @@ impl Readers {
             handler_counts: vec![0; thread_count],
             ..State::default()
         };
-        let ((notifications, device, task_spawner, monitor_wakeup), state) =
+        let ((notifications, device, task_spawner, timer), state) =
             (Default::default(), Mutex::new(state));
-        Arc::new(Self {
-            runtime,
-            notifications,
-            device,
-            task_spawner,
-            poll_duration,
-            state,
-            monitor_wakeup,
-        })
+        Arc::new(Self { runtime, notifications, device, task_spawner, poll_duration, state, timer })
     }
 
     pub fn start(self: &Arc<Self>, device: OwnedFd) -> io::Result<()> {
         drop(self.device.set(device));
+        drop(self.timer.set(timerfd_create(TimerfdClockId::Monotonic, TimerfdFlags::CLOEXEC)?));
         let readers = self.clone();
         let builder = std::thread::Builder::new().name("fuse-monitor".to_owned());
         builder.spawn(move || readers.replace_blocked_readers()).map(drop)
@@ -136,7 +151,7 @@ impl Readers {
         let mut state = self.state.lock();
         state.is_closed = true;
         state.unpark_all();
-        self.monitor_wakeup.notify_one();
+        self.set_alarm(&mut state, Alarm::Close);
     }
 
     /// Call before a handler can block. A handler that returns without [`Self::leave_handler`] only
@@ -157,7 +172,10 @@ impl Readers {
                 std::mem::replace(&mut state.last_writer, writer) == writer && writer.is_some();
             thread.is_copying = copy_length > MAX_SHORT_COPY_LENGTH && !is_serial;
             thread.is_in_handler = true;
-            self.wake_monitor(&mut state);
+            if state.reader_count == 0 && !matches!(state.alarm, Alarm::Check { .. }) {
+                let request_count = state.request_count;
+                self.set_alarm(&mut state, Alarm::Check { request_count });
+            }
             if thread.is_copying && state.reader_count == 0 {
                 add_reader(state);
             }
@@ -184,7 +202,7 @@ impl Readers {
             let is_needed = has_backlog || thread.is_copying || state.reader_count < min_count;
             if !is_needed && state.unseen_count == 0 && !state.is_closed {
                 state.parked.push(thread.wakeup.clone());
-                self.wake_monitor(&mut state);
+                self.set_idle_alarm(&mut state);
                 // parking_lot has no spurious wake-ups.
                 return thread.wakeup.wait(&mut state);
             }
@@ -200,15 +218,18 @@ impl Readers {
                     while self.runtime.should_poll() && !self.has_request() {
                         std::thread::yield_now();
                     }
+                    self.set_idle_alarm(&mut self.state.lock());
                 }
+            } else if !has_backlog {
+                self.set_idle_alarm(&mut state);
             }
         });
     }
 
     /// Starts `task`, which answers the request, and leaves the handler.
-    pub fn finish_handler(&self, task: impl Future<Output = ()> + Send + 'static) {
+    pub fn finish_handler(&self, task: BoxFuture<'static, ()>) {
         if let Some(spawn_task) = self.task_spawner.get() {
-            return spawn_task(Box::pin(task));
+            return spawn_task(task);
         }
         let (runtime, mut is_answered) = (&self.runtime, false);
         // The first replacement can block in a handler too.
@@ -257,29 +278,58 @@ impl Readers {
         is_found
     }
 
-    fn wake_monitor(&self, state: &mut State) {
-        if std::mem::take(&mut state.is_monitor_idle) {
-            self.monitor_wakeup.notify_one();
+    /// Unlike a condition variable, the timer is set and postponed without a wake-up of the monitor.
+    fn set_alarm(&self, state: &mut State, alarm: Alarm) {
+        let duration = match alarm {
+            Alarm::Off => Duration::ZERO,
+            Alarm::Check { .. } => CHECK_INTERVAL,
+            Alarm::Idle { .. } => MAX_IDLE_PARKING_DURATION,
+            Alarm::Close => Duration::from_nanos(1),
+        };
+        let Some(timer) = self.timer.get().filter(|_| state.alarm != Alarm::Close) else { return };
+        state.alarm = alarm;
+        let it_value = duration.try_into().expect("the duration is short");
+        let setting = Itimerspec { it_interval: Timespec::default(), it_value };
+        timerfd_settime(timer, TimerfdTimerFlags::empty(), &setting).expect("the timer is valid");
+    }
+
+    /// Call before this thread waits for a request or is parked.
+    fn set_idle_alarm(&self, state: &mut State) {
+        let alarm = match state.parked.is_empty() {
+            true => Alarm::Off,
+            false => Alarm::Idle { request_count: state.request_count },
+        };
+        if state.reader_count > 0 && discriminant(&state.alarm) != discriminant(&alarm) {
+            self.set_alarm(state, alarm);
         }
     }
 
     fn replace_blocked_readers(&self) {
+        let timer = self.timer.get().expect("`start` has created it");
         loop {
+            // A signal only causes an early check.
+            _ = rustix::io::read(timer, &mut [0; 8]);
             let mut state = self.state.lock();
-            let is_waiting = |state: &mut State| state.is_monitor_idle && !state.is_closed;
-            self.monitor_wakeup.wait_while_for(&mut state, is_waiting, MAX_IDLE_PARKING_DURATION);
-            if state.is_monitor_idle {
-                state.unpark_all();
-            }
-            self.monitor_wakeup.wait_while(&mut state, is_waiting);
-            if state.is_closed {
-                return;
-            }
-            let request_count = state.request_count;
-            self.monitor_wakeup.wait_for(&mut state, CHECK_INTERVAL);
-            match (state.request_count == request_count, state.reader_count) {
-                (true, 0) => add_reader(state),
-                (is_unchanged, _) => state.is_monitor_idle = is_unchanged,
+            let check = Alarm::Check { request_count: state.request_count };
+            match state.alarm {
+                Alarm::Close => return,
+                Alarm::Off => {}
+                Alarm::Idle { request_count } => {
+                    if request_count == state.request_count {
+                        state.unpark_all();
+                    }
+                    state.alarm = Alarm::Off;
+                    self.set_idle_alarm(&mut state);
+                }
+                alarm if alarm == check && state.reader_count > 0 => {
+                    self.set_idle_alarm(&mut state)
+                }
+                alarm => {
+                    self.set_alarm(&mut state, check);
+                    if alarm == check {
+                        add_reader(state);
+                    }
+                }
             }
         }
     }

@@ -52,11 +52,18 @@ impl ContentCache {
 
     /// `data` is the part of the content at `offset`.
     pub fn insert(&self, id: impl Into<ContentId>, offset: u32, data: &[u8]) {
+        if data.len() <= self.max_length {
+            // A slice would keep the whole buffer of a batch or a reply.
+            self.insert_owned(id.into(), offset, Bytes::copy_from_slice(data));
+        }
+    }
+
+    /// Like [`Self::insert`], for `data` that is a whole allocation.
+    pub fn insert_owned(&self, id: ContentId, offset: u32, data: Bytes) {
         if data.len() > self.max_length {
             return;
         }
-        // A slice would keep the whole buffer of a batch or a reply.
-        let (key, data) = ((id.into(), offset + data.len() as u32), Bytes::copy_from_slice(data));
+        let key = (id, offset + data.len() as u32);
         let mut state = self.state.lock();
         state.weight += data.len() + ENTRY_OVERHEAD;
         match state.ranges.insert(key, data) {

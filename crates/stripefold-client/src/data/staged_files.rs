@@ -36,9 +36,10 @@ impl File {
             target.copy_from_slice(&data[bytes.clone()]);
             size = size.max(end);
         }
-        self.context.written_stripes.insert(identify_content(inode), 0, &content);
+        let content = Bytes::from(content);
+        self.context.written_stripes.insert_owned(identify_content(inode), 0, content.clone());
         if let Some(cache) = self.context.disk_cache.get() {
-            cache.insert_file(inode, content.into());
+            cache.insert_file(inode, content);
         }
     }
 

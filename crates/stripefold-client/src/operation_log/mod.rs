@@ -73,7 +73,9 @@ impl OperationLog {
                 }
             };
             let marks = RequestMarks::new(&request);
-            match self.send_log(request, |ticket| Some(build_mutation(ticket)), deadline).await {
+            match Box::pin(self.send_log(request, |ticket| Some(build_mutation(ticket)), deadline))
+                .await
+            {
                 Ok(reply) => {
                     self.confirm_operations(marks, &reply.report).await?;
                     return reply.mutation_result.unwrap_or(Err(Error::Timeout));

@@ -12,6 +12,10 @@ use tokio::sync::Notify;
 use crate::ClusterClient;
 
 const COLLECTION_DURATION: Duration = Duration::from_millis(200);
+/// The duration while no sample could show a slow node. It is within the controller's window.
+const QUIET_COLLECTION_DURATION: Duration = Duration::from_secs(1);
+/// The controller counts no shorter request as late.
+const MIN_URGENT_LATENCY: Duration = Duration::from_millis(10);
 /// An older report would describe the past.
 const REPORT_TIMEOUT: Duration = Duration::from_millis(500);
 
@@ -20,12 +24,14 @@ pub(crate) struct LatencyReports {
     /// `None` during a long pause, and in a process that does not report.
     collection: Mutex<Option<Collection>>,
     first_sample: Notify,
+    first_urgent_sample: Notify,
 }
 
 #[derive(Default)]
 struct Collection {
     samples: Vec<NodeLatency>,
     request_count: usize,
+    is_urgent: bool,
 }
 
 impl ClusterClient {
@@ -33,8 +39,13 @@ impl ClusterClient {
     pub fn record_latency(&self, sample: NodeLatency) {
         let reports = &self.state.latency_reports;
         let mut collection = reports.collection.lock();
-        let Some(Collection { samples, request_count }) = &mut *collection else { return };
+        let Some(Collection { samples, request_count, is_urgent }) = &mut *collection else {
+            return;
+        };
         *request_count += 1;
+        if sample.latency >= MIN_URGENT_LATENCY && !std::mem::replace(is_urgent, true) {
+            reports.first_urgent_sample.notify_waiters();
+        }
         if samples.len() < MAX_REPORTED_LATENCY_COUNT {
             samples.push(sample);
         } else if let Some(old) = samples.get_mut(self.get_runtime().generate_index(*request_count))
@@ -72,7 +83,11 @@ impl ClusterClient {
         loop {
             reports.collection.lock().get_or_insert_default();
             reports.first_sample.notified().await;
-            runtime.sleep(COLLECTION_DURATION).await;
+            let (start, urgent_sample) = (runtime.now(), reports.first_urgent_sample.notified());
+            if reports.collection.lock().as_ref().is_some_and(|collection| !collection.is_urgent) {
+                drop(runtime.run_with_timeout(QUIET_COLLECTION_DURATION, urgent_sample).await);
+            }
+            runtime.sleep_until(start + COLLECTION_DURATION).await;
             // If the controller's leader is the slow node, its late responses arrive during the call.
             let collection = reports.collection.lock().replace(Collection::default());
             let request = ReportLatencies(collection.unwrap_or_default().samples);

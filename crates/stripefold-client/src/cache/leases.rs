@@ -42,7 +42,10 @@ impl ShardCache {
         }
         self.ensure_scope(key).is_requested = true;
         self.keys_to_acquire.push(key);
-        self.require_term();
+        // Another refusal is likely, and a grant starts the term itself.
+        if !self.context.refusals.has_refusal(key) {
+            self.require_term();
+        }
         self.start_sending_leases();
     }
 

@@ -108,9 +108,11 @@ impl AccessTimes {
                 .map(|session| self.sessions.fetch_access_times(session))
                 .collect();
             // Forwarding adds a delay, and saves requests only among many clients.
-            let may_forward =
-                self.sessions.iterate_sessions().any(|session| !session.is_renewed_eagerly())
-                    && !self.context.cluster.get_rpc().get_scope().is_restricted();
+            let may_forward = self
+                .sessions
+                .iterate_sessions()
+                .any(|session| !self.sessions.is_renewed_eagerly(&session))
+                && !self.context.cluster.get_rpc().get_scope().is_restricted();
             join(self.send_accesses(may_forward), join_all(fetches)).await;
         }
     }

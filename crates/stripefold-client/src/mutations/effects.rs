@@ -12,9 +12,10 @@ impl Mutations {
             .entries
             .iter()
             .for_each(|change| self.cache.refresh_directory_times(change.directory));
-        if let Some(change) = effects.entries.first().filter(|_| effects.is_directory_contended) {
-            self.contended_directories
-                .record_contention(change.directory, self.context.get_runtime().now());
+        if let Some(change) = effects.entries.first() {
+            let (is_contended, now) =
+                (effects.is_directory_contended, self.context.get_runtime().now());
+            self.contended_directories.record_report(change.directory, is_contended, now);
         }
         // The kernel puts an append at its cached file size, which can be stale.
         if let Operation::Commit { inode, changes, .. } = operation

@@ -154,7 +154,7 @@ impl Mutations {
         let _removal = names[0].map(|_| self.begin_removal());
         // No change of these names and inodes is logged from here on.
         record_mutation(true);
-        let drain_logs = |_| self.drain_other_logs(shard, operation);
+        let drain_logs = |_| Box::pin(self.drain_other_logs(shard, operation));
         let result =
             retry_after_pauses(self.context.get_runtime(), &mut deadline, drain_logs).await;
         let mut result = result.map(|()| Effects::default());
@@ -255,11 +255,12 @@ impl Mutations {
         let (handle, request_time) = (session.get_handle(), self.context.get_runtime().now());
         // A full window is retried like a conflict.
         let numbers = session.begin_mutation(request_time).ok_or(Error::Conflict)?;
+        // A mkdir returns leases, and renewals notice a silent leader before the next call does.
+        let needs_term = matches!(operation, Operation::MakeDirectory { .. })
+            || self.sessions.is_renewed_eagerly(session);
         // A new cache id is stored before the generation is raised, so it is read afterwards.
         let generation = self.cache.access_shard(handle.shard, |cache| {
-            // A mkdir returns leases, and renewals notice a silent leader before the next call does.
-            if matches!(operation, Operation::MakeDirectory { .. }) || session.is_renewed_eagerly()
-            {
+            if needs_term {
                 cache.require_term();
             }
             cache.get_generation(handle.id)
@@ -274,7 +275,7 @@ impl Mutations {
             operation: operation.clone(),
             ticket,
         };
-        let send = |deadline| self.log.send_after_log(handle, build_request, deadline);
+        let send = |deadline| Box::pin(self.log.send_after_log(handle, build_request, deadline));
         let result = retry_after_pauses(self.context.get_runtime(), deadline, send).await;
         let is_unknown = |error: &Error| error.is_transient() || *error == Error::SessionExpired;
         session.end_mutation(numbers, !result.as_ref().is_err_and(is_unknown));
@@ -368,7 +369,8 @@ impl Mutations {
     }
 
     pub fn is_directory_contended(&self, directory: InodeId, now: Instant) -> bool {
-        self.contended_directories.is_contended(directory, now)
+        let is_split = self.cache.get_partitions(directory).is_some();
+        self.contended_directories.is_contended(directory, is_split, now)
     }
 }
 

@@ -17,7 +17,7 @@ use stripefold_protocol::metadata::{
     is_pin_request_urgent,
 };
 use stripefold_protocol::timing::{Tunable, compute_idle_renewal_interval};
-use stripefold_protocol::{Error, NodeId, Result, ShardId};
+use stripefold_protocol::{Error, NodeId, NodeKind, Result, ShardId};
 use tokio::sync::Notify;
 
 use super::{Session, Sessions};
@@ -32,6 +32,20 @@ const SUSPICION_CHECK_INTERVAL: Tunable = Tunable::from_millis(50);
 /// A session searches its leader after this fraction of a renewal interval, by when `PollLeaders`
 /// has usually found it.
 const REASSIGNMENT_DELAY_DIVISOR: u32 = 3;
+/// Later sessions of a shard skip every other renewal of a term that only reads use, and keep no
+/// term for their mutations.
+const MAX_EAGER_RENEWAL_RANK: u64 = 64;
+/// A mount sends each renewal to every node, so with more nodes than this, fewer mounts are eager.
+const FULL_EAGERNESS_NODE_COUNT: u64 = 5;
+
+/// What renewals need from a version of the cluster map, whose nodes are too many to list in each call.
+#[derive(Clone, Copy, Default)]
+pub(super) struct RenewalPlan {
+    map_version: u64,
+    lease_term: Duration,
+    idle_interval: Duration,
+    max_eager_rank: u64,
+}
 
 #[derive(Default)]
 pub(super) struct Renewals(pub Mutex<BTreeMap<NodeId, Arc<NodeSessions>>>);
@@ -158,11 +172,30 @@ impl Sessions {
     }
 
     pub(super) fn get_idle_interval(&self, session: &Session) -> Duration {
-        let term = self.context.cluster.get_settings().get_effective_lease_term();
-        compute_idle_renewal_interval(
-            &self.context.cluster.get_map(),
-            term.min(session.get_terms().lease_term),
-        )
+        self.get_renewal_plan(session).idle_interval
+    }
+
+    pub fn is_renewed_eagerly(&self, session: &Session) -> bool {
+        session.get_terms().rank <= self.get_renewal_plan(session).max_eager_rank
+    }
+
+    fn get_renewal_plan(&self, session: &Session) -> RenewalPlan {
+        let (cluster, mut plan) = (&self.context.cluster, self.renewal_plan.lock());
+        let term = cluster.get_settings().get_effective_lease_term();
+        let (map, lease_term) = (cluster.get_map(), term.min(session.get_terms().lease_term));
+        if (plan.map_version, plan.lease_term) != (map.version, lease_term) {
+            let nodes = map.nodes.values();
+            let node_count =
+                nodes.filter(|node| node.kind == NodeKind::Metadata && node.is_up).count();
+            *plan = RenewalPlan {
+                map_version: map.version,
+                lease_term,
+                idle_interval: compute_idle_renewal_interval(&map, lease_term),
+                max_eager_rank: MAX_EAGER_RENEWAL_RANK * FULL_EAGERNESS_NODE_COUNT
+                    / FULL_EAGERNESS_NODE_COUNT.max(node_count as u64),
+            };
+        }
+        *plan
     }
 
     /// `SessionExpired` in reply to a mutation leaves the outcome unknown, so a session that may have
@@ -231,8 +264,9 @@ impl Sessions {
                 let demand = self.cache.access_shard(handle.shard, |cache| {
                     cache.update_term_demand(TERM_IDLE_TIMEOUT.get_value())
                 });
-                let due_time =
-                    session.get_next_renewal_time(demand, self.get_idle_interval(&session));
+                let (idle_interval, is_eager) =
+                    (self.get_idle_interval(&session), self.is_renewed_eagerly(&session));
+                let due_time = session.get_next_renewal_time(demand, idle_interval, is_eager);
                 let next = (due_time, session.get_renewal_interval());
                 schedule = Some(next.min(schedule.unwrap_or(next)));
                 requests.push(session.describe_renewal(demand != TermDemand::None));

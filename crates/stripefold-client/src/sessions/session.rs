@@ -21,9 +21,6 @@ use crate::cache::TermDemand;
 
 /// A term survives a renewal that times out, the search for the new leader and a further renewal.
 const RENEWALS_PER_TERM: u32 = 4;
-/// Later sessions of a shard skip every other renewal of a term that only reads use, and keep no
-/// term for their mutations.
-const MAX_EAGER_RENEWAL_RANK: u64 = 64;
 
 /// The random bits of a session's first stripe sequence. Each 7 cost a byte per stored stripe id.
 const FIRST_STRIPE_SEQUENCE_BITS: u32 = 55;
@@ -251,19 +248,16 @@ impl Session {
         self.terms.lease_term / RENEWALS_PER_TERM
     }
 
-    pub fn is_renewed_eagerly(&self) -> bool {
-        self.terms.rank <= MAX_EAGER_RENEWAL_RANK
-    }
-
     pub(super) fn get_next_renewal_time(
         &self,
         demand: TermDemand,
         idle_interval: Duration,
+        is_eager: bool,
     ) -> Instant {
         let (state, interval) = (self.state.lock(), self.get_renewal_interval());
         let (start, interval) = match demand {
             TermDemand::None => (state.contact_time, idle_interval),
-            TermDemand::Reads if !self.is_renewed_eagerly() => (state.term_start, 2 * interval),
+            TermDemand::Reads if !is_eager => (state.term_start, 2 * interval),
             _ => (state.term_start, interval),
         };
         start + interval.mul_f64(1.0 - state.skipped_fraction)

@@ -24,15 +24,19 @@ const MAX_WINDOW_BYTES_PER_SLOT: u64 = 32 << 20;
 const PLANS_PER_SLOT: u64 = MAX_WINDOW_BYTES_PER_SLOT / ROTATING_PLAN_BYTES;
 const PAGE_LENGTH: usize = 4096;
 const POLL_INTERVAL: Duration = Duration::from_secs(2);
-/// Holds the start of the current window. Without it, the scan starts at the beginning of the log.
+/// Holds the range of the window that is being moved, or else an empty one at the start of the next.
+/// Without it, the scan starts at the beginning of the log.
 const FILE_NAME: &str = "clustered-position";
 
 /// The records of short runs in a part of the log.
 #[derive(Default)]
 struct Window {
     plan_bytes: u64,
+    start: LogPosition,
     /// The scan continues here.
     end: LogPosition,
+    /// Set from the start of the move on, also after a restart. The rest would not fill a window.
+    move_end: Option<LogPosition>,
     entries: BTreeMap<SlotId, Vec<IndexEntry>>,
     bytes: u64,
     /// The latest consecutive records of one slot, while they are shorter than a plan.
@@ -47,12 +51,14 @@ pub async fn cluster_slots(node: Arc<Node>, platform: NodePlatform) {
         return;
     }
     node.wait_until_joined().await;
-    let start: LogPosition =
+    let (start, saved_end): (LogPosition, LogPosition) =
         read_record_file(&*platform.disk, FILE_NAME).ok().flatten().unwrap_or_default();
-    let end = start.min(node.store.index.lock_summary().cursors.applied);
+    let log_end = node.store.index.lock_summary().cursors.applied;
+    let start = start.min(log_end);
+    let move_end = Some(saved_end.min(log_end)).filter(|end| *end > start);
     let plan_bytes =
         MAX_WINDOW_BYTES_PER_SLOT.min(node.store.limits.segment_size / 2) / PLANS_PER_SLOT;
-    let mut window = Window { plan_bytes, end, ..Window::default() };
+    let mut window = Window { plan_bytes, start, end: start, move_end, ..Window::default() };
     let mut worker = Worker::new(&node.runtime, "cluster the log by slot");
     loop {
         if worker.record_result(window.advance(&node, &*platform.disk).await) != Some(true) {
@@ -71,7 +77,7 @@ impl Window {
         let missing_bytes =
             (slot_count * PLANS_PER_SLOT * self.plan_bytes).saturating_sub(self.bytes);
         if missing_bytes > 0 {
-            let range = self.end..log_end;
+            let range = self.end..self.move_end.unwrap_or(log_end);
             let entries = (node.store)
                 .run_reader(move |reader| {
                     reader.index.list_positions(range, PAGE_LENGTH, missing_bytes)
@@ -79,7 +85,14 @@ impl Window {
                 .await?;
             entries.iter().for_each(|entry| self.add_entry(*entry));
             let length: u64 = entries.iter().map(IndexEntry::get_disk_length).sum();
-            return Ok(entries.len() == PAGE_LENGTH || length >= missing_bytes);
+            let has_more = entries.len() == PAGE_LENGTH || length >= missing_bytes;
+            if has_more || self.move_end.is_none() {
+                return Ok(has_more);
+            }
+        }
+        if self.move_end != Some(self.end) {
+            write_record_file(disk, FILE_NAME, &(self.start, self.end)).await?;
+            self.move_end = Some(self.end);
         }
         let positions = self.entries.values().filter_map(|entries| entries.first());
         let start = positions.map(|entry| entry.position).min().unwrap_or(self.end);
@@ -89,8 +102,8 @@ impl Window {
         if !is_moved? {
             return Ok(false);
         }
-        self.bytes = 0;
-        write_record_file(disk, FILE_NAME, &self.end).await?;
+        (self.start, self.move_end, self.bytes) = (self.end, None, 0);
+        write_record_file(disk, FILE_NAME, &(self.end, self.end)).await?;
         Ok(true)
     }
 

@@ -19,3 +19,5 @@ pages with `prctl`. Unlike mimalloc's `no_thp` feature, that also works where th
 `always`. The table's right column used `MIMALLOC_ALLOW_THP=0`, which makes the same call.
 
 Metadata nodes have since [enabled them again](commit-cpu.md#second-attempt): on an idle machine they save 5 to 11% of the CPU time of a storm.
+
+Short commands disable them too. In the [unlanded tree](unlanded-work.md), zeroing huge pages for each `tree clone` was 7% of the client machines' CPU time in the [farm job](farm-runs.md).

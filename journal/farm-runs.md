@@ -15,6 +15,27 @@ With the code of the third row, the job took 10.6 s through `workspace run`, and
 4 MiB in 1.2 s. Phases of 8 s reached 24,900 creates/s, with the storage machines 85% busy, and 14,700 renames/s from random names, with the
 metadata machines 75% busy. The first row's machines reached 23,300 creates/s with 0.2.0.
 
+## From 12.7 s to 7.4 s
+
+These runs are from the [unlanded tree](unlanded-work.md). The four changes of the table were ported later, and have not run on a cluster since.
+
+A log of each call's start and duration showed what the counts had not. The following four changes were measured only together, with one run before and one after.
+
+| Cause | Change |
+|---|---|
+| 1,000 new mounts began their TLS handshakes with all storage nodes at their first read, and waited for each other | A mount connects when it starts, and stays connected |
+| A short read of a hot fragment got only a redirect, and so cost a second request | The redirect carries the bytes |
+| The permission checks of a command fetched the times of split directories, with 30 reports and 30 leases per job | They fetch no times |
+| The controller took the nodes with hot shards for slow ones, and moved their load to the others | [New rules](../docs/design/controller.md#slow-nodes). The last of them has not been triggered on a cluster |
+
+Later runs found three more:
+
+- Through `workspace run`, the job took 13.4 s, because `O_TMPFILE` creates did not count towards a directory's split. It now takes 7.6 s.
+- A failover took 2.4 s, because congestion on any peer extended the election timeout. Now only the node's own or its leader's does. With 2,000 mounts a stall of 3.3 s remained.
+- A small write waited 3 s for a space grant while a stream on its mount took each new one. Waiters are now served in order.
+
+Three alternating runs then gave 7.4 to 8.7 s. In the slowest, three metadata nodes were still excluded, and renames ran at half the rate of the others.
+
 ## Wrong guesses
 
 - **That metadata made the reads slow.** Reading clones from their images cut the metadata CPU time to a quarter and left the step as

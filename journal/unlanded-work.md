@@ -9,7 +9,7 @@ Release 0.4.0 takes only fixes, so those were ported one by one, and each has it
 measurements of what was not ported:
 
 - The release of sparse images, and equal inode numbers in two snapshots, which [was rejected](inode-numbers.md).
-- Sessions and storage connections that open at the mount, and fewer commits for a publication.
+- Fewer commits for a publication.
 - The crate `stripefold-shard`, a glossary, and many renames.
 
 Its changelog is no guide to this repository's releases.

@@ -343,7 +343,9 @@ impl ClientConnection {
 
     async fn check_activity(&self) -> io::Result<Infallible> {
         loop {
-            self.runtime.sleep(CHECK_INTERVAL).await;
+            // All connections of a process share one wake-up.
+            let check_count = self.runtime.now().0.as_nanos() / CHECK_INTERVAL.as_nanos() + 1;
+            self.runtime.sleep_until(Instant(CHECK_INTERVAL * check_count as u32)).await;
             let mut state = self.state.lock();
             // A call that timed out is no longer in `calls`, but its peer is still checked.
             let expects_response = !state.calls.is_empty()

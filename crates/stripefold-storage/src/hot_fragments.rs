@@ -22,6 +22,8 @@ use crate::store::Fragment;
 
 /// A client reads a shorter fragment with one request, which costs about as much as a redirect.
 const MIN_FRAGMENT_LENGTH: u32 = 64 << 10;
+/// A redirect carries the data of a read of up to this many blocks, which saves a round trip.
+pub const MAX_REDIRECT_BLOCK_COUNT: u32 = 8;
 /// A batch of reads has this multiple of the fragment's length.
 const COPIES_PER_BATCH: u32 = 16;
 /// A redirected client keeps using the cache, so it counts as this fraction of a copy or more.

@@ -209,10 +209,12 @@ impl Service {
         if read.stripe.is_compressed() {
             return Ok((None, self.read_fragment(read).await?.1));
         }
-        Ok(match hot_fragments::choose_cache_node(&self.node, &read) {
-            None => (None, self.read_fragment(read).await?.1),
-            cache_node => (cache_node, Vec::new()),
-        })
+        match hot_fragments::choose_cache_node(&self.node, &read) {
+            Some(id) if read.block_count > hot_fragments::MAX_REDIRECT_BLOCK_COUNT => {
+                Ok((Some(id), Vec::new()))
+            }
+            cache_id => Ok((cache_id, self.read_fragment(read).await?.1)),
+        }
     }
 
     async fn read_cached_fragment(

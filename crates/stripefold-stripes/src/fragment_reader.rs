@@ -63,13 +63,11 @@ pub async fn read_blocks(
     let cache_id = match nodes.redirects.find_node(key, nodes.runtime.now()) {
         Some(id) => id,
         None => {
-            match nodes.call(call, &ReadOrRedirect(read.clone()), Vec::new(), report_late).await? {
-                (None, payload) => return parse_payload(payload),
-                (Some(id), _) => {
-                    nodes.redirects.insert_node(key, id, nodes.runtime.now());
-                    id
-                }
-            }
+            let request = ReadOrRedirect(read.clone());
+            let (id, payload) = nodes.call(call, &request, Vec::new(), report_late).await?;
+            id.inspect(|id| nodes.redirects.insert_node(key, *id, nodes.runtime.now()));
+            let Some(id) = id.filter(|_| payload.is_empty()) else { return parse_payload(payload) };
+            id
         }
     };
     let (late_sender, late_receiver) = oneshot::channel::<()>();

@@ -84,6 +84,7 @@ pub struct NamespaceGeneratorArguments {
 
 impl BenchCommand {
     pub fn run(self) -> Result<()> {
+        crate::huge_pages::restore_huge_pages();
         match self {
             Self::Run(arguments) => arguments.run(),
             Self::Cost(arguments) => arguments.run(),

@@ -28,6 +28,7 @@ mod founding_marker;
 mod gateway;
 mod generate;
 mod history;
+mod huge_pages;
 mod import;
 mod init;
 mod interrupt;
@@ -45,6 +46,7 @@ mod wait;
 mod watch;
 mod workspace;
 
+pub use crate::huge_pages::disable_huge_pages;
 use anyhow::Result;
 pub use mount_helper::{MOUNT_HELPER_NAME, MountHelper};
 use stripefold_protocol::NodeKind;

@@ -11,6 +11,7 @@ use stripefold::{Command, MOUNT_HELPER_NAME, MountHelper};
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
 fn main() -> ExitCode {
+    stripefold::disable_huge_pages();
     let program = std::env::args_os().next().map(PathBuf::from).unwrap_or_default();
     let result = match program.ends_with(MOUNT_HELPER_NAME) {
         true => MountHelper::parse().run(),

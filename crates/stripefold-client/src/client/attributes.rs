@@ -19,6 +19,11 @@ impl Client {
         self.get_needed_attributes(inode, std::future::ready(true)).await
     }
 
+    /// For a permission check: the times and link count of a directory can be outdated.
+    pub async fn get_walk_attributes(&self, inode: InodeId) -> Result<Arc<Inode>> {
+        Ok(self.get_needed_attributes(inode, std::future::ready(false)).await?.inode)
+    }
+
     /// Returns the committed state of `inode` from its shard, whatever is cached.
     pub async fn probe_inode(&self, inode: InodeId) -> Result<Arc<Inode>> {
         self.0.metadata.fetch_inode(inode).await

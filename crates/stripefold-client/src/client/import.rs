@@ -79,7 +79,7 @@ impl Client {
         user: UserCredentials,
         umask: u16,
     ) -> Result<TreeImport> {
-        let parent = self.get_attributes(directory).await?.inode;
+        let parent = self.get_walk_attributes(directory).await?;
         user.check_access(&parent.get_access_rules(), WRITE_ACCESS | EXECUTE_ACCESS)?;
         if let LookupReply::Found(_) = self.lookup(directory, &name).await? {
             return Err(Errno::Exists.into());

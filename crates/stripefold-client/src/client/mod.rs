@@ -43,6 +43,7 @@ use stripefold_protocol::clients::{FenceReason, MAX_IDENTITY_TEXT_LENGTH};
 use stripefold_protocol::metadata::SessionHandle;
 use stripefold_protocol::{ClientId, ClusterConfig, Errno, Result, ShardId};
 use stripefold_rpc::ClusterClient;
+use stripefold_stripes::keep_storage_connections;
 
 use self::directories::OpenDirectory;
 use self::files::{OpenHandle, OpenInodes};
@@ -159,13 +160,12 @@ impl Client {
         (identity.host, identity.process_id, identity.mountpoint) = (host, process_id, mountpoint);
     }
 
-    /// Opens sessions in all shards in the background. It suits a process that stays connected, and
-    /// must follow [`Self::set_identity`] and the restoration of a previous process's state.
+    /// Opens sessions in all shards, and connections to all storage nodes, in the background. It suits a
+    /// process that stays connected, and must follow [`Self::set_identity`] and the restoration of a previous process's state.
     pub fn keep_sessions_open(&self) {
-        self.0
-            .metadata
-            .context
-            .spawn_background(self.0.metadata.sessions.clone().keep_sessions_open());
+        let Metadata { context, sessions, .. } = &*self.0.metadata;
+        context.spawn_background(sessions.clone().keep_sessions_open());
+        context.spawn_background(keep_storage_connections(self.get_cluster().clone()));
     }
 
     pub fn find_session(&self, shard: ShardId) -> Option<SessionHandle> {

@@ -29,7 +29,7 @@ impl Client {
         name: &Name,
         user: &UserCredentials,
     ) -> Result<()> {
-        let rules = self.get_attributes(directory).await?.inode.get_access_rules();
+        let rules = self.get_walk_attributes(directory).await?.get_access_rules();
         user.check_access(&rules, EXECUTE_ACCESS)?;
         let LookupReply::Found(entry) = self.lookup(directory, name).await? else {
             return Err(Errno::NotFound.into());

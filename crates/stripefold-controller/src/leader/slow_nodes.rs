@@ -24,6 +24,7 @@ const REQUESTS_PER_LATE_REQUEST: usize = 16;
 const PERIOD_DURATION: Duration = Duration::from_millis(250);
 const MIN_LATE_PERIOD_COUNT: usize = 3;
 const MIN_SAMPLE_COUNT: usize = 5;
+const MIN_NODE_COUNT: usize = 3;
 /// A node with more requests than this multiple of the median has a hot shard or file, which would be
 /// as slow on another node.
 const MAX_REQUEST_FACTOR: usize = 3;
@@ -34,6 +35,8 @@ const MIN_SAMPLES_PER_CONGESTED_SAMPLE: usize = 8;
 const METADATA_EXCLUSION_SPACING: Duration = Duration::from_secs(3);
 /// Lets the backlog of an overload pass.
 const OVERLOAD_RECOVERY_DURATION: Duration = Duration::from_secs(5);
+/// No metadata node is excluded for this long after an exclusion has overloaded another.
+const HARMFUL_EXCLUSION_PAUSE: Duration = Duration::from_secs(60);
 /// An excluded node has no samples, so it returns after a time. That time doubles whenever the node
 /// is slow again soon after its return.
 const MIN_EXCLUSION_DURATION: Duration = Duration::from_secs(60);
@@ -111,15 +114,26 @@ impl SlowNodes {
         }
         if classes.get(&LatencyClass::Mutation).is_some_and(|nodes| self.is_overloaded(map, nodes))
         {
-            self.overload_end = now + OVERLOAD_RECOVERY_DURATION;
+            self.overload_end = self.overload_end.max(now + OVERLOAD_RECOVERY_DURATION);
         }
         if self.is_storage_saturated() {
             classes.retain(|class, _| !STORAGE_CLASSES.contains(class));
         }
         classes.remove(&LatencyClass::Queued);
         classes.retain(|_, nodes| is_representative(map, nodes));
-        for slow_node in classes.into_values().flat_map(find_slow_nodes) {
-            self.exclude_node(map, slow_node, now);
+        for nodes in classes.values_mut() {
+            nodes.retain(|_, samples| samples.len() >= MIN_SAMPLE_COUNT);
+            nodes.values_mut().for_each(|samples| samples.sort_unstable());
+        }
+        classes.retain(|_, nodes| nodes.len() >= MIN_NODE_COUNT);
+        let mutation_p90 = classes.get(&LatencyClass::Mutation).map(compute_typical_p90);
+        for (class, nodes) in &classes {
+            // Under load, queries queue on the busiest nodes first. While they are faster than two
+            // ordinary mutations, that costs less than the capacity that an exclusion removes.
+            let min_latency = mutation_p90.filter(|_| *class == LatencyClass::Query);
+            for slow_node in find_slow_nodes(nodes, 2 * min_latency.unwrap_or_default()) {
+                self.exclude_node(map, slow_node, now);
+            }
         }
         self.exclusions
             .iter()
@@ -155,6 +169,19 @@ impl SlowNodes {
             || congested_counts.keys().any(is_hot)
     }
 
+    /// Returns those of `ids` that were much faster than a node that now has a part of their load.
+    fn end_harmful_exclusions(&mut self, ids: Vec<NodeId>, latency: Duration, now: Instant) {
+        for (id, exclusion) in self.exclusions.iter_mut().filter(|(id, _)| ids.contains(id)) {
+            if exclusion.latency < latency / 2
+                && exclusion.get_age(now) >= METADATA_EXCLUSION_SPACING
+            {
+                tracing::info!(node = %id, ?latency, "using a slow node again during an overload");
+                exclusion.end = now;
+                self.overload_end = now + HARMFUL_EXCLUSION_PAUSE;
+            }
+        }
+    }
+
     fn exclude_node(&mut self, map: &ClusterMap, slow_node: SlowNode, now: Instant) {
         let SlowNode { id, latency, has_extra_load } = slow_node;
         let Some(node) = map.nodes.get(&id).filter(|node| node.is_up) else { return };
@@ -175,13 +202,15 @@ impl SlowNodes {
             Some((exclusion.estimate_latency(now), peer.id))
         });
         // The new leaders of an excluded node's shards would otherwise be excluded in turn.
-        let is_blocking = |(_, peer): (_, NodeId)| {
-            has_extra_load || self.exclusions[&peer].get_age(now) < METADATA_EXCLUSION_SPACING
-        };
-        if node.kind == NodeKind::Metadata
-            && (now < self.overload_end || excluded_peers.clone().any(is_blocking))
-        {
-            return;
+        if node.kind == NodeKind::Metadata {
+            let peer_ids: Vec<_> = excluded_peers.clone().map(|(_, peer)| peer).collect();
+            if now < self.overload_end || has_extra_load && !peer_ids.is_empty() {
+                return self.end_harmful_exclusions(peer_ids, latency, now);
+            }
+            let is_recent = |peer| self.exclusions[peer].get_age(now) < METADATA_EXCLUSION_SPACING;
+            if peer_ids.iter().any(is_recent) {
+                return;
+            }
         }
         if excluded_peers.clone().count() >= limit {
             // A slightly slow node must not keep a much slower one in service.
@@ -216,23 +245,29 @@ struct SlowNode {
     has_extra_load: bool,
 }
 
-fn find_slow_nodes(mut nodes: BTreeMap<NodeId, NodeSamples>) -> Vec<SlowNode> {
-    nodes.retain(|_, samples| samples.len() >= MIN_SAMPLE_COUNT);
-    if nodes.len() < 3 {
-        return Vec::new();
-    }
-    nodes.values_mut().for_each(|samples| samples.sort_unstable());
-    let typical_p90 =
-        compute_median(nodes.values().map(|samples| samples[samples.len() * 9 / 10].0));
-    let threshold = typical_p90.saturating_mul(LATE_FACTOR).max(MIN_LATE_LATENCY);
+fn compute_typical_p90(nodes: &BTreeMap<NodeId, NodeSamples>) -> Duration {
+    compute_median(nodes.values().map(|samples| samples[samples.len() * 9 / 10].0))
+}
+
+fn find_slow_nodes(nodes: &BTreeMap<NodeId, NodeSamples>, min_latency: Duration) -> Vec<SlowNode> {
+    let threshold = compute_typical_p90(nodes).saturating_mul(LATE_FACTOR);
+    let threshold = threshold.max(MIN_LATE_LATENCY).max(min_latency);
     let median_count = compute_median(nodes.values().map(Vec::len));
-    let judge_node = |(id, samples): (NodeId, NodeSamples)| {
+    let count_samples = |samples: &[(Duration, u32)], period: u32| {
+        samples.iter().filter(|sample| sample.1 == period).count()
+    };
+    let median_period_counts: Vec<_> = (0..=WINDOW_DURATION.div_duration_f32(PERIOD_DURATION)
+        as u32)
+        .map(|period| compute_median(nodes.values().map(|samples| count_samples(samples, period))))
+        .collect();
+    let judge_node = |(&id, samples): (&NodeId, &NodeSamples)| {
         let late_samples = &samples[samples.partition_point(|(latency, _)| *latency < threshold)..];
-        let is_period_late = |period: &u32| {
-            let count = |samples: &[(Duration, u32)]| {
-                samples.iter().filter(|sample| sample.1 == *period).count()
-            };
-            count(late_samples) * REQUESTS_PER_LATE_REQUEST >= count(&samples)
+        // A directory is hot only until it splits, which can be a part of the window.
+        let is_period_late = |&period: &u32| {
+            let count = count_samples(samples, period);
+            let typical_count = median_period_counts[period as usize].max(MIN_SAMPLE_COUNT);
+            count_samples(late_samples, period) * REQUESTS_PER_LATE_REQUEST >= count
+                && count <= MAX_REQUEST_FACTOR * typical_count
         };
         let periods: BTreeSet<_> = late_samples.iter().map(|(_, period)| *period).collect();
         let is_slow = samples.len() <= MAX_REQUEST_FACTOR * median_count
@@ -246,7 +281,7 @@ fn find_slow_nodes(mut nodes: BTreeMap<NodeId, NodeSamples>) -> Vec<SlowNode> {
             has_extra_load,
         })
     };
-    nodes.into_iter().filter_map(judge_node).collect()
+    nodes.iter().filter_map(judge_node).collect()
 }
 
 fn compute_median<T: Ord + Copy>(values: impl Iterator<Item = T>) -> T {
@@ -268,15 +303,20 @@ mod tests {
     const CONGESTED: Load = (10, 50);
     const SLOW: Load = (10, 400);
 
-    /// Returns the indexes of the excluded nodes in each period.
-    fn list_exclusions(period_count: u32, get_loads: impl Fn(u32) -> Vec<Load>) -> Vec<Vec<u64>> {
+    fn build_map(node_count: usize) -> ClusterMap {
         let mut map = ClusterMap::default();
-        for id in (0..get_loads(0).len() as u64).map(NodeId) {
+        for id in (0..node_count as u64).map(NodeId) {
             let (name, address, failure_domain) = Default::default();
             let node =
                 NodeDescription { id, kind: NodeKind::Metadata, name, address, failure_domain };
             map.nodes.insert(id, Arc::new(node.into_node()));
         }
+        map
+    }
+
+    /// Returns the indexes of the excluded nodes in each period.
+    fn list_exclusions(period_count: u32, get_loads: impl Fn(u32) -> Vec<Load>) -> Vec<Vec<u64>> {
+        let map = build_map(get_loads(0).len());
         let mut excluded_ids = BTreeSet::new();
         let mut slow_nodes = SlowNodes::new(&excluded_ids, Instant::default());
         let run_period = |period| {
@@ -318,6 +358,37 @@ mod tests {
     }
 
     #[test]
+    fn shard_that_is_hot_until_its_directory_splits_excludes_no_node() {
+        let get_loads = |period| match period {
+            ..3 => vec![(5, 20), (5, 20), (20, 400)],
+            _ => vec![(30, 20); 3],
+        };
+        assert!(list_exclusions(12, get_loads).concat().is_empty());
+    }
+
+    #[test]
+    fn queries_are_late_only_if_they_are_slower_than_two_ordinary_mutations() {
+        for (query_milliseconds, expected_count) in [(50, 0), (80, 1)] {
+            let mut slow_nodes = SlowNodes::new(&BTreeSet::new(), Instant::default());
+            let mut samples = Vec::new();
+            for (class, latencies) in [
+                (LatencyClass::Mutation, [30; 3]),
+                (LatencyClass::Query, [5, 5, query_milliseconds]),
+            ] {
+                for (node, milliseconds) in (0..).map(NodeId).zip(latencies) {
+                    let latency = Duration::from_millis(milliseconds);
+                    samples.push(NodeLatency { node, class, latency, is_congested: false });
+                }
+            }
+            for period in 0..6 {
+                slow_nodes.record_report(samples.clone(), Instant(PERIOD_DURATION * period));
+            }
+            let ids = slow_nodes.update_exclusions(&build_map(3), Instant(PERIOD_DURATION * 5));
+            assert_eq!(ids.len(), expected_count);
+        }
+    }
+
+    #[test]
     fn only_the_slowest_node_in_six_is_excluded() {
         let get_loads = |period| {
             let last = if period < 20 { NORMAL } else { (10, 2000) };
@@ -351,6 +422,16 @@ mod tests {
             [vec![NORMAL; 6], vec![SLOW, if period < 4 { NORMAL } else { (20, 400) }]].concat()
         };
         assert_eq!(list_exclusions(40, get_loads)[39], [6]);
+    }
+
+    #[test]
+    fn exclusion_ends_if_it_overloads_another_node() {
+        let get_loads = |period| {
+            let successor = if (20..30).contains(&period) { (20, 2000) } else { NORMAL };
+            [vec![NORMAL; 6], vec![SLOW, successor]].concat()
+        };
+        let exclusions = list_exclusions(200, get_loads);
+        assert!(exclusions[19] == [6] && exclusions[30..].concat().is_empty(), "{exclusions:?}");
     }
 
     #[test]

@@ -36,8 +36,9 @@ pub struct CommandContext {
 
 impl CommandContext {
     /// Returns the attributes of `inode` if the caller has the `*_ACCESS` bits in `access`.
+    /// A directory's times and link count can be outdated.
     pub async fn check_access(&self, inode: InodeId, access: u16) -> Result<Arc<Inode>> {
-        let inode = self.client.get_attributes(inode).await?.inode;
+        let inode = self.client.get_walk_attributes(inode).await?;
         self.credentials.check_access(&inode.get_access_rules(), access).map(|()| inode)
     }
 

@@ -97,6 +97,23 @@ fn idle_mount_with_leases_in_all_shards_sends_under_2_requests_per_second() {
 }
 
 #[test]
+fn idle_mount_stays_connected_to_all_storage_nodes() {
+    run_farm(3, 1, async |farm| {
+        let cluster = farm.mounts[0].client.get_cluster();
+        for _ in 0..10 {
+            farm.sleep(Duration::from_secs(50)).await;
+            let now = cluster.get_runtime().now();
+            let min_time =
+                stripefold_platform::Instant(now.0.saturating_sub(Duration::from_secs(230)));
+            for node in cluster.get_map().nodes.values() {
+                assert!(cluster.get_rpc().has_received_since(&node.address, min_time), "{node:?}");
+            }
+        }
+        assert_eq!(farm.count_requests("ProbeStorage"), 3 * 6);
+    });
+}
+
+#[test]
 fn idle_holder_delays_no_change_and_keeps_its_other_leases() {
     run_default_scenario(async |scenario| {
         let Scenario { cluster, a, b } = scenario;

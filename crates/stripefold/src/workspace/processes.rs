@@ -57,6 +57,7 @@ fn fork_process(action: impl FnOnce() -> Result<i32>) -> Result<Pid> {
 
 /// Returns only after a failure, with the exit status for it.
 pub fn execute_command(command: &mut Command) -> i32 {
+    crate::huge_pages::restore_huge_pages();
     let error = command.exec();
     print_message(format_args!("error: cannot run {:?}: {error}", command.get_program()));
     match error.kind() {

@@ -34,7 +34,7 @@ impl ShardCache {
 
     /// The exact state of `id` and the directory whose write lease covers it, unless a mutation in
     /// flight can change it or an image can have other names of it.
-    fn find_changeable_inode(&mut self, id: InodeId) -> Option<(Inode, InodeId)> {
+    pub fn find_changeable_inode(&mut self, id: InodeId) -> Option<(Inode, InodeId)> {
         let inode = self.find_inode(id).filter(|_| !self.changing_inodes.contains_key(&id))?;
         if inode.kind != FileKind::Directory {
             let is_linked = inode.link_count == 1 || inode.link_count > 1 && !inode.is_from_image;

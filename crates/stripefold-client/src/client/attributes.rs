@@ -124,7 +124,9 @@ impl Client {
                 self.0.files.renew_change_time(inode.id);
                 return Ok(self.create_attribute_reply(inode));
             }
-            if self.0.files.commit_with_permissions(inode, changes, owners).await? {
+            if self.0.files.defer_redundant_chown(inode, changes, owners)
+                || self.0.files.commit_with_permissions(inode, changes, owners).await?
+            {
                 let (inode, is_dirty) = file.get_overlaid_inode();
                 return Ok(self.complete_attribute_reply(inode, is_dirty));
             }

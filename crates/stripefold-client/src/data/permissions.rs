@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 
 use stripefold_protocol::metadata::{AttributeChanges, Owners};
-use stripefold_protocol::{InodeId, Result, SETGID_BIT, SETUID_BIT};
+use stripefold_protocol::{InodeId, Result, SETGID_BIT, SETUID_BIT, SecurityXattr};
 
 use super::Files;
 use super::file::FileState;
@@ -37,6 +37,39 @@ impl Files {
         if state.has_open_batch(false) {
             file.add_attributes(&mut state, AttributeChanges::default(), false);
         }
+    }
+
+    /// Returns true if `attributes` is a `chown` that changes only the ctime, which then joins the unsaved
+    /// data. `tar` as root makes one per file. The lease orders it before other clients' changes.
+    pub fn defer_redundant_chown(
+        &self,
+        inode: InodeId,
+        attributes: AttributeChanges,
+        owners: Option<Owners>,
+    ) -> bool {
+        let AttributeChanges { uid, gid, should_clear_setid, .. } = attributes;
+        let chown = AttributeChanges { uid, gid, should_clear_setid, ..Default::default() };
+        let Some(file) = self.find_file(inode).filter(|_| attributes == chown) else {
+            return false;
+        };
+        let cache = &self.0.metadata.cache;
+        let leased =
+            cache.access_shard(inode.get_shard(), |cache| cache.find_changeable_inode(inode));
+        let is_redundant = leased.is_some_and(|(current, _)| {
+            uid.is_none_or(|uid| uid == current.uid)
+                && gid.is_none_or(|gid| gid == current.gid)
+                && owners.is_none_or(|owners| owners == Owners::from_inode(&current))
+                && current.mode & (SETUID_BIT | SETGID_BIT) == 0
+                && !current.security.has_value(SecurityXattr::Capability)
+        });
+        let mut state = file.state.lock();
+        // An earlier batch can have the change of permissions of a killed caller.
+        let can_defer = is_redundant && state.batches.len() == 1 && state.has_open_batch(false);
+        if can_defer {
+            file.add_attributes(&mut state, AttributeChanges::default(), false).is_acknowledged =
+                true;
+        }
+        can_defer
     }
 
     /// Commits the changes of `inode`. Returns true if that has also saved `attributes`.

@@ -1,7 +1,8 @@
 //! The requests and the space that common operations cost.
 
-use stripefold_protocol::Timestamp;
 use stripefold_protocol::metadata::{AttributeChanges, TimeChange};
+use stripefold_protocol::{InodeId, Timestamp};
+use stripefold_sim::create_location;
 
 use crate::fixture::*;
 
@@ -206,6 +207,34 @@ fn nodes_that_start_together_sweep_at_different_times() {
             }
             counts.retain(|count| *count > 0);
             assert!(counts.len() >= 10, "{counts:?}");
+        },
+    );
+}
+
+#[test]
+fn chown_to_the_present_owner_needs_no_commit_unless_another_client_has_changed_it() {
+    run_test(
+        2,
+        |_| {},
+        async |fixture| {
+            let (client, mount) = (&fixture.writer, fixture.cluster.add_mount("mount").await);
+            let directory = mount.make_directory(InodeId::ROOT, "directory").await.unwrap();
+            for (name, expected_count) in [("unchanged", 0), ("changed", 1)] {
+                let file = mount.create_file(&create_location(directory, name)).await.unwrap();
+                let created = mount.client.get_attributes(file.inode).await.unwrap().inode;
+                mount.client.write(file.handle, 0, b"data").await.unwrap();
+                let build_chown = |uid| AttributeChanges { uid: Some(uid), ..Default::default() };
+                if expected_count > 0 {
+                    client.set_attributes(file.inode, None, build_chown(7)).await.unwrap();
+                }
+                fixture.take_count("Mutate");
+                let reply = mount.client.set_attributes(file.inode, None, build_chown(created.uid));
+                let ctime = reply.await.unwrap().inode.ctime;
+                assert_eq!(fixture.take_count("Mutate"), expected_count, "{name}");
+                file.close().await.unwrap();
+                let saved = fixture.get_committed_inode(created.id).await;
+                assert_eq!((saved.uid, saved.size, saved.ctime), (created.uid, 4, ctime), "{name}");
+            }
         },
     );
 }

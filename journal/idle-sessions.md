@@ -24,7 +24,7 @@ lease for 30 minutes, and for all that time renewed its term every 1.25 s and po
   out of a mount's first job, and removes them from later ones. The end of each first term is one more entry.
 - **One follower reports a new leader,** instead of four that each report only their own election. If it fails together
   with the leader, the next renewal finds the successor.
-- **Reads renew half as often** from a shard's 65th session on, since a lapse no longer empties the cache.
+- **Reads renew half as often** from a shard's 65th session on ([earlier](mount-cpu.md#method) with over 5 nodes), since a lapse no longer empties the cache.
 - **Any node combines requests that concern many shards.** A `statfs` is one request instead of 17, and a mount's access
   times are one instead of one per shard. A slow operation asks at most two shards per inode for its blockers.
 - **A map update has each distinct slot once.** A synthetic map of 400 nodes shrinks from 2.23 MB to 0.46 MB.

@@ -216,7 +216,8 @@ impl MountArguments {
                         .and(write_back.context("cannot save the mapped files"))
                 }
             };
-            result.and(client.shut_down().await.context("cannot save the open files"))
+            // A loss comes first: the other steps also fail if an `umount` has just preceded the signal.
+            client.shut_down().await.context("cannot save the open files").and(result)
         })
     }
 }

@@ -67,6 +67,9 @@ impl Reader<'_> {
         criteria: RepackCriteria,
     ) -> Result<ColdPage> {
         let (mut files, mut read_count, mut next_start) = (Vec::new(), 0, None);
+        // A stripe whose extents are on two pages is no candidate, so every other scan shifts the boundaries.
+        let is_shifted = start.1 == 0 && criteria.scan_number % 2 == 1;
+        let page_length = if is_shifted { PAGE_LENGTH / 2 } else { PAGE_LENGTH };
         let [start_key, end_key] = [start.0, InodeId(u64::MAX)].map(build_inode_key);
         self.store.scan_records(&start_key, &end_key, |_, record: InodeRecord| {
             let (inode, mut extents, is_first) = (&record.inode, Vec::new(), read_count == 0);
@@ -78,11 +81,11 @@ impl Reader<'_> {
                 self.scan_extents(&record, offset, u64::MAX, |row| {
                     (offset, read_count) = (row.extent.get_end(), read_count + 1);
                     extents.push(row.extent);
-                    read_count < PAGE_LENGTH
+                    read_count < page_length
                 })?;
             }
             read_count += 1;
-            let is_full = read_count > PAGE_LENGTH;
+            let is_full = read_count > page_length;
             next_start = is_full.then_some((inode.id, if is_first { offset } else { 0 }));
             if is_first || !is_full {
                 files.push((record.inode, extents));

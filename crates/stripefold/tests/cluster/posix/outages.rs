@@ -113,8 +113,8 @@ fn unmount_in_an_outage_waits_for_the_stores_and_a_signal_reports_their_loss_nee
         close_file(file).unwrap();
         mapping
     });
-    mappings.iter().for_each(|mapping| mapping.store_bytes(0, &content));
     LOST_STORAGE_NODES.iter().for_each(|name| cluster.kill_process(name));
+    mappings.iter().for_each(|mapping| mapping.store_bytes(0, &content));
     std::thread::scope(|scope| {
         for (mapping, mount) in mappings.into_iter().zip(&mounts) {
             scope.spawn(move || {

@@ -7,6 +7,7 @@ use std::path::Path;
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::SeqCst};
 
 use super::support::*;
+use super::write_back::stop_process;
 use crate::harness::{TestCluster, wait_until};
 
 /// Every fourth file is large enough for the storage nodes.
@@ -94,7 +95,7 @@ fn job_outlasts_a_storage_node_and_each_metadata_node() {
 fn job_keeps_its_finished_rounds_when_its_mount_is_paused_or_killed() {
     let cluster = start_cluster();
     let pause_mount = || {
-        cluster.pause_process("mount-0");
+        stop_process(&cluster, "mount-0");
         // It waits for the end of the session.
         list_names(cluster.get_mountpoint(1).join("jobs/paused/results"));
         cluster.resume_process("mount-0");

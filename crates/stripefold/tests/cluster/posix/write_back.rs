@@ -13,7 +13,7 @@ use crate::harness::{TestCluster, create_directory, run_command, run_failing_com
 const METADATA_NODES: [&str; 3] = ["metadata-0", "metadata-1", "metadata-2"];
 
 /// Waits for the pause, because the threads of a process keep running for a moment after its SIGSTOP.
-fn stop_process(cluster: &TestCluster, name: &str) {
+pub fn stop_process(cluster: &TestCluster, name: &str) {
     cluster.pause_process(name);
     let path = format!("/proc/{}/task", cluster.get_process(name).pid.unwrap());
     let is_running = |thread: fs::DirEntry| {

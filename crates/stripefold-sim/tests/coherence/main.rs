@@ -108,6 +108,11 @@ fn starved_threads_of_a_mount_that_is_cut_off_restore_no_stale_name() {
 }
 
 #[test]
+fn starved_threads_of_an_owner_that_is_cut_off_restore_no_stale_name() {
+    run_seeds(6, Plan { kernel: STARVED, is_owned: true, has_partitions: true, ..HEALTHY });
+}
+
+#[test]
 fn starved_threads_restore_no_stale_name_in_seeds_12_to_23() {
     run_seed_range(12..24, Plan { kernel: STARVED, ..HEALTHY });
 }
@@ -122,6 +127,11 @@ fn kernel_of_a_stopped_mount_gives_no_stale_answer() {
     run_seeds(12, Plan { has_pauses: true, ..HEALTHY });
 }
 
+#[test]
+fn kernel_of_a_stopped_owner_gives_no_stale_answer() {
+    run_seeds(6, Plan { is_owned: true, has_pauses: true, ..HEALTHY });
+}
+
 fn run_starved_seeds(visibility: Visibility) {
     run_seeds(6, Plan { kernel: KernelOptions { visibility, ..STARVED }, ..HEALTHY });
 }
@@ -134,6 +144,12 @@ fn missing_knowledge_of_calls_gives_no_stale_answer() {
 #[test]
 fn missing_knowledge_of_threads_gives_no_stale_answer() {
     [Visibility::Hidden, Visibility::OtherNamespace].into_iter().for_each(run_starved_seeds);
+}
+
+#[test]
+fn missing_knowledge_of_threads_in_an_owned_tree_gives_no_stale_answer() {
+    let kernel = KernelOptions { visibility: Visibility::Hidden, ..STARVED };
+    run_seeds(6, Plan { kernel, is_owned: true, ..HEALTHY });
 }
 
 #[test]

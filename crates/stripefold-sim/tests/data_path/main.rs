@@ -8,6 +8,7 @@ mod file_size;
 mod fixture;
 mod latency;
 mod mapped_pages;
+mod mount_restarts;
 mod overload;
 mod packs;
 mod placement;

@@ -189,6 +189,12 @@ async fn rewrite_first_record(fixture: &Fixture, inode: InodeId, expected: &mut 
     close_file(&fixture.reader, handle).await.unwrap();
 }
 
+fn restart_metadata_nodes(fixture: &Fixture) {
+    let nodes = fixture.cluster.get_nodes(NodeKind::Metadata);
+    nodes.iter().for_each(|node| node.machine.kill());
+    nodes.iter().for_each(|node| node.start());
+}
+
 #[test]
 fn store_to_a_rewritten_byte_is_refused_even_if_the_leader_has_changed() {
     run_test(
@@ -203,9 +209,7 @@ fn store_to_a_rewritten_byte_is_refused_even_if_the_leader_has_changed() {
                 (page[0], page[8]) = (!page[0], !page[8]);
                 rewrite_first_record(fixture, inode, &mut expected).await;
                 if has_failover {
-                    let nodes = fixture.cluster.get_nodes(NodeKind::Metadata);
-                    nodes.iter().for_each(|node| node.machine.kill());
-                    nodes.iter().for_each(|node| node.start());
+                    restart_metadata_nodes(fixture);
                 } else {
                     expected[8] = page[8];
                 }
@@ -215,6 +219,35 @@ fn store_to_a_rewritten_byte_is_refused_even_if_the_leader_has_changed() {
                 assert_eq!(client.fsync(handle).await, Err(Errno::Io.into()));
                 fixture.assert_content(inode, &expected).await;
             }
+        },
+    );
+}
+
+/// The new leader lists whole extents as changed, so byte 8 counts as written by the other client.
+#[test]
+#[should_panic(expected = "the store to byte 8 was dropped")]
+fn known_issue_disjoint_store_outlasts_a_failover() {
+    run_test(
+        1,
+        |_| {},
+        async |fixture| {
+            let client = &fixture.writer;
+            let (inode, mut expected) = fixture.write_file(4 * KIB).await;
+            let handle = open_mappable_file(client, inode).await;
+            let mut page = client.load_pages(0, handle, 0, 4 * KIB).await.unwrap().to_vec();
+            page[8] = !page[8];
+            rewrite_first_record(fixture, inode, &mut expected).await;
+            restart_metadata_nodes(fixture);
+            client.get_attributes(inode).await.unwrap();
+            client.write_back_pages(handle, 0, &page).await.unwrap();
+            let result = client.fsync(handle).await;
+            if read_file(&fixture.reader, inode).await.unwrap() == expected {
+                assert_eq!(result, Err(Errno::Io.into()), "[durability] a loss is not reported");
+                panic!("the store to byte 8 was dropped");
+            }
+            expected[8] = page[8];
+            fixture.assert_content(inode, &expected).await;
+            result.unwrap();
         },
     );
 }

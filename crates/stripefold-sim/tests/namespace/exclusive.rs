@@ -96,6 +96,18 @@ fn recall_survives_a_failover() {
 }
 
 #[test]
+fn logged_create_of_an_open_file_is_saved_within_200_milliseconds() {
+    run_exclusive_scenario(async |scenario| {
+        let Scenario { a, b, .. } = scenario;
+        let (_, location, file) = defer_create(scenario, "directory").await;
+        scenario.sleep(Duration::from_millis(200)).await;
+        a.machine.kill();
+        b.client.change_ownership(location.0, OwnershipChange::TakeOver).await.unwrap();
+        assert_eq!(b.lookup(&location).await.unwrap(), Some(file.inode));
+    });
+}
+
+#[test]
 fn open_file_is_saved_and_the_idle_lease_is_released() {
     run_exclusive_scenario(async |scenario| {
         let Scenario { a, b, .. } = scenario;

@@ -6,13 +6,12 @@ The [manual](../docs/known-issues.md) lists the open bugs with their tests. This
 
 | Bug | Next attempt |
 |---|---|
-| [Seed 466](bugs/untraced-seeds.md) gave a wrong read | Write it as a scenario, since seeds have changed |
 | A [lock wait](bugs/lock-wait-fails-during-repeated-failovers.md) fails during repeated failovers | Restart its deadline whenever the shard has answered |
-| A store replaces bytes that another mount has [rewritten with their old values](write-back-rule.md) | The shard keeps the exact ranges of the commits for which it revokes a data lease |
-| Two mounts that extend a file get `EIO` for stores to their own bytes | Find why `limit_load` and `drop_locked_page` give up; their timeouts mark the page as doubtful |
-| One page that cannot be merged fails the stores of its whole commit | Drop only that page |
-| A former owner's `chmod` [commits after a `chown`](names-and-owners.md), and a deferred one after a later `chmod` | The commit carries the checked owners and mode, and the shard compares them |
-| A [conditional upload](gateway.md) replaces a file that was just written or changed | A rename that is conditional on the target's version |
+| A [waiting page load](bugs/waiting-page-load-missed-a-write.md) can still miss a write | Check for local changes per page, at the decision |
+| Disjoint stores are refused after a failover or a `restart-mount` | Keep the changed ranges across leaders, and hand the data leases over with the mount |
+| `wait_for_page_lock` lets `/proc` decide that a notification has run, and `drop_locked_page` waits 100 ms, against I11 | No other evidence is [known](write-back-rule.md) |
+| A data lease probably outlives its file's last handle | `install_grant` resets the mark that `evict_scope` has set for a pending request. Keep the mark |
+| A saturated storage node looks silent before its first response | `queue_of_over_a_second_…` shows it on 1 of 32 seed offsets |
 | Stores to a closed mapping [wait uninterruptibly](stores-after-close.md) beyond the write buffer, against promise 4 | Spill them to a local file, or refuse the page faults that would add more |
 | A [cached read returns zeros](bugs/read-during-remote-truncation-returns-zeros.md) while another mount truncates and appends | Let the kernel model preempt a thread before it zeroes the page, and repeat the second attempt there |
 | A [capture](bugs/capture-of-a-collected-import.md) loses a removed import in each attempt | Hold a lazy directory's image when its record arrives |
@@ -40,6 +39,8 @@ The [manual](../docs/known-issues.md) lists the open bugs with their tests. This
 | Test | Failures |
 |---|---|
 | The simulator's slow-link test | 1 of about 58 other seeds; none of 90 with the window for short uploads |
+| `a_log_is_clustered_despite_crashes_…` | One schedule, which was not replayed after the likely cause was fixed |
+| [Seed 466](bugs/untraced-seeds.md) | Its scenario passes, and its cause was never traced |
 | A draft of `concurrent_stores_to_remote_appends_…` | One `ESTALE` from `open` with `O_CREAT`, at a load average of 400 |
 
 ## Checks that are weaker than they should be
@@ -47,10 +48,8 @@ The [manual](../docs/known-issues.md) lists the open bugs with their tests. This
 | Check | Repair |
 |---|---|
 | The healthy test of the kernel model does not require a repeated change, which only 1 of 12 seeds has | [Two other tests](bugs/weakened-checks.md) require one |
-| `scripts/check-mutants` and the deliberate bugs of the kernel model run without `unowned_write_back`, unless a seed or test sets it | Run them with `STRIPEFOLD_UNOWNED_WRITE_BACK=1` too |
-| The tests of appends beside remote truncations accept `EIO` from any read, and `kernel-files` gives half of its steps to shared files | Require success for direct appenders; run both per step |
-| No test makes `workspace run` fail on stores that are lost after `close` | Provoke that with a full cluster |
-| The mutant `store-last-byte` patches the kernel model, and no product code | Patch `Invalidator::raise_size` |
+| Ten mutants were adapted to owned trees and to the write-back rule, and not run since. Three now need a fault longer than `session_timeout` | Run `scripts/check-mutants` |
+| The tests of appends beside remote truncations accept `EIO` from a read that has waited for 1 s, and `kernel-files` gives half of its steps to shared files | End that error; run both per step |
 | No test checks the cleanup after `SIGTERM` with callers in another PID namespace | A test beside the one with `SIGKILL` |
 
 ## Without a known fix
@@ -65,7 +64,7 @@ history without those commits. [The write-back rule](write-back-rule.md#what-rem
 |---|---|
 | With `rotating_disks`, a slow transfer delays compaction and checkpoints by a multiple of its time, without a limit | Compaction once stopped for 6 s after a pause of 2.5 s |
 | A storage node that restarts more often than `scrub_interval` never compares its whole inventory | Known only by reading |
-| A partial write-back of a page without a copy records zeros as its base; `resolve_load` keeps a base that differs from its reply | Known only by reading |
+| `resolve_load` keeps a base that differs from its reply | Known only by reading |
 | A lookup that fails in an outage detaches the mounts below it | Linux 7.3 keeps them. By their source, older kernels do not |
 | A slow receiver holds all snapshot permits of a sender | Two empty nodes of five, one at 0.6 or 2 Mbit/s: the other had its snapshots within about 15 s |
 | A leader that reaches only some storage nodes fails reads of images | With three of six cut off, changes took at most 4.1 s |

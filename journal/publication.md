@@ -52,7 +52,7 @@ Release 0.4.0 and `b610398e`, which has these changes but not those of the commi
 | Unlinks by 64 threads on 4 mounts in 4 directories | 5,699, 5,620, 5,839 | 6,145, 5,682, 5,609 |
 | MooseFS 3 beside those | 16,731, 16,620, 17,503 | 17,510, 16,905, 16,301 |
 
-So the closed loops differ by less than their noise in that session. **Unlinks stay at a third of MooseFS's rate.** The kernel allows each mount one
+So the closed loops differ by less than their noise in those runs. **Unlinks stay at a third of MooseFS's rate.** The kernel allows each mount one
 per directory, so 17,000 per second leaves 0.94 ms for a lookup and a durable commit, which take 2.8 ms. MooseFS syncs nothing. Only an answer
 before the commit would fit, as the [removal leases](removal-leases.md) gave.
 

@@ -20,12 +20,16 @@ pub(super) struct PermissionChange {
 
 impl Files {
     /// True if `changes` have the same result before the unsaved data of `inode` as after it. The file has
-    /// no saved bytes that they could disclose, and they set no bit that a write clears.
+    /// no saved bytes that they could disclose, and neither it nor they have a bit that a write clears.
     pub fn can_permissions_precede_data(&self, inode: InodeId, changes: &AttributeChanges) -> bool {
+        let is_plain = |mode| mode & (SETUID_BIT | SETGID_BIT) == 0;
         let is_new = |state: &FileState| {
-            state.inode.size == 0 && state.batches.len() == 1 && state.has_open_batch(false)
+            state.inode.size == 0
+                && is_plain(state.inode.mode)
+                && state.batches.len() == 1
+                && state.has_open_batch(false)
         };
-        changes.mode.is_none_or(|mode| mode & (SETUID_BIT | SETGID_BIT) == 0)
+        changes.mode.is_none_or(is_plain)
             && (changes.atime, changes.mtime) == (None, None)
             && self.find_file(inode).is_some_and(|file| is_new(&file.state.lock()))
     }

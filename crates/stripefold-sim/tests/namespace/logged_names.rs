@@ -227,6 +227,18 @@ fn permissions_do_not_overtake_a_write_that_replaces_saved_bytes() {
 }
 
 #[test]
+fn permissions_do_not_overtake_a_write_to_a_setgid_file() {
+    run_write_back_scenario(async |scenario @ Scenario { a, .. }| {
+        let root = create_root(scenario, a, ROOT).await;
+        let file = a.create_exclusively(&create_location(root, "file")).await.unwrap();
+        a.client.set_attributes(file.inode, None, create_mode_change(0o2755)).await.unwrap();
+        a.client.write(file.handle, 0, b"data").await.unwrap();
+        let change = a.client.set_attributes(file.inode, None, create_mode_change(0o640));
+        assert!(change.now_or_never().is_none());
+    });
+}
+
+#[test]
 fn new_directory_outside_an_owned_tree_is_durable() {
     run_default_scenario(async |Scenario { a, b, .. }| {
         let (parent, _) = create_leased_directory(a, "tree").await;

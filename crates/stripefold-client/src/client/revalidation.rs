@@ -172,7 +172,13 @@ impl Client {
             Box::pin(self.0.metadata.context.run_with_deadline(|_| open.pin.pin_immediately(id)))
                 .await
         };
-        let grant = self.0.metadata.acquire_data_lease(id, pin_file).await?;
+        let grant = self.0.metadata.acquire_data_lease(id, pin_file).await;
+        // The last handle can have been freed meanwhile, and no later call would release the grant.
+        match self.0.open_inodes.find(id) {
+            Some(current) => current.revalidation.lease.lock().is_requested = true,
+            None => self.release_data_lease(&open),
+        }
+        let grant = grant?;
         if grant.is_none() || grant != open.revalidation.lease.lock().confirmed_grant {
             file.revalidate(self.0.metadata.fetch_inode(id).await?);
             open.revalidation.lease.lock().confirm_grant(grant, file.get_data_version());

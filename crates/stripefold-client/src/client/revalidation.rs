@@ -110,6 +110,8 @@ impl Client {
             None => metadata.get_inode(id).await?,
         });
         let is_unchanged = file.get_data_version() == previous_version;
+        // After the last close, no call would release a new grant.
+        let is_open = self.0.open_inodes.find(id).is_some_and(|found| Arc::ptr_eq(&found, &open));
         let mut lease = open.revalidation.lease.lock();
         lease.confirm_grant(grant, file.get_data_version());
         lease.query_time = now;
@@ -118,7 +120,7 @@ impl Client {
             RevalidationCause::Read => lease.unchanged_query_count.saturating_add(1),
             RevalidationCause::Timer => MIN_UNCHANGED_QUERY_COUNT,
         };
-        if lease.unchanged_query_count >= MIN_UNCHANGED_QUERY_COUNT {
+        if is_open && lease.unchanged_query_count >= MIN_UNCHANGED_QUERY_COUNT {
             lease.is_requested = true;
             metadata.cache.access_shard(id.get_shard(), |cache| cache.request_grant(key));
         }
@@ -172,13 +174,7 @@ impl Client {
             Box::pin(self.0.metadata.context.run_with_deadline(|_| open.pin.pin_immediately(id)))
                 .await
         };
-        let grant = self.0.metadata.acquire_data_lease(id, pin_file).await;
-        // The last handle can have been freed meanwhile, and no later call would release the grant.
-        match self.0.open_inodes.find(id) {
-            Some(current) => current.revalidation.lease.lock().is_requested = true,
-            None => self.release_data_lease(&open),
-        }
-        let grant = grant?;
+        let grant = self.0.metadata.acquire_data_lease(id, pin_file).await?;
         if grant.is_none() || grant != open.revalidation.lease.lock().confirmed_grant {
             file.revalidate(self.0.metadata.fetch_inode(id).await?);
             open.revalidation.lease.lock().confirm_grant(grant, file.get_data_version());

@@ -9,7 +9,7 @@ goal was a diff and an export in under 2 s after 100 changes among a million fil
 |---|---|
 | Walk both snapshots through the mount | One `rsync -nacHAX` of the million files took 225 s |
 | A change log in the shards | Not built. It needs a new record and a retention rule, and cannot compare arbitrary pairs |
-| Images that share their predecessor's ranges (`experiments/unlanded-work.patch`) | Not used. It covers only `--from` of a clone, and not successive snapshots of a live tree |
+| Images that share their predecessor's ranges (from the [unlanded tree](unlanded-work.md)) | Not used. It covers only `--from` of a clone, and not successive snapshots of a live tree |
 | **The digests in the directories' trailers** | Chosen. Images have had them since 0.3.0, so no format changes |
 
 The existing reader of a trailer decodes the whole directory first, in chunks of 256 KiB. For 1,000 sibling directories

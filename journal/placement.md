@@ -48,7 +48,7 @@ apart. The cluster was healthy after 10 s of virtual time, with no slot moved. I
 
 ## The busiest survivor
 
-Measured in the tree of `experiments/unlanded-work.patch`, and ported from there.
+Measured in the [unlanded tree](unlanded-work.md), and ported from there.
 
 We lost each of 100 nodes of a real layout in turn: 400 nodes, 8+3, one failure domain each, 400 slots per node.
 

@@ -182,7 +182,7 @@ In the third run the longest create took 786 and 590 ms when the machines were d
 
 ## One rate for the cluster
 
-Measured in the tree of `experiments/unlanded-work.patch`, and ported from there.
+Measured in the [unlanded tree](unlanded-work.md), and ported from there.
 
 Rebuilds stayed at the floor while the p99 did not move. Each node limited its estimate of the normal p99 to three medians, so an ordinary tail counted as congestion. A node also
 had only tens of samples per second, and one without clients for 500 ms rebuilt without a limit, at the cost of other nodes' clients. Heartbeats now carry histograms, and the controller sets one rate.
@@ -201,7 +201,7 @@ The controller is also conservative: it sees fragment writes, whose p99 doubles 
 
 ## A window of pulls
 
-Measured in the tree of `experiments/unlanded-work.patch`, and ported from there.
+Measured in the [unlanded tree](unlanded-work.md), and ported from there.
 
 We suspected shared syncs, but a client's write spent 3 ms in the node, against 1 ms without a rebuild. The delay is in the network queues. A node that cannot reach its rate
 had up to 14 pulls of 512 KiB in flight. These variants alternated every 4 s within a rebuild, for 6 to 12 s each:
@@ -233,7 +233,7 @@ groups had been incomplete after 42 s. The p99 was 1.1 and 1.4 s instead of 65 m
 
 ## 400 nodes
 
-Measured in the tree of `experiments/unlanded-work.patch`, and ported from there.
+Measured in the [unlanded tree](unlanded-work.md), and ported from there.
 
 Two runs had the load and machine sizes of that tree's `docs/scale.md`, on different machines.
 
@@ -266,7 +266,7 @@ more, so it stayed near `min_rebuild_rate`. A higher minimum was not measured.
 
 ## Partial sums and repair-efficient codes
 
-Neither is built. On 19 survivors with one core each, at 8+3, a rebuild restored 6.0 MB/s per node at 94% CPU, or 157 ms per MB. Our own user time, with
+Neither is in the product. `experiments/partial-sums.patch` is the prototype that [was measured](#a-window-of-pulls). On 19 survivors with one core each, at 8+3, a rebuild restored 6.0 MB/s per node at 94% CPU, or 157 ms per MB. Our own user time, with
 decoding, checksums and TLS, was 17 ms of that. Plain TCP among the same machines moved 103 MB/s in each direction, or 9.7 ms per MB.
 
 So 8 transferred bytes and our own time predict 95 ms, or 10.5 MB/s. The model is optimistic by a factor of 1.7; the rest is probably the disk, hedges and smaller packets.

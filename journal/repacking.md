@@ -1,7 +1,7 @@
 # Repacking and compression
 
-The first part is this tree's. The [second](#from-the-unlanded-tree) comes from the tree in `experiments/unlanded-work.patch`, and its
-figures are from there. That tree's release of sparse images was not brought along.
+The first part is this tree's. The [second](#from-the-unlanded-tree) comes from the [unlanded tree](unlanded-work.md), and its
+figures are from there. That tree's release of sparse images was not ported, and is in `experiments/sparse-image-release.patch`.
 
 ## Changes to the move
 

@@ -4,12 +4,14 @@ After f1f088c, one body of work mixed fixes with features, speed work and the mo
 refused it, because `tree usage` on a restricted mount failed now and then, which was a bug of 0.3.0. Its commits are lost, and only
 its final tree survived.
 
-Release 0.4.0 takes only fixes, so those were ported one by one, and each has its entry in [bugs](bugs/). The whole tree is
-`experiments/unlanded-work.patch`, which applies to f1f088c and lacks one binary fixture. It also has the journal entries and
-measurements of what was not ported:
+Release 0.4.0 took only its fixes, each of which has an entry in [bugs](bugs/). Release 0.5.0 took most of the rest: repacking, the
+rebuild's rate control, fewer commits for a publication, snapshots of changed trees, the crate `stripefold-shard` and the glossary.
 
-- The release of sparse images, and equal inode numbers in two snapshots, which [was rejected](inode-numbers.md).
-- Fewer commits for a publication.
-- The crate `stripefold-shard`, a glossary, and many renames.
+| Not ported | Reason | Code |
+|---|---|---|
+| The release of [sparse images](repacking.md#from-the-unlanded-tree) | It only returns space, and a mistake in it deletes data. The [leak](bugs/uncharged-space.md#the-last-file-of-a-clone) is open | `experiments/sparse-image-release.patch` |
+| [Longer log batches under load](batch-intervals.md) | No job gained | `experiments/batch-intervals.patch` |
+| [Partial sums](rebuild.md#partial-sums-and-repair-efficient-codes) in a rebuild | The same rate at a higher p99 | `experiments/partial-sums.patch` |
+| Equal inode numbers in two snapshots | [Rejected](inode-numbers.md) | None |
 
-Its changelog is no guide to this repository's releases.
+`git show f9254e6b:experiments/unlanded-work.patch` prints the whole tree as a patch for f1f088c, without one binary fixture.

@@ -45,3 +45,9 @@ Three alternating runs then gave 7.4 to 8.7 s. In the slowest, three metadata no
 - **That FUSE polling costs 25 mounts on 4 cores much.** Without it the job took 18.6 s and the same CPU time.
 - **That fewer renewals would shorten the job.** Idle sessions removed a fifth of the requests and no time. The log entries rose, for a
   reason that is not traced.
+
+## Release 0.5.0 on the reference cluster
+
+**Question.** On one machine all tiers share the cores and one disk, and the closed loop did not gain from a quarter less CPU time. On separate machines,
+does 0.5.0 reach 60,000 creates/s and 1,000 jobs in 5 s, also while machines fail, and which tier limits each? The smallest cluster that
+answers it is the one on which the targets were set.

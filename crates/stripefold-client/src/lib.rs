@@ -7,11 +7,14 @@ mod clock;
 mod context;
 mod continuation;
 mod data;
+mod handle_table;
+mod inode_numbers;
 mod inspector;
 mod kernel;
 mod locks;
 mod metadata;
 mod mutations;
+mod open_files;
 mod operation_log;
 mod page_cache;
 mod pauses;
@@ -20,19 +23,21 @@ mod reclamation;
 mod sessions;
 mod shard_table;
 mod space;
+mod statistics;
 mod striped;
-mod subscriptions;
 mod types;
+mod watches;
 
 pub use abandonment::finish_abandoned_call;
 pub use client::{
-    Client, DirectChange, EntryState, ImportRecord, MAX_IMPORT_PATH_LENGTH, PathWaitResult,
-    Permissions, Remover, RevalidationCause, RootAccess, SavedClient, TemporaryTreeHandle,
-    TreeImport, TreeWatcher, UsageReport, WatchBatch, get_permissions, wait_for_removals,
+    Client, ImportRecord, MAX_IMPORT_PATH_LENGTH, Remover, RootAccess, SavedClient,
+    TemporaryTreeHandle, TreeImport, Trees, UsageReport, wait_for_removals,
 };
 pub use data::{ImageFile, ImageWriter, MIN_SHARED_LENGTH, MemoryReservation, WriteWatch};
 pub use inspector::{Inspector, PartialResult, describe_blocker, escape_text};
 pub use kernel::{KernelCache, KernelFiles, LeaseId, Validity};
+pub use open_files::{DirectChange, OpenFiles, RevalidationCause};
 pub use quota::QuotaCharge;
 pub use sessions::AbandonedChange;
 pub use types::*;
+pub use watches::{EntryState, PathWaitResult, TreeWatcher, WatchBatch, Watches};

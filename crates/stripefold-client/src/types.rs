@@ -90,3 +90,10 @@ pub struct FileSystemStatistics {
     pub inode_count: u64,
     pub free_inode_count: u64,
 }
+
+/// The mode, owner and group of an inode.
+pub type Permissions = (u16, u32, u32);
+
+pub fn get_permissions(inode: &Inode) -> Permissions {
+    (inode.mode, inode.uid, inode.gid)
+}

@@ -256,7 +256,9 @@ impl Adapter {
                 user.check_access(&existing.get_access_rules(), get_required_access(flags));
             match existing.kind {
                 // The kernel would apply the size in the reply without the inode lock.
-                FileKind::Regular if self.client.has_page_readers(existing.id) => break,
+                FileKind::Regular if self.client.get_open_files().has_page_readers(existing.id) => {
+                    break;
+                }
                 FileKind::Regular if !has_setid_bits && permission.is_ok() => {}
                 FileKind::Directory => return Err(Errno::IsDirectory.into()),
                 _ => break,
@@ -301,7 +303,7 @@ impl Adapter {
         let add_attributes = |entry: DirectoryEntry| {
             let reply = self.client.lookup_cached(directory, &entry.name);
             let needs_preparation =
-                |id| self.client.has_mapped_pages(id) || self.is_size_outdated(id);
+                |id| self.client.get_open_files().has_mapped_pages(id) || self.is_size_outdated(id);
             (entry, reply.filter(|reply| !needs_preparation(reply.attributes.inode.id)))
         };
         Ok(Listing { dot_entries, entries: entries.into_iter().map(add_attributes).collect() })

@@ -90,10 +90,10 @@ impl Adapter {
             if self.should_update_atime && flags.0 & libc::O_NOATIME == 0 {
                 self.client.record_access(reply.handle)?;
             }
-            self.client.record_reader_thread(inode, caller.thread_id);
+            self.client.get_open_files().record_reader_thread(inode, caller.thread_id);
             // No request precedes the READ of a page fault, which a cached write can wait for.
             if flags.0 & (libc::O_ACCMODE | libc::O_APPEND) == libc::O_RDWR {
-                Box::pin(self.client.keep_current_version(inode)).await;
+                Box::pin(self.client.get_open_files().keep_current_version(inode)).await;
             }
         }
         // The reply to a CREATE sets the size itself.
@@ -104,7 +104,9 @@ impl Adapter {
             return Err(error);
         }
         // OPEN carries no attributes. This makes the kernel fetch them before their next use.
-        if !reply.is_size_current || is_writable && self.client.find_mapped_size(inode).is_some() {
+        if !reply.is_size_current
+            || is_writable && self.client.get_open_files().find_mapped_size(inode).is_some()
+        {
             let _ = self.invalidator.drop_attributes(inode);
         }
         file.flags.set(FopenFlags::FOPEN_NOFLUSH, self.skip_read_only_flush && !is_writable);
@@ -141,16 +143,16 @@ impl Adapter {
         open_flags: OpenFlags,
     ) -> Result<OpenedFile> {
         let can_keep_pages = open_flags.acc_mode() != OpenAccMode::O_RDWR
-            || self.client.allow_mapping(reply.handle)?;
+            || self.client.get_open_files().allow_mapping(reply.handle)?;
         if open_flags.acc_mode() == OpenAccMode::O_RDWR && caller.is_visible() {
-            self.client.record_mapping_thread(reply.handle, caller.thread_id)?;
+            self.client.get_open_files().record_mapping_thread(reply.handle, caller.thread_id)?;
         }
         let flags =
             self.choose_open_flags(open_flags, reply.is_page_cache_current && can_keep_pages);
         if open_flags.acc_mode() == OpenAccMode::O_RDWR
             && flags.contains(FopenFlags::FOPEN_DIRECT_IO)
         {
-            self.client.record_direct_handle(reply.handle)?;
+            self.client.get_open_files().record_direct_handle(reply.handle)?;
         }
         Ok(OpenedFile { handle: reply.handle, flags })
     }
@@ -218,7 +220,7 @@ impl Adapter {
     pub async fn write(&self, request: WriteRequest, data: &[u8]) -> Result<Option<DirectChange>> {
         let WriteRequest { inode, handle, offset, .. } = request;
         if request.is_write_back() {
-            return Box::pin(self.client.write_back_pages(handle, offset, data))
+            return Box::pin(self.client.get_open_files().write_back_pages(handle, offset, data))
                 .await
                 .map(|()| None);
         }
@@ -229,9 +231,11 @@ impl Adapter {
         // Pinned here, since each function would keep a copy of a future that it takes by value.
         let write = pin!(async {
             match request.is_append() {
-                true => self.client.append_at(handle, offset, data).await,
+                true => self.client.get_open_files().append_at(handle, offset, data).await,
                 false if request.is_direct() => self.client.write(handle, offset, data).await,
-                false => self.client.write_through_pages(handle, offset, data).await,
+                false => {
+                    self.client.get_open_files().write_through_pages(handle, offset, data).await
+                }
             }
         });
         let write = pin!(self.change_data_as(
@@ -241,8 +245,15 @@ impl Adapter {
             write
         ));
         match request.is_direct() || request.is_append() {
-            true => self.client.change_directly(handle, range, write).await.map(Some),
-            false => self.client.change_cached_pages(request.caller.0, handle, range, write).await,
+            true => {
+                self.client.get_open_files().change_directly(handle, range, write).await.map(Some)
+            }
+            false => {
+                self.client
+                    .get_open_files()
+                    .change_cached_pages(request.caller.0, handle, range, write)
+                    .await
+            }
         }
     }
 
@@ -261,7 +272,7 @@ impl Adapter {
         };
         let copy =
             self.change_data_as(caller, self.can_keep_setid_bits(caller), (inode, handle), copy);
-        let change = self.client.change_directly(handle, range, copy).await?;
+        let change = self.client.get_open_files().change_directly(handle, range, copy).await?;
         if length > 0 {
             self.finish_write(target, length as usize, Some(change)).await?;
         }
@@ -292,7 +303,11 @@ impl Adapter {
             allocation,
         );
         if is_hole {
-            let _change = self.client.change_directly(handle, range.clone(), allocation).await?;
+            let _change = self
+                .client
+                .get_open_files()
+                .change_directly(handle, range.clone(), allocation)
+                .await?;
             // The kernel takes no smaller size during a call that can extend the file.
             let sharing =
                 if is_extension { LockSharing::Growth(None) } else { LockSharing::AnyResize };
@@ -318,7 +333,9 @@ impl Adapter {
         target: SeekTarget,
     ) -> Result<u64> {
         let result = self.client.seek(handle, offset, target).await;
-        let Some(size) = self.client.find_mapped_size(inode) else { return result };
+        let Some(size) = self.client.get_open_files().find_mapped_size(inode) else {
+            return result;
+        };
         let range = match (target, &result) {
             (SeekTarget::Data, Ok(hole_end)) => offset..*hole_end,
             (SeekTarget::Data, Err(Error::Posix(Errno::NoSuchOffset))) => offset..size,
@@ -335,14 +352,14 @@ impl Adapter {
     /// Makes the kernel send the stores to mappings of `inode`. It must not run during a truncation, which
     /// suspends write-back.
     pub async fn write_back_mappings(&self, inode: InodeId) -> Result<()> {
-        if !self.client.has_mapped_pages(inode) {
+        if !self.client.get_open_files().has_mapped_pages(inode) {
             return Ok(());
         }
         let runtime = self.client.get_runtime();
         if self.write_back_helpers.repeat_write_back(runtime, inode).await {
             return Ok(());
         }
-        let mut thread_ids = self.client.list_mapping_threads(inode);
+        let mut thread_ids = self.client.get_open_files().list_mapping_threads(inode);
         if self.coherence.list_descriptor_holders(inode.into()).len() >= MAX_DUPLICATE_COUNT {
             thread_ids.clear();
         }
@@ -381,7 +398,7 @@ impl Adapter {
     /// to `stat`, but keeps its old size and permissions.
     pub async fn include_mapped_stores(&self, reply: AttributeReply) -> Result<AttributeReply> {
         let inode = reply.inode.id;
-        if !self.client.has_mapped_pages(inode) {
+        if !self.client.get_open_files().has_mapped_pages(inode) {
             return Ok(reply);
         }
         self.write_back_mappings(inode).await?;

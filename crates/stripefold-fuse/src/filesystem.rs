@@ -571,7 +571,7 @@ impl Filesystem for RequestHandler {
         respond!(self.begin(Opcode::Fsync, request, inode).with_inode_lock(to_id(inode), LockSharing::AnyResize), reply, |adapter| {
             let result = adapter.client.fsync(to_handle(handle)).await;
             // A READ can have given up waiting for this lock.
-            if adapter.client.has_mapped_pages(to_id(inode)) {
+            if adapter.client.get_open_files().has_mapped_pages(to_id(inode)) {
                 adapter.start_resize(to_id(inode), false);
             }
             result
@@ -770,7 +770,7 @@ impl Filesystem for RequestHandler {
         // After a copy the kernel discards whole pages, even with a mapping's stores beside the range.
         // No mapping has a page beyond the end of the file.
         let is_aligned = offset.is_multiple_of(rustix::param::page_size() as u64);
-        let is_mapped = || self.0.client.find_mapped_size(to_id(inode)).is_some_and(|size| offset < size || !is_aligned);
+        let is_mapped = || self.0.client.get_open_files().find_mapped_size(to_id(inode)).is_some_and(|size| offset < size || !is_aligned);
         if length < client::MIN_SHARED_LENGTH || is_mapped() {
             // The kernel then copies with READ and WRITE.
             return self.0.readers.run_handler(|| reply.error(Errno::EOPNOTSUPP));

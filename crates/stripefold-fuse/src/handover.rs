@@ -173,7 +173,7 @@ impl Handover {
     /// Only the state of a paused mount can be resumed.
     pub fn save_state(&self, should_end_fence: bool) -> SavedMount {
         let adapter = &self.adapter;
-        let mappable_files = adapter.client.list_mappable_files();
+        let mappable_files = adapter.client.get_open_files().list_mappable_files();
         mappable_files.into_iter().for_each(|inode| adapter.reject_unlocked_loads(inode));
         SavedMount {
             protocol: *adapter.protocol.wait(),

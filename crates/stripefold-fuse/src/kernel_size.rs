@@ -296,7 +296,7 @@ impl Adapter {
 
     /// True unless the kernel has the size of the open file `inode`.
     pub fn is_size_outdated(&self, inode: InodeId) -> bool {
-        let size = self.client.find_open_size(inode);
+        let size = self.client.get_open_files().find_open_size(inode);
         size.is_some_and(|size| self.access_size(inode, |kernel| !kernel.has_size(size)))
     }
 }
@@ -309,7 +309,8 @@ impl Call {
             return size;
         }
         if matches!(self.opcode, Opcode::Setattr | Opcode::Link) {
-            let should_keep_size = !self.is_truncation && adapter.client.has_page_readers(inode.id);
+            let should_keep_size =
+                !self.is_truncation && adapter.client.get_open_files().has_page_readers(inode.id);
             return adapter.update_size(inode.id, |kernel| {
                 let is_known = kernel.has_size(kernel.padding_start);
                 let size = if should_keep_size && is_known { kernel.max_size } else { size };
@@ -329,7 +330,7 @@ impl Call {
     /// For a reply that the kernel can be made to ignore. `None` if it must.
     fn choose_accepted_size(&self, inode: &Inode) -> Option<u64> {
         let (adapter, thread_id, size) = (&self.adapter, self.caller.thread_id, inode.size);
-        let has_readers = || adapter.client.has_page_readers(inode.id);
+        let has_readers = || adapter.client.get_open_files().has_page_readers(inode.id);
         let is_helper = matches!(self.opcode, Opcode::Getattr)
             && adapter.coherence.is_refreshing_helper(thread_id);
         let (has_size, can_lower) = adapter

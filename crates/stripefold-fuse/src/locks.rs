@@ -35,7 +35,7 @@ impl Adapter {
         if lock.mode == LockMode::Unlocked {
             return Ok(());
         }
-        self.client.confirm_open(handle)?;
+        self.client.get_open_files().confirm_open(handle)?;
         self.refresh_file(inode, ready(false)).await?;
         self.refresh_other_files().await
     }
@@ -46,7 +46,7 @@ impl Adapter {
         let mut refreshed_count = self.refreshed_grant_count.lock().await;
         if *refreshed_count < required_count {
             let count = self.client.get_lock_grant_count();
-            Box::pin(self.poll_files(self.client.list_unverified_files())).await?;
+            Box::pin(self.poll_files(self.client.get_open_files().list_unverified_files())).await?;
             *refreshed_count = count;
         }
         Ok(())
@@ -119,7 +119,11 @@ impl KernelFiles for MountFiles {
         let adapter = self.0.upgrade();
         Box::pin(async move {
             let Some(adapter) = adapter else { return Ok(()) };
-            adapter.client.write_back_files(|inode| adapter.write_back_mappings(inode)).await
+            adapter
+                .client
+                .get_trees()
+                .write_back_files(|inode| adapter.write_back_mappings(inode))
+                .await
         })
     }
 

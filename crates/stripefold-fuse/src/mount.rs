@@ -122,7 +122,11 @@ impl Mount {
             return Ok(());
         }
         let adapter = &self.handover.adapter;
-        adapter.client.write_back_files(|inode| adapter.write_back_mappings(inode)).await
+        adapter
+            .client
+            .get_trees()
+            .write_back_files(|inode| adapter.write_back_mappings(inode))
+            .await
     }
 
     pub fn get_handover(&self) -> Handover {

@@ -69,8 +69,9 @@ impl Adapter {
         pages: Range<u64>,
     ) -> Result<Bytes> {
         let length = (pages.end - pages.start) as usize;
-        let change_count = self.client.get_change_count(handle)?;
-        let data = self.client.load_pages(thread_id, handle, pages.start, length).await?;
+        let change_count = self.client.get_open_files().get_change_count(handle)?;
+        let data =
+            self.client.get_open_files().load_pages(thread_id, handle, pages.start, length).await?;
         match self.find_load_conflict(inode, &pages, &data) {
             None => Ok(data),
             Some(_) => {
@@ -86,7 +87,7 @@ impl Adapter {
         pages: &Range<u64>,
         data: &[u8],
     ) -> Option<SizeConflict> {
-        let is_mappable = self.client.is_mappable(inode);
+        let is_mappable = self.client.get_open_files().is_mappable(inode);
         self.access_size(inode, |kernel| {
             let conflict = find_conflict(kernel, pages, data, is_mappable);
             if conflict.is_none() {
@@ -117,21 +118,28 @@ impl Adapter {
             let change = signal.notified();
             let end = pages.start + data.len() as u64;
             // A write does not drop the pages of a READ that waits.
-            let previous_count =
-                std::mem::replace(&mut change_count, self.client.get_change_count(handle)?);
+            let previous_count = std::mem::replace(
+                &mut change_count,
+                self.client.get_open_files().get_change_count(handle)?,
+            );
             if change_count != previous_count
                 || self
                     .client
+                    .get_open_files()
                     .find_open_size(inode)
                     .is_some_and(|size| size.clamp(pages.start, pages.end) != end)
                 || self.access_size(inode, |kernel| kernel.changes.hole.is_some())
-                || self.client.has_doubtful_bytes(inode, &pages)
+                || self.client.get_open_files().has_doubtful_bytes(inode, &pages)
             {
-                data = self.client.load_pages(thread_id, handle, pages.start, length).await?;
+                data = self
+                    .client
+                    .get_open_files()
+                    .load_pages(thread_id, handle, pages.start, length)
+                    .await?;
             }
             // A resize can have taken this page for dropped.
             if data.len() < length {
-                self.client.record_padded_page(inode);
+                self.client.get_open_files().record_padded_page(inode);
             }
             let Some(conflict) = self.find_load_conflict(inode, &pages, &data) else {
                 return Ok(data);
@@ -156,7 +164,9 @@ impl Adapter {
                 }
                 SizeConflict::Unapplied => {
                     let size = self.access_size(inode, |kernel| kernel.min_size);
-                    self.client.record_doubtful_range(inode, size.max(pages.start)..pages.end);
+                    self.client
+                        .get_open_files()
+                        .record_doubtful_range(inode, size.max(pages.start)..pages.end);
                     return Ok(data);
                 }
                 SizeConflict::Grown(_)
@@ -194,7 +204,7 @@ impl Adapter {
             // That can fail a cached write, so the earlier version gets some more attempts.
             let is_early = state == LockState::Blocked
                 && wait.get_blocked_duration() < STALL_TIMEOUT / 10
-                && self.client.can_have_cached_writes(inode);
+                && self.client.get_open_files().can_have_cached_writes(inode);
             if is_blocked && !is_early && conflict == SizeConflict::Shrunk {
                 self.start_resize(inode, true);
             }
@@ -263,8 +273,10 @@ impl Adapter {
                 .then(|| end_load_wait(kernel, pages))
                 .and(Some((offset.min(kernel.min_size), end)))
         })?;
-        self.client.record_padded_page(inode);
-        self.client.record_doubtful_range(inode, offset.max(pages.start)..pages.end);
+        self.client.get_open_files().record_padded_page(inode);
+        self.client
+            .get_open_files()
+            .record_doubtful_range(inode, offset.max(pages.start)..pages.end);
         Some(data.slice(..(end - pages.start) as usize))
     }
 
@@ -283,7 +295,8 @@ impl Adapter {
                 .is_empty()
                 .then_some((kernel.max_size, kernel.changes.version))
         })?;
-        let data = self.client.load_outdated_pages(handle, pages.clone(), size).await?;
+        let data =
+            self.client.get_open_files().load_outdated_pages(handle, pages.clone(), size).await?;
         let length = (size.clamp(pages.start, pages.end) - pages.start) as usize;
         let safe_end = self.access_size(inode, |kernel| {
             (kernel.changes.version == version && length <= data.len()).then(|| {
@@ -291,8 +304,8 @@ impl Adapter {
                 kernel.min_size.min(kernel.padding_start).clamp(pages.start, end)
             })
         })?;
-        self.client.record_padded_page(inode);
-        self.client.record_doubtful_range(inode, safe_end..pages.end);
+        self.client.get_open_files().record_padded_page(inode);
+        self.client.get_open_files().record_doubtful_range(inode, safe_end..pages.end);
         Some(data.slice(..length))
     }
 
@@ -330,8 +343,8 @@ impl Adapter {
             self.access_size(inode, |kernel| (kernel.padding_start, kernel.max_size));
         let page_size = rustix::param::page_size() as u64;
         let gap = size.next_multiple_of(page_size)..max_size.min(offset - offset % page_size);
-        if !gap.is_empty() && self.client.has_doubtful_bytes(inode, &gap) {
-            self.client.record_discarded_pages(inode);
+        if !gap.is_empty() && self.client.get_open_files().has_doubtful_bytes(inode, &gap) {
+            self.client.get_open_files().record_discarded_pages(inode);
         }
         // No further helper lowers the size during this request.
         let end = offset + data.len() as u64;

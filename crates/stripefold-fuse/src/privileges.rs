@@ -103,7 +103,9 @@ impl Adapter {
         }
         let mut reply = self.client.set_attributes(inode, size, changes).await?;
         // After a truncation the kernel waits for READs, and takes no smaller size until they end.
-        if size.is_some() && Box::pin(self.client.keep_current_version(inode)).await {
+        if size.is_some()
+            && Box::pin(self.client.get_open_files().keep_current_version(inode)).await
+        {
             reply = self.client.get_open_attributes(inode).unwrap_or(reply);
         }
         // Later appends would expose the bytes from before the truncation in the kernel's pages.
@@ -123,7 +125,9 @@ impl Adapter {
         }
         let is_owner = self.find_credentials(caller).is_some_and(|user| user.is_owner(inode.uid));
         let call = self.processes.find_system_call(self.client.get_runtime(), caller.0).await;
-        match self.client.is_open_for_writing(id) && !call.is_some_and(|call| call.is_chown()) {
+        match self.client.get_open_files().is_open_for_writing(id)
+            && !call.is_some_and(|call| call.is_chown())
+        {
             true => Ok(is_owner && !self.client.is_last_change_capability_removal(&inode)),
             false if is_owner => Ok(true),
             false => Err(Errno::NotPermitted.into()),

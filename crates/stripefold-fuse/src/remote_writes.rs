@@ -43,11 +43,11 @@ impl Adapter {
         inode: InodeId,
         handle: FileHandle,
     ) -> Result<AttributeReply> {
-        self.client.record_reader_thread(inode, caller.thread_id);
+        self.client.get_open_files().record_reader_thread(inode, caller.thread_id);
         self.revalidate_handle(inode, handle).await?;
         // A cached write can wait for a page of this read, and the file can shrink before its READ.
-        if self.client.is_mappable(inode) {
-            Box::pin(self.client.keep_current_version(inode)).await;
+        if self.client.get_open_files().is_mappable(inode) {
+            Box::pin(self.client.get_open_files().keep_current_version(inode)).await;
         }
         // `SEEK_END` sends this request too, under the inode lock.
         let mut lock = None;
@@ -69,7 +69,7 @@ impl Adapter {
         let size = self.access_size(inode, |kernel| {
             kernel.changes.holder.is_none().then_some(kernel.max_size)
         });
-        size.inspect(|size| self.client.record_read_size(inode, *size));
+        size.inspect(|size| self.client.get_open_files().record_read_size(inode, *size));
         self.client.get_read_attributes(handle)
     }
 
@@ -84,16 +84,16 @@ impl Adapter {
     }
 
     async fn revalidate_handle(&self, inode: InodeId, handle: FileHandle) -> Result<()> {
-        self.client.confirm_open(handle)?;
-        self.client.revalidate_data(inode, RevalidationCause::Read).await
+        self.client.get_open_files().confirm_open(handle)?;
+        self.client.get_open_files().revalidate_data(inode, RevalidationCause::Read).await
     }
 
     /// See [`stripefold_client::Client::lease_mapped_pages`].
     pub fn register_page_invalidation(self: &Arc<Self>) {
         let adapter = Arc::downgrade(self);
-        self.client.set_page_invalidation(move |inode| {
+        self.client.get_open_files().set_page_invalidation(move |inode| {
             let Some(adapter) = adapter.upgrade() else { return Box::pin(async {}) };
-            if !adapter.client.is_mappable(inode) {
+            if !adapter.client.get_open_files().is_mappable(inode) {
                 return Box::pin(async {});
             }
             let (client, (sender, receiver)) = (adapter.client.clone(), oneshot::channel());
@@ -102,7 +102,7 @@ impl Adapter {
             client.get_runtime().spawn(async move {
                 let has_lowered = |kernel: &mut KernelSize| !kernel.changes.is_lowering;
                 drop(adapter.wait_until_size(inode, has_lowered).await);
-                if !adapter.client.has_mapped_pages(inode) {
+                if !adapter.client.get_open_files().has_mapped_pages(inode) {
                     return;
                 }
                 // The notification would write one page at a time.
@@ -126,7 +126,7 @@ impl Adapter {
             let holder = changes.holder.filter(|holder| holder.sharing == LockSharing::None)?;
             has_load.then_some(holder.request_id)
         };
-        let find_blocker = || match self.client.find_blocking_commit_start(inode) {
+        let find_blocker = || match self.client.get_open_files().find_blocking_commit_start(inode) {
             Some(start) => Some(Blocker::Commit(start)),
             None => self.access_size(inode, find_blocking_request).map(Blocker::Request),
         };
@@ -135,7 +135,10 @@ impl Adapter {
             self.client.get_runtime().sleep(DEADLOCK_POLL_INTERVAL.get_value()).await;
             let Some(blocker) = find_blocker() else { continue };
             let is_repeated = reported_blocker == Some(blocker);
-            let result = Box::pin(self.client.report_blocked_revocation(inode, is_repeated)).await;
+            let result = Box::pin(
+                self.client.get_open_files().report_blocked_revocation(inode, is_repeated),
+            )
+            .await;
             if result == Ok(true) && find_blocker() == Some(blocker) {
                 return;
             }
@@ -150,7 +153,10 @@ impl Adapter {
             loop {
                 runtime.sleep(POLL_INTERVAL.get_value()).await;
                 let Some(adapter) = Weak::upgrade(&adapter) else { return };
-                let inodes = adapter.client.list_files_with_readers(POLL_INTERVAL.get_value());
+                let inodes = adapter
+                    .client
+                    .get_open_files()
+                    .list_files_with_readers(POLL_INTERVAL.get_value());
                 drop(adapter.poll_files(inodes).await);
             }
         });
@@ -177,8 +183,8 @@ impl Adapter {
     }
 
     async fn poll_file(self: &Arc<Self>, inode: InodeId) -> Result<()> {
-        self.client.lease_mapped_pages(inode).await?;
-        self.client.revalidate_data(inode, RevalidationCause::Timer).await?;
+        self.client.get_open_files().lease_mapped_pages(inode).await?;
+        self.client.get_open_files().revalidate_data(inode, RevalidationCause::Timer).await?;
         self.refresh_file(inode, ready(false)).await
     }
 
@@ -188,25 +194,31 @@ impl Adapter {
         inode: InodeId,
         can_hold_lock: impl Future<Output = bool>,
     ) -> Result<()> {
-        self.client.revalidate_kernel_file(inode, self.drop_all_pages(inode)).await?;
+        self.client
+            .get_open_files()
+            .revalidate_kernel_file(inode, self.drop_all_pages(inode))
+            .await?;
         self.refresh_size(inode, SizeGoal::Read, can_hold_lock).await
     }
 
     async fn drop_all_pages(&self, inode: InodeId) -> Result<()> {
-        self.client.drop_kernel_pages(inode, self.invalidator.drop_pages(inode)).await
+        self.client
+            .get_open_files()
+            .drop_kernel_pages(inode, self.invalidator.drop_pages(inode))
+            .await
     }
 
     /// Call before the first request. The kernel keeps its pages during a restart, but their leases end.
     /// Calls, and with them the reply to `restart-mount`, wait for new ones.
     pub fn adopt_open_files(self: &Arc<Self>) {
-        for (inode, size) in self.client.list_restored_sizes() {
+        for (inode, size) in self.client.get_open_files().list_restored_sizes() {
             self.access_size(inode, |kernel| {
                 let size = size.min(kernel.max_size);
                 kernel.min_size = kernel.min_size.max(size);
                 kernel.padding_start = kernel.padding_start.max(size);
             });
         }
-        let (adapter, inodes) = (self.clone(), self.client.list_mappable_files());
+        let (adapter, inodes) = (self.clone(), self.client.get_open_files().list_mappable_files());
         if inodes.is_empty() {
             return;
         }
@@ -222,7 +234,7 @@ impl Adapter {
     /// Makes the kernel ignore attributes at which it could drop pages of `inode`. It would wait for their
     /// READs while it holds the directory lock, which a helper of such a READ can need.
     pub fn prepare_lookup_reply(&self, inode: InodeId, has_lease: bool) {
-        if !has_lease && self.client.has_page_readers(inode) {
+        if !has_lease && self.client.get_open_files().has_page_readers(inode) {
             drop(self.invalidator.drop_attributes(inode));
         }
     }
@@ -233,11 +245,16 @@ impl Adapter {
         caller: Caller,
         inode: InodeId,
     ) -> Result<()> {
-        if !self.client.has_page_readers(inode) || self.coherence.is_helper(caller.thread_id) {
+        if !self.client.get_open_files().has_page_readers(inode)
+            || self.coherence.is_helper(caller.thread_id)
+        {
             return Ok(());
         }
-        let goal =
-            if self.client.is_mappable(inode) { SizeGoal::Mapping } else { SizeGoal::Growth };
+        let goal = if self.client.get_open_files().is_mappable(inode) {
+            SizeGoal::Mapping
+        } else {
+            SizeGoal::Growth
+        };
         let can_hold_lock = async {
             let call = self.processes.find_system_call(self.client.get_runtime(), caller.thread_id);
             call.await.is_none_or(|call| !call.is_plain_read())
@@ -250,7 +267,7 @@ impl Adapter {
         // At a new mtime the kernel would drop all pages, even those that a direct read is filling. It
         // passes a reply that an invalidation has overtaken only to `stat`.
         if inode.kind == FileKind::Regular
-            && self.client.has_mapped_pages(inode.id)
+            && self.client.get_open_files().has_mapped_pages(inode.id)
             && !self.coherence.is_refreshing_helper(caller.thread_id)
         {
             drop(self.invalidator.drop_attributes(inode.id));

@@ -174,8 +174,10 @@ impl Adapter {
 
     /// Returns the error for a call that has waited too long for the kernel's size of `inode`.
     pub fn report_stall(&self, inode: InodeId) -> Error {
-        let (size, kernel) =
-            (self.client.find_open_size(inode), self.access_size(inode, |kernel| kernel.clone()));
+        let (size, kernel) = (
+            self.client.get_open_files().find_open_size(inode),
+            self.access_size(inode, |kernel| kernel.clone()),
+        );
         tracing::warn!(%inode, size, ?kernel, "a call cannot wait longer for the kernel's size");
         Errno::Io.into()
     }
@@ -236,8 +238,8 @@ impl Adapter {
         goal: SizeGoal,
         can_hold_lock: impl Future<Output = bool>,
     ) -> Result<()> {
-        let Some(size) = self.client.find_open_size(inode) else { return Ok(()) };
-        let has_readers = self.client.has_page_readers(inode);
+        let Some(size) = self.client.get_open_files().find_open_size(inode) else { return Ok(()) };
+        let has_readers = self.client.get_open_files().has_page_readers(inode);
         let is_pending = |present_size: u64, has_skipped_lock: bool| {
             self.access_size(inode, |kernel| {
                 let min_size = match goal {
@@ -265,6 +267,7 @@ impl Adapter {
                 let change = signal.notified();
                 if !self
                     .client
+                    .get_open_files()
                     .find_open_size(inode)
                     .is_some_and(|size| is_pending(size, has_skipped_lock))
                 {
@@ -288,9 +291,11 @@ impl Adapter {
     /// Starts to change the kernel's size of `inode` to the client's. Returns false if that needs the inode
     /// lock, if another change is running, or if there is nothing to do.
     pub fn start_resize(self: &Arc<Self>, inode: InodeId, can_skip_lock: bool) -> bool {
-        let Some(size) = self.client.find_open_size(inode) else { return false };
-        let (writer_count, has_readers) =
-            (self.client.count_writable_handles(inode), self.client.has_page_readers(inode));
+        let Some(size) = self.client.get_open_files().find_open_size(inode) else { return false };
+        let (writer_count, has_readers) = (
+            self.client.get_open_files().count_writable_handles(inode),
+            self.client.get_open_files().has_page_readers(inode),
+        );
         let start = self.access_size(inode, |kernel| {
             let changes = &mut kernel.changes;
             let (is_exclusive, can_lower, locked_page) =
@@ -321,7 +326,9 @@ impl Adapter {
         });
         let Some((resize, can_lower)) = start else { return false };
         // An OPEN adds its handle before it looks for a resize, so one of them sees the other.
-        if resize.request_id.is_none() && self.client.count_writable_handles(inode) > writer_count {
+        if resize.request_id.is_none()
+            && self.client.get_open_files().count_writable_handles(inode) > writer_count
+        {
             self.update_size(inode, |kernel| kernel.changes.is_resize_exclusive = None);
             return false;
         }
@@ -331,7 +338,8 @@ impl Adapter {
                 if can_lower {
                     adapter.lower_size(inode).await?;
                 }
-                let size = adapter.client.find_open_size(inode).filter(|_| has_readers);
+                let size =
+                    adapter.client.get_open_files().find_open_size(inode).filter(|_| has_readers);
                 adapter.raise_size(resize, size.unwrap_or(0)).await
             };
             let result = result.await;
@@ -536,7 +544,8 @@ impl Adapter {
             for part in [pages.start..offset, offset.saturating_add(page_size)..pages.end] {
                 self.drop_loaded_pages(inode, part).await?;
             }
-            if offset < pages.end && (!range.is_empty() || self.client.can_have_padded_page(inode))
+            if offset < pages.end
+                && (!range.is_empty() || self.client.get_open_files().can_have_padded_page(inode))
             {
                 let has_load = |kernel: &mut KernelSize| {
                     kernel.changes.waiting_loads.iter().any(|load| load.contains(&offset))
@@ -550,7 +559,7 @@ impl Adapter {
         let (runtime, timeout) = (self.client.get_runtime(), self.get_request_timeout());
         let wait_for_threads =
             |ids| runtime.run_with_timeout(timeout, self.processes.wait_for_progress(runtime, ids));
-        self.client.drop_padded_page(inode, invalidation, wait_for_threads).await
+        self.client.get_open_files().drop_padded_page(inode, invalidation, wait_for_threads).await
     }
 
     /// Drops `pages`, except those of the READs that wait for the size. Such a page has no bytes yet.
@@ -600,7 +609,7 @@ impl Adapter {
             is_blocked = writes.len() <= 1
                 && thread_path.get().is_some_and(|path| !self.processes.is_unblocked(path));
             if was_blocked && is_blocked {
-                return self.client.record_doubtful_range(inode, range);
+                return self.client.get_open_files().record_doubtful_range(inode, range);
             }
         }
     }
@@ -623,10 +632,11 @@ impl Adapter {
     /// Returns when the kernel's size does not exceed the client's. It keeps trying only under the inode lock.
     async fn lower_size(self: &Arc<Self>, inode: InodeId) -> Result<()> {
         let has_shrunk = || {
-            let size = self.client.find_open_size(inode).unwrap_or(u64::MAX);
+            let size = self.client.get_open_files().find_open_size(inode).unwrap_or(u64::MAX);
             self.access_size(inode, |kernel| size < kernel.max_size)
         };
-        let (runtime, is_mappable) = (self.client.get_runtime(), self.client.is_mappable(inode));
+        let (runtime, is_mappable) =
+            (self.client.get_runtime(), self.client.get_open_files().is_mappable(inode));
         if !has_shrunk() {
             return Ok(());
         }
@@ -634,7 +644,7 @@ impl Adapter {
         self.invalidator.drop_attributes(inode)?;
         if is_mappable {
             // A page that is loaded meanwhile cannot take a store to another mount's append. The lease delays that.
-            drop(Box::pin(self.client.lease_file_data(inode)).await);
+            drop(Box::pin(self.client.get_open_files().lease_file_data(inode)).await);
         }
         self.access_size(inode, |kernel| kernel.changes.is_lowering = true);
         scopeguard::defer!(self.update_size(inode, |kernel| kernel.changes.is_lowering = false));
@@ -689,7 +699,12 @@ impl Adapter {
 
     /// A mount that has left its mountpoint relies on its next reply, unless that can zero a write or a store.
     fn lower_size_without_helper(&self, inode: InodeId, is_mappable: bool) -> Result<()> {
-        let size = self.client.find_open_size(inode).filter(|_| !is_mappable).ok_or(Errno::Io)?;
+        let size = self
+            .client
+            .get_open_files()
+            .find_open_size(inode)
+            .filter(|_| !is_mappable)
+            .ok_or(Errno::Io)?;
         self.update_size(inode, |kernel| {
             kernel.include_size(size);
             kernel.max_size = size;

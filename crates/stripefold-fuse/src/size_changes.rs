@@ -50,7 +50,7 @@ impl Adapter {
         let resize = Resize { inode, request_id: Some(request.request_id), locked_page };
         let exposure =
             if direct_change.is_some() { Exposure::Invalidation } else { Exposure::Immediate };
-        if direct_change.is_some() && self.client.has_page_readers(inode) {
+        if direct_change.is_some() && self.client.get_open_files().has_page_readers(inode) {
             Box::pin(self.drop_written_pages(request, resize, range.clone())).await?;
         } else if direct_change.is_none() {
             self.drop_unleased_pages(resize, &range).await?;
@@ -119,7 +119,7 @@ impl Adapter {
     async fn drop_unleased_pages(&self, resize: Resize, range: &Range<u64>) -> Result<()> {
         let pages = range.start.next_multiple_of(rustix::param::page_size() as u64)
             ..get_page_start(range.end);
-        if !pages.is_empty() && self.client.lacks_page_lease(resize.inode) {
+        if !pages.is_empty() && self.client.get_open_files().lacks_page_lease(resize.inode) {
             self.share_write_lock(resize, false);
             self.invalidator.drop_page_range(resize.inode, pages).await?;
         }
@@ -146,12 +146,13 @@ impl Adapter {
         let (inode, request_id) = (resize.inode, resize.request_id.unwrap_or_default());
         let size = self
             .client
+            .get_open_files()
             .has_page_readers(inode)
-            .then(|| self.client.find_open_size(inode))
+            .then(|| self.client.get_open_files().find_open_size(inode))
             .flatten();
         let has_doubtful_page = size.is_some() && {
             let start = self.access_size(inode, |kernel| kernel.padding_start);
-            self.client.has_doubtful_bytes(inode, &(start..start + 1))
+            self.client.get_open_files().has_doubtful_bytes(inode, &(start..start + 1))
         };
         let is_done = self.update_size(inode, |kernel| {
             let is_ready = size.is_none_or(|size| {
@@ -176,8 +177,11 @@ impl Adapter {
             return Ok(());
         }
         let change = async {
-            let size =
-                self.client.find_open_size(inode).filter(|_| self.client.has_page_readers(inode));
+            let size = self
+                .client
+                .get_open_files()
+                .find_open_size(inode)
+                .filter(|_| self.client.get_open_files().has_page_readers(inode));
             if let Some(size) =
                 size.filter(|size| *size > end || exposure == Exposure::Notification)
             {
@@ -211,7 +215,9 @@ impl Adapter {
         is_truncation: bool,
     ) -> Result<AttributeReply> {
         let inode = reply.inode.id;
-        if reply.inode.kind != FileKind::Regular || !self.client.has_page_readers(inode) {
+        if reply.inode.kind != FileKind::Regular
+            || !self.client.get_open_files().has_page_readers(inode)
+        {
             return Ok(reply);
         }
         let resize = Resize { inode, request_id: Some(request_id), locked_page: None };
@@ -223,7 +229,8 @@ impl Adapter {
                 if padding_start == max_size {
                     return Ok(());
                 }
-                let size = self.client.find_open_size(inode).unwrap_or(reply.inode.size);
+                let size =
+                    self.client.get_open_files().find_open_size(inode).unwrap_or(reply.inode.size);
                 Arc::make_mut(&mut reply.inode).size = size;
             }
             let size = reply.inode.size;
@@ -238,14 +245,16 @@ impl Adapter {
             };
             let is_loading = padding_start == max_size && self.access_size(inode, is_loading);
             let can_be_dirty = !is_loading
-                && self.client.has_mapped_pages(inode)
+                && self.client.get_open_files().has_mapped_pages(inode)
                 && (padding_start < max_size
                     || get_page_start(max_size) < max_size
-                        && self.client.can_have_padded_page(inode));
+                        && self.client.get_open_files().can_have_padded_page(inode));
             // Without a writer, the caller can have zeroed pages from a size that has risen since.
-            let needs_invalidation = can_be_dirty || !self.client.is_open_for_writing(inode);
+            let needs_invalidation =
+                can_be_dirty || !self.client.get_open_files().is_open_for_writing(inode);
             // A READ can load that page after this check.
-            let is_suspended = is_truncation && !is_loading && self.client.is_mappable(inode);
+            let is_suspended =
+                is_truncation && !is_loading && self.client.get_open_files().is_mappable(inode);
             let resize = Resize {
                 locked_page: is_suspended.then(|| get_page_start(padding_start)),
                 ..resize

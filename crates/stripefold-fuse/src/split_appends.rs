@@ -145,7 +145,7 @@ impl Adapter {
             && let Err(error) =
                 self.write(request, &data[..data.len() - unacknowledged_length]).await
         {
-            drop(self.client.record_lost_write(request.handle, &error));
+            drop(self.client.get_open_files().record_lost_write(request.handle, &error));
         }
         if result.is_err() {
             // The kernel adds the acknowledged parts to its size.

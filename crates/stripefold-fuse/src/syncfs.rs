@@ -42,7 +42,7 @@ impl Adapter {
                 tick <= loss.first_report_tick && loss.informed_processes.insert(id)
             }
             // The `close` of a writer reports the loss too.
-            None => self.client.has_failed_writer(),
+            None => self.client.get_open_files().has_failed_writer(),
         };
         if is_uninformed || new_error.is_some() { Err(loss.error.clone()) } else { result }
     }

@@ -54,7 +54,9 @@ impl Adapter {
             };
             kernel.changes.unlocked_loads.iter().filter_map(select_load).collect()
         });
-        ranges.into_iter().for_each(|range| self.client.record_doubtful_range(inode, range));
+        ranges
+            .into_iter()
+            .for_each(|range| self.client.get_open_files().record_doubtful_range(inode, range));
     }
 
     /// Call at the start of each WRITE.

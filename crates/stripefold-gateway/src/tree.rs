@@ -297,7 +297,7 @@ impl Tree {
     pub async fn remove_tree(&self, directory: &Inode, name: &Name) -> Result<()> {
         self.check_writable(directory)?;
         let user = self.client.get_scope().map_credentials(self.user.clone());
-        Ok(self.client.remove_tree(directory.id, name, &user).await?)
+        Ok(self.client.get_trees().remove_tree(directory.id, name, &user).await?)
     }
 
     /// Removes a directory that holds only directories. Otherwise fails with `NotEmpty`, and removes

@@ -173,7 +173,11 @@ impl SimulatedMount {
     /// Makes each new subdirectory of `directory` an owned tree.
     pub async fn own_children(&self, directory: InodeId) -> Result<()> {
         let rules = [stripefold_protocol::metadata::PolicyRule::OwnChildren];
-        self.client.change_policy(directory, &UserCredentials::ROOT, &rules).await.map(drop)
+        self.client
+            .get_trees()
+            .change_policy(directory, &UserCredentials::ROOT, &rules)
+            .await
+            .map(drop)
     }
 
     pub async fn link(&self, inode: InodeId, location: &Location) -> Result<()> {
@@ -208,8 +212,11 @@ impl SimulatedMount {
         location: &Location,
         records: Vec<ImportRecord>,
     ) -> Result<InodeId> {
-        let mut import =
-            self.client.begin_import(location.clone(), UserCredentials::ROOT, 0).await?;
+        let mut import = self
+            .client
+            .get_trees()
+            .begin_import(location.clone(), UserCredentials::ROOT, 0)
+            .await?;
         for record in records {
             import.add_record(record).await?;
         }
@@ -220,7 +227,7 @@ impl SimulatedMount {
 
     pub async fn remove_tree(&self, location: &Location, user: &UserCredentials) -> Result<()> {
         let _change = self.begin_entry_change(location);
-        self.client.remove_tree(location.0, &location.1, user).await
+        self.client.get_trees().remove_tree(location.0, &location.1, user).await
     }
 
     pub async fn attach_image(
@@ -230,7 +237,7 @@ impl SimulatedMount {
         options: AttachOptions,
     ) -> Result<InodeId> {
         let _change = self.begin_entry_change(location);
-        Ok(self.client.attach_image(location.0, &location.1, tree, options).await?.id)
+        Ok(self.client.get_trees().attach_image(location.0, &location.1, tree, options).await?.id)
     }
 
     pub async fn rename(

@@ -108,8 +108,11 @@ async fn run_scenario(world: World, seed: u64, overrides: &Overrides) -> Report 
     cluster.wait_until_ok("usage", REPAIR_TIMEOUT, || check_usage(&cluster, &mount)).await;
 
     tracing::info!("deleting everything");
-    for snapshot in mount.client.list_snapshots().await.expect("[availability] snapshot list") {
-        let result = mount.client.delete_snapshot(snapshot.key, &UserCredentials::ROOT).await;
+    for snapshot in
+        mount.client.get_trees().list_snapshots().await.expect("[availability] snapshot list")
+    {
+        let result =
+            mount.client.get_trees().delete_snapshot(snapshot.key, &UserCredentials::ROOT).await;
         result.expect("[snapshot] a listed snapshot can be deleted");
     }
     let result = remove_tree(&mount, InodeId::ROOT).await;

@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
+use rustc_hash::FxHashMap;
 use stripefold_protocol::metadata::{
     AttributeChanges, Effects, FileChange, GetErasureVersion, Operation, Owners,
 };
@@ -12,7 +13,7 @@ use stripefold_protocol::{
 
 use super::Client;
 use crate::abandonment::is_call_abandoned;
-use crate::{AttributeReply, Permissions, Validity, get_permissions};
+use crate::{AttributeReply, FileHandle, Permissions, Validity, get_permissions};
 
 impl Client {
     pub async fn get_attributes(&self, inode: InodeId) -> Result<AttributeReply> {
@@ -200,7 +201,7 @@ impl Client {
                 }
                 file.set_attributes(size, changes).await
             };
-            match size.zip(self.0.open_inodes.find(inode)) {
+            match size.zip(self.0.open_files.find_inode(inode)) {
                 Some((_, open)) => open.mappings.run_truncation(self.get_runtime(), change).await?,
                 None => change.await?,
             }
@@ -257,7 +258,7 @@ impl Client {
             let mut has_outdated_pages = false;
             if inode.kind == FileKind::Regular {
                 metadata.page_cache.record_size(&inode);
-                if let Some(open) = self.0.open_inodes.find(inode.id) {
+                if let Some(open) = self.0.open_files.find_inode(inode.id) {
                     is_dirty |= open.mappings.can_have_dirty_pages(inode.size);
                     *open.revalidation.kernel_mtime.lock() = inode.mtime;
                     has_outdated_pages = open.readers.has_readers()
@@ -273,6 +274,26 @@ impl Client {
             }
         }
         AttributeReply { inode, validity }
+    }
+
+    /// The attributes for a read through `handle`. The kernel drops all pages at a new mtime, even one
+    /// of its own writes. It uses a reply without a timeout only for the size, so that keeps the old one.
+    pub fn get_read_attributes(&self, handle: FileHandle) -> Result<AttributeReply> {
+        let handle = self.0.open_files.get_handle(handle)?;
+        let kernel_mtime = &handle.inode.revalidation.kernel_mtime;
+        let mtime = *kernel_mtime.lock();
+        let (inode, is_dirty) = handle.file.get_overlaid_inode();
+        let mut reply = self.complete_attribute_reply(inode, is_dirty);
+        if reply.inode.mtime != mtime && reply.validity.list_leases().next().is_none() {
+            Arc::make_mut(&mut reply.inode).mtime = mtime;
+            *kernel_mtime.lock() = mtime;
+        }
+        Ok(reply)
+    }
+
+    /// The numbers of those `files` that do not show their ids. None may be a directory.
+    pub async fn find_inode_numbers(&self, files: &[InodeId]) -> Result<FxHashMap<InodeId, u64>> {
+        self.0.inode_numbers.find_numbers(files).await
     }
 }
 

@@ -14,9 +14,9 @@ use stripefold_protocol::{
 };
 
 use super::Client;
-use super::pins::DirectoryPin;
 use crate::cache::Partition;
 use crate::metadata::{PartitionPage, list_subdirectories};
+use crate::open_files::DirectoryPin;
 use crate::{DirectoryEntry, DirectoryHandle, FIRST_ENTRY_COOKIE};
 
 const MAX_COOKIE: u64 = i64::MAX as u64;
@@ -250,5 +250,16 @@ impl Client {
                 .await;
         }
         Ok((page, (index + 1 < shards.len()).then(|| get_start(index + 1))))
+    }
+
+    /// Keeps the directory's inode until `handle` is released, and so the image that it is from.
+    pub async fn pin_directory(&self, handle: DirectoryHandle) -> Result<()> {
+        let (directory, metadata) = (self.0.directory_handles.get(handle.0)?, &self.0.metadata);
+        let _session = metadata.sessions.get_session(directory.id.get_shard()).await?;
+        let link_time = metadata.mutations.get_link_time();
+        let is_linked = metadata.get_inode(directory.id).await?.link_count > 0;
+        let inode =
+            &directory.pin.get_or_init(|| self.0.open_files.create_directory_pin(directory.id)).1;
+        inode.pin.verify_open(inode.id, is_linked.then_some(link_time)).await
     }
 }

@@ -1,72 +1,49 @@
 //! The public API.
 
 mod attributes;
-mod capture;
 mod directories;
 mod files;
 mod handover;
-mod images;
-mod import;
-mod inode_numbers;
 mod locks;
-mod mappings;
 mod names;
-mod page_bases;
-mod page_readers;
-mod path_waits;
 mod paths;
-mod pins;
-mod policies;
 mod quotas;
-mod removal;
 mod rename;
-mod revalidation;
 mod scope;
-mod snapshots;
 mod squashed_root;
-mod statistics;
 mod sticky_directories;
-mod temporary_trees;
-mod tree_watches;
-mod tree_writes;
-mod usage;
+mod trees;
 mod whole_files;
 mod xattrs;
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
-use rustc_hash::FxHashMap;
 use stripefold_platform::{Disk, Network, Runtime};
 use stripefold_protocol::clients::{FenceReason, MAX_IDENTITY_TEXT_LENGTH};
 use stripefold_protocol::metadata::SessionHandle;
-use stripefold_protocol::{ClientId, ClusterConfig, Errno, Result, ShardId};
+use stripefold_protocol::{ClientId, ClusterConfig, Result, ShardId};
 use stripefold_rpc::ClusterClient;
-use stripefold_stripes::keep_storage_connections;
+use stripefold_stripes::{ImageReader, keep_storage_connections};
 
 use self::directories::OpenDirectory;
-use self::files::{OpenHandle, OpenInodes};
 pub use self::handover::SavedClient;
-pub use self::import::{ImportRecord, MAX_IMPORT_PATH_LENGTH, TreeImport};
-pub use self::mappings::{DirectChange, Permissions, get_permissions};
-use self::page_bases::PageBases;
-pub use self::path_waits::PathWaitResult;
-pub use self::removal::wait_for_removals;
-pub use self::revalidation::RevalidationCause;
 pub use self::squashed_root::RootAccess;
-use self::statistics::RecentStatistics;
 pub use self::sticky_directories::Remover;
-pub use self::temporary_trees::TemporaryTreeHandle;
-pub use self::tree_watches::{EntryState, TreeWatcher, WatchBatch};
-pub use self::usage::UsageReport;
-use crate::KernelCache;
+pub use self::trees::{
+    ImportRecord, MAX_IMPORT_PATH_LENGTH, TemporaryTreeHandle, TreeImport, Trees, UsageReport,
+    wait_for_removals,
+};
 use crate::data::Files;
+use crate::handle_table::HandleTable;
+use crate::inode_numbers::InodeNumbers;
 use crate::locks::Locks;
 use crate::metadata::Metadata;
+use crate::open_files::OpenFiles;
 use crate::quota::Quotas;
-use crate::striped::Striped;
-use crate::subscriptions::Subscriptions;
+use crate::statistics::StatisticsCache;
+use crate::watches::Watches;
+use crate::{FileSystemStatistics, KernelCache};
 
 /// A file system client. The caller checks permissions. Every future can be dropped at any time; a
 /// mutation that has started then continues in the background.
@@ -78,13 +55,11 @@ struct ClientState {
     quotas: Arc<Quotas>,
     files: Files,
     locks: Arc<Locks>,
-    file_handles: HandleTable<OpenHandle>,
+    open_files: OpenFiles,
     directory_handles: HandleTable<OpenDirectory>,
-    open_inodes: Arc<OpenInodes>,
-    page_bases: PageBases,
-    inode_numbers: parking_lot::Mutex<inode_numbers::InodeNumbers>,
-    subscriptions: Arc<Subscriptions>,
-    statistics: tokio::sync::Mutex<Option<RecentStatistics>>,
+    inode_numbers: Arc<InodeNumbers>,
+    watches: Watches,
+    statistics: StatisticsCache,
 }
 
 impl Drop for ClientState {
@@ -101,31 +76,20 @@ impl Client {
         config: ClusterConfig,
     ) -> Result<Self> {
         let metadata = Metadata::start(ClusterClient::new(runtime, network, config));
-        let open_inodes = Arc::<OpenInodes>::default();
-        metadata
-            .context
-            .spawn_background(pins::maintain_pins(metadata.clone(), open_inodes.clone()));
-        if metadata.get_cluster().get_rpc().get_scope().needs_capabilities() {
-            metadata.context.spawn_background(scope::retain_capabilities(
-                metadata.clone(),
-                open_inodes.clone(),
-            ));
-        }
         metadata.context.spawn_background(metadata.access_times.clone().exchange_access_times());
         let quotas = Quotas::new(metadata.clone());
         let files = Files::new(metadata.clone(), quotas.clone());
+        let locks = Locks::new(metadata.clone(), files.clone());
         let client = Self(Arc::new(ClientState {
-            subscriptions: Subscriptions::new(metadata.context.clone()),
-            locks: Locks::new(metadata.clone(), files.clone()),
-            files,
+            open_files: OpenFiles::start(metadata.clone(), files.clone(), locks.clone()),
+            directory_handles: HandleTable::default(),
+            inode_numbers: InodeNumbers::new(metadata.clone(), files.clone()),
+            watches: Watches::new(metadata.clone()),
+            statistics: StatisticsCache::new(metadata.context.clone()),
             metadata,
             quotas,
-            file_handles: HandleTable::default(),
-            directory_handles: HandleTable::default(),
-            open_inodes,
-            page_bases: PageBases::default(),
-            inode_numbers: Default::default(),
-            statistics: tokio::sync::Mutex::default(),
+            files,
+            locks,
         }));
         client.0.metadata.context.clock.cluster_clock.synchronize_time().await?;
         Ok(client)
@@ -170,6 +134,23 @@ impl Client {
 
     pub fn find_session(&self, shard: ShardId) -> Option<SessionHandle> {
         Some(self.0.metadata.sessions.find_shard_session(shard)?.get_handle())
+    }
+
+    pub fn get_open_files(&self) -> &OpenFiles {
+        &self.0.open_files
+    }
+
+    pub fn get_watches(&self) -> &Watches {
+        &self.0.watches
+    }
+
+    pub fn get_image_reader(&self) -> &ImageReader {
+        self.0.files.get_image_reader()
+    }
+
+    /// About a second old at most, or older while the controller is unavailable.
+    pub async fn get_statistics(&self) -> Result<FileSystemStatistics> {
+        self.0.statistics.get_statistics().await
     }
 
     pub fn get_cluster(&self) -> &ClusterClient {
@@ -220,36 +201,5 @@ impl Client {
         self.0.metadata.sessions.close_sessions().await;
         self.0.files.flush_disk_cache().await;
         self.0.files.get_shutdown_error().map_or(result, Err)
-    }
-}
-
-struct HandleTable<T> {
-    last_id: AtomicU64,
-    values: Striped<FxHashMap<u64, Arc<T>>>,
-}
-
-impl<T> Default for HandleTable<T> {
-    fn default() -> Self {
-        Self { last_id: AtomicU64::new(0), values: Striped::default() }
-    }
-}
-
-impl<T> HandleTable<T> {
-    fn insert(&self, value: T) -> u64 {
-        let id = self.last_id.fetch_add(1, Ordering::Relaxed) + 1;
-        self.values.lock(id).insert(id, Arc::new(value));
-        id
-    }
-
-    fn list_entries(&self) -> Vec<(u64, Arc<T>)> {
-        self.values.lock_each().flat_map(|part| part.clone()).collect()
-    }
-
-    fn get(&self, id: u64) -> Result<Arc<T>> {
-        self.values.lock(id).get(&id).cloned().ok_or(Errno::BadFileHandle.into())
-    }
-
-    fn remove(&self, id: u64) -> Result<Arc<T>> {
-        self.values.lock(id).remove(&id).ok_or(Errno::BadFileHandle.into())
     }
 }

@@ -236,8 +236,8 @@ impl Client {
             Error::Corrupt(format!("the result of creating a file in {directory} lacks its inode"))
         })?;
         let options = OpenOptions { is_writable: true, should_truncate: false };
-        let reply = self.add_handle(self.0.files.open(inode.clone()), options);
-        Ok((inode, self.verify_open(reply, Some(start_time)).await?))
+        let reply = self.0.open_files.add_handle(self.0.files.open(inode.clone()), options);
+        Ok((inode, self.0.open_files.verify_open(reply, Some(start_time)).await?))
     }
 
     async fn create_and_open(
@@ -261,7 +261,13 @@ impl Client {
         );
         let file = self.0.files.open(inode);
         let options = OpenOptions { is_writable: true, should_truncate: false };
-        Ok((entry, self.verify_open(self.add_handle(file, options), Some(start_time)).await?))
+        Ok((
+            entry,
+            self.0
+                .open_files
+                .verify_open(self.0.open_files.add_handle(file, options), Some(start_time))
+                .await?,
+        ))
     }
 
     /// Returns `inode` with what it inherits from `directory`.

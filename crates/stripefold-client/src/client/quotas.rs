@@ -3,7 +3,9 @@
 use futures::future::try_join_all;
 use stripefold_protocol::image::{ImageId, ImageTree};
 use stripefold_protocol::metadata::{Operation, RenameMode, check_name_not_reserved};
-use stripefold_protocol::usage::{GetQuotaUsage, GetRetainedBytes, QuotaUsage, TreeUsage, Usage};
+use stripefold_protocol::usage::{
+    GetQuotaUsage, GetRetainedBytes, GetUsage, QuotaUsage, TreeUsage, Usage,
+};
 use stripefold_protocol::{Errno, Error, FileKind, InodeId, Name, Result, ShardId};
 use tokio::sync::MutexGuard;
 
@@ -155,7 +157,7 @@ impl Client {
     /// Call before the name at `location` is removed.
     pub(super) async fn load_fallback_quotas(&self, location: (InodeId, &Name)) {
         if let Some(id) = self.find_last_known_target(location)
-            && self.is_open_for_writing(id)
+            && self.0.open_files.is_open_for_writing(id)
             && self.0.metadata.has_several_links(id)
         {
             Box::pin(self.0.files.load_fallback_quotas(location.0, id)).await;
@@ -211,5 +213,14 @@ impl Client {
             }
         }
         Ok(statistics)
+    }
+
+    /// The usage of `inode` with everything below it.
+    pub async fn get_usage(&self, inode: InodeId) -> Result<Usage> {
+        self.drain_inode_log(inode).await?;
+        let request = GetUsage { shard: inode.get_shard(), inodes: vec![inode] };
+        let usage =
+            self.0.metadata.sessions.query_shard(request.shard, &request).await?.value.pop();
+        Ok(usage.flatten().ok_or(Errno::Stale)?.to_usage())
     }
 }

@@ -1,10 +1,13 @@
 //! Rename.
 
 use futures::future::OptionFuture;
-use stripefold_protocol::metadata::{NewInode, Operation, Rename, RenameMode};
-use stripefold_protocol::{FileKind, Inode, InodeId, Name, Result};
+use stripefold_protocol::metadata::{
+    NewInode, Operation, Rename, RenameMode, check_name_not_reserved, is_snapshot_directory,
+};
+use stripefold_protocol::{Errno, FileKind, Inode, InodeId, Name, Result};
 
 use super::Client;
+use crate::LookupReply;
 
 impl Client {
     pub async fn rename(
@@ -89,5 +92,16 @@ impl Client {
         let replaced_id = unnamed.map(|inode| inode.id).or(replaced_id);
         self.0.files.record_removed_name(target_directory, replaced_id);
         Ok(replaced)
+    }
+
+    /// Fails with `EPERM` for a rename from or to the snapshot directory.
+    async fn check_renamed_names(&self, [source, target]: [(InodeId, &Name); 2]) -> Result<()> {
+        if is_snapshot_directory(source.0, source.1)
+            && let LookupReply::Found(entry) = Box::pin(self.lookup(source.0, source.1)).await?
+            && entry.attributes.inode.can_be_snapshot_directory()
+        {
+            return Err(Errno::NotPermitted.into());
+        }
+        check_name_not_reserved(target.0, target.1)
     }
 }

@@ -110,7 +110,8 @@ impl Client {
         let operation = Operation::SetXattr { inode, name, value, condition };
         let effects = self.0.metadata.mutations.mutate(inode.get_shard(), operation).await?;
         let inode = self.overlay_inode(take_changed_inode(effects, inode)?);
-        if let Some(open) = self.0.open_inodes.find(inode.id).filter(|_| is_capability_removal) {
+        if let Some(open) = self.0.open_files.find_inode(inode.id).filter(|_| is_capability_removal)
+        {
             open.capability_removal_version.store(inode.version, SeqCst);
         }
         Ok(())
@@ -118,7 +119,7 @@ impl Client {
 
     /// True if `inode` is open, and is the result of this client's removal of its capabilities.
     pub fn is_last_change_capability_removal(&self, inode: &Inode) -> bool {
-        let open = self.0.open_inodes.find(inode.id);
+        let open = self.0.open_files.find_inode(inode.id);
         open.is_some_and(|open| open.capability_removal_version.load(SeqCst) == inode.version)
     }
 

@@ -46,8 +46,11 @@ async fn capture_source(
     source: InodeId,
 ) -> Result<(ImageTree, ImageWriter), Error> {
     let (client, report_progress) = (&context.client, |count| context.report_progress(count, None));
-    let writer = client.begin_image(source.get_shard()).await?;
-    let tree = client.capture_tree(source, &context.credentials, &writer, &report_progress).await?;
+    let writer = client.get_trees().begin_image(source.get_shard()).await?;
+    let tree = client
+        .get_trees()
+        .capture_tree(source, &context.credentials, &writer, &report_progress)
+        .await?;
     Ok((tree, writer))
 }
 
@@ -87,12 +90,12 @@ impl MountCommand for CloneTreeWithOptions {
             (options.new_owner, options.inherited_gid) = (Some(owner), None);
         }
         let name = self.name.clone().unwrap_or(Name::new(STAGING_NAME.as_bytes())?);
-        let root = client.attach_image(directory, &name, tree, options).await?;
+        let root = client.get_trees().attach_image(directory, &name, tree, options).await?;
         if self.name.is_some() {
             return Ok(());
         }
         if let Err(error) = check_target_empty(context, 1).await {
-            client.remove_tree(directory, &name, &context.credentials).await?;
+            client.get_trees().remove_tree(directory, &name, &context.credentials).await?;
             return Err(error);
         }
         (move_entries_up(context, root.id, &name).await)
@@ -136,7 +139,7 @@ async fn find_snapshot_tree(
     name: Name,
 ) -> Result<ImageTree> {
     let query = build_snapshot_query(context, source, name).await?;
-    let tree = match context.client.find_snapshot_tree(query).await {
+    let tree = match context.client.get_trees().find_snapshot_tree(query).await {
         Err(Error::Posix(Errno::NotFound)) => bail!(MISSING_SNAPSHOT_MESSAGE),
         result => result?,
     };
@@ -154,9 +157,11 @@ pub(super) async fn prepare_clone(
     let parent = context.check_access(*directory, WRITE_ACCESS | EXECUTE_ACCESS).await?;
     let tree = match snapshot_name {
         Some(name) => Some(find_snapshot_tree(context, source, name).await?),
-        None => {
-            client.find_image_tree(source).await?.filter(|tree| tree.is_readable_by(credentials))
-        }
+        None => client
+            .get_trees()
+            .find_image_tree(source)
+            .await?
+            .filter(|tree| tree.is_readable_by(credentials)),
     };
     let (tree, writer) = match tree {
         Some(tree) => (tree, None),

@@ -61,14 +61,17 @@ impl CommandContext {
 
     /// Commits this mount's changes in the tree of `watch`, including the stores to mappings.
     pub(super) async fn commit_watched_tree(&self, watch: &WriteWatch) -> Result<()> {
-        let commit =
-            self.client.commit_tree(watch, |inode| self.adapter.write_back_mappings(inode));
+        let commit = self
+            .client
+            .get_trees()
+            .commit_tree(watch, |inode| self.adapter.write_back_mappings(inode));
         self.run_until_cancelled(commit).await?
     }
 
     /// Call it before a capture, which reads only committed state.
     pub(super) async fn commit_tree(&self, root: InodeId) -> anyhow::Result<()> {
-        let result = self.commit_watched_tree(&self.client.watch_writes(root, None)).await;
+        let result =
+            self.commit_watched_tree(&self.client.get_trees().watch_writes(root, None)).await;
         result.context("cannot save this mount's changes in it")
     }
 

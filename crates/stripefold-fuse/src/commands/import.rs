@@ -33,7 +33,8 @@ impl MountCommand for ImportTree {
 
     async fn execute(self, context: &CommandContext) -> Result<()> {
         let (location, user) = ((context.directory, self.name), context.credentials.clone());
-        let mut import = context.client.begin_import(location, user, self.umask).await?;
+        let mut import =
+            context.client.get_trees().begin_import(location, user, self.umask).await?;
         let store_tree = async {
             add_records(context, &mut import).await?;
             anyhow::Ok(import.seal_image().await?)

@@ -60,7 +60,7 @@ pub(super) fn change_overlay_count(context: &CommandContext, change: i64) {
 }
 
 pub(super) async fn inspect_layer(context: &CommandContext) -> Result<Timestamp> {
-    let tree = (context.client.find_image_tree(context.directory).await?)
+    let tree = (context.client.get_trees().find_image_tree(context.directory).await?)
         .context("it is not in a snapshot, or a file in it has a hard link outside it")?;
     context.run_until_cancelled(inspect_tree(context, tree)).await?
 }

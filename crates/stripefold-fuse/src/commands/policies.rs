@@ -19,7 +19,7 @@ impl MountCommand for ShowPolicy {
 
     async fn execute(self, context: &CommandContext) -> Result<Self::Reply> {
         context.check_access(context.directory, READ_ACCESS).await?;
-        Ok(context.client.get_policy(context.directory).await?)
+        Ok(context.client.get_trees().get_policy(context.directory).await?)
     }
 }
 
@@ -36,13 +36,15 @@ impl MountCommand for SetPolicy {
         let CommandContext { client, directory, credentials, .. } = context;
         // The shard checks the directory's committed owner and mode.
         context.commit_tree(*directory).await?;
-        client.change_policy(*directory, credentials, &self.0).await.map_err(|error| match error {
-            Error::Posix(Errno::NotPermitted) => anyhow!(
-                "Operation not permitted: only the directory's owner and root can change its \
+        client.get_trees().change_policy(*directory, credentials, &self.0).await.map_err(|error| {
+            match error {
+                Error::Posix(Errno::NotPermitted) => anyhow!(
+                    "Operation not permitted: only the directory's owner and root can change its \
                  policy, and only root one that root has set"
-            ),
-            Error::Posix(Errno::QuotaExceeded) => anyhow!("its shard has too many policies"),
-            error => error.into(),
+                ),
+                Error::Posix(Errno::QuotaExceeded) => anyhow!("its shard has too many policies"),
+                error => error.into(),
+            }
         })
     }
 }
@@ -58,7 +60,7 @@ impl MountCommand for SimulatePolicy {
 
     async fn execute(self, context: &CommandContext) -> Result<ExpiryReport> {
         let CommandContext { client, directory, credentials, .. } = context;
-        let policy = client.merge_policy(*directory, credentials, &self.0).await?.value;
+        let policy = client.get_trees().merge_policy(*directory, credentials, &self.0).await?.value;
         ensure!(!policy.rules.is_empty(), NO_POLICY_MESSAGE);
         run_pass(context, Some(policy)).await
     }
@@ -73,7 +75,12 @@ impl MountCommand for RunPolicy {
     const IS_MUTATING: bool = true;
 
     async fn execute(self, context: &CommandContext) -> Result<ExpiryReport> {
-        context.client.get_policy(context.directory).await?.context(NO_POLICY_MESSAGE)?;
+        context
+            .client
+            .get_trees()
+            .get_policy(context.directory)
+            .await?
+            .context(NO_POLICY_MESSAGE)?;
         run_pass(context, None).await
     }
 }
@@ -86,7 +93,7 @@ async fn run_pass(context: &CommandContext, dry_run: Option<Policy>) -> Result<E
     );
     context.commit_tree(context.directory).await?;
     let report_progress = |report: &ExpiryReport| context.report_progress(report.file_count, None);
-    let pass = context.client.run_policy(context.directory, dry_run, report_progress);
+    let pass = context.client.get_trees().run_policy(context.directory, dry_run, report_progress);
     context.run_until_cancelled(pass).await?.map_err(|error| match error {
         Error::Posix(Errno::Stale | Errno::NoData) => anyhow!("its policy changed during the pass"),
         error => error.into(),

@@ -15,7 +15,12 @@ impl MountCommand for RemoveTree {
     const IS_MUTATING: bool = true;
 
     async fn execute(self, context: &CommandContext) -> Result<()> {
-        match context.client.remove_tree(context.directory, &self.0, &context.credentials).await {
+        match context
+            .client
+            .get_trees()
+            .remove_tree(context.directory, &self.0, &context.credentials)
+            .await
+        {
             result @ Err(Error::Posix(Errno::AccessDenied)) => {
                 result.context(Refusal::InaccessibleDirectory)
             }

@@ -272,7 +272,10 @@ impl CommandServer {
                 self.set_job_guard(token, guards.insert_guard(token, guard, is_detached));
             }
             if let Some(SavedWatch { first_loss }) = saved.write_watch {
-                self.set_write_watch(token, adapter.client.watch_writes(directory, first_loss));
+                self.set_write_watch(
+                    token,
+                    adapter.client.get_trees().watch_writes(directory, first_loss),
+                );
             }
         }
     }

@@ -82,14 +82,15 @@ async fn create_snapshot(
     );
     let key = SnapshotKey { source: build_path(context, Vec::new()).await?, name };
     context.commit_tree(content.unwrap_or(context.directory)).await?;
-    let preparation = client.prepare_snapshot(key, content, &context.credentials, &report_progress);
+    let preparation =
+        client.get_trees().prepare_snapshot(key, content, &context.credentials, &report_progress);
     let prepared = match context.run_until_cancelled(preparation).await? {
         Err(Error::Posix(Errno::NotPermitted)) if content.is_some() => {
             bail!("only root and the owner of the source can use --from")
         }
         result => describe_capture_error(context, result)?,
     };
-    match client.publish_snapshot(prepared).await {
+    match client.get_trees().publish_snapshot(prepared).await {
         Err(Error::Posix(Errno::Exists)) => bail!("a snapshot with that name exists"),
         result => Ok(result?),
     }
@@ -113,7 +114,13 @@ impl MountCommand for FindSnapshot {
             return Ok(None);
         }
         let query = build_snapshot_query(context, context.directory, self.0).await?;
-        context.client.find_snapshot(query).await?.context(MISSING_SNAPSHOT_MESSAGE).map(Some)
+        context
+            .client
+            .get_trees()
+            .find_snapshot(query)
+            .await?
+            .context(MISSING_SNAPSHOT_MESSAGE)
+            .map(Some)
     }
 }
 
@@ -151,9 +158,9 @@ impl MountCommand for ListSnapshots {
 
     async fn execute(self, context: &CommandContext) -> Result<SnapshotListing> {
         let (path, user) = (build_path(context, self.removed_names).await?, &context.credentials);
-        let mut snapshots = context.client.list_snapshots().await?;
+        let mut snapshots = context.client.get_trees().list_snapshots().await?;
         snapshots.retain(|row| row.key.source.starts_with(&path) && row.is_visible_to(user));
-        let mut schedules = context.client.list_snapshot_schedules().await?;
+        let mut schedules = context.client.get_trees().list_snapshot_schedules().await?;
         schedules.retain(|row| row.key.source.starts_with(&path) && user.is_owner(row.creator.uid));
         Ok(SnapshotListing { path, snapshots, schedules })
     }
@@ -169,9 +176,9 @@ impl MountCommand for ListScheduleFailures {
     const IS_MUTATING: bool = false;
 
     async fn execute(self, context: &CommandContext) -> Result<Vec<ScheduleFailure>> {
-        let mut schedules = context.client.list_snapshot_schedules().await?;
+        let mut schedules = context.client.get_trees().list_snapshot_schedules().await?;
         schedules.retain(|schedule| context.credentials.is_owner(schedule.creator.uid));
-        let mut failures = context.client.list_schedule_failures().await?;
+        let mut failures = context.client.get_trees().list_schedule_failures().await?;
         failures.retain(|failure| schedules.iter().any(|schedule| schedule.key == failure.key));
         Ok(failures)
     }
@@ -194,7 +201,7 @@ impl MountCommand for DeleteSnapshot {
         let key = match self.name {
             Some(name) => SnapshotKey { source: path, name },
             None => {
-                let mut snapshots = context.client.list_snapshots().await?.into_iter();
+                let mut snapshots = context.client.get_trees().list_snapshots().await?.into_iter();
                 match snapshots.find(|snapshot| snapshot.get_path().as_ref() == Ok(&path)) {
                     Some(snapshot) => snapshot.key,
                     None => bail!("that is not the path of a snapshot; a source needs a NAME"),
@@ -202,7 +209,7 @@ impl MountCommand for DeleteSnapshot {
             }
         };
         describe_refusal(
-            context.client.delete_snapshot(key, &context.credentials).await,
+            context.client.get_trees().delete_snapshot(key, &context.credentials).await,
             Refusal::NoSuchSnapshot.into(),
         )
     }
@@ -223,7 +230,7 @@ impl MountCommand for SetSnapshotSchedule {
     async fn execute(self, context: &CommandContext) -> Result<()> {
         let source = build_path(context, self.removed_names).await?;
         let (key, user) = (SnapshotKey { source, name: self.name }, &context.credentials);
-        let result = context.client.set_snapshot_schedule(key, user, self.policy).await;
+        let result = context.client.get_trees().set_snapshot_schedule(key, user, self.policy).await;
         let missing_kind = if self.policy.is_some() { "directory" } else { "schedule" };
         describe_refusal(result, anyhow!("there is no such {missing_kind}"))
     }

@@ -44,7 +44,7 @@ impl MountCommand for CreateTemporaryTree {
             }
         };
         let tree = TemporaryTree { directory, name: self.name, creator };
-        let handle = context.client.create_temporary_tree(tree, content).await?;
+        let handle = context.client.get_trees().create_temporary_tree(tree, content).await?;
         context.adapter.keep_temporary_tree((context.token, context.kernel_id), handle);
         Ok(())
     }
@@ -62,7 +62,7 @@ impl MountCommand for RemoveTemporaryTree {
     async fn execute(self, context: &CommandContext) -> Result<()> {
         let handle = context.adapter.commands.temporary_trees.lock().remove(&self.0);
         let (_, handle) = handle.context("the channel has no temporary tree")?;
-        Ok(context.client.remove_temporary_tree(&handle).await?)
+        Ok(context.client.get_trees().remove_temporary_tree(&handle).await?)
     }
 }
 
@@ -76,10 +76,13 @@ impl Adapter {
         let adapter = self.clone();
         self.client.get_runtime().spawn(async move {
             let (Self { client, commands, .. }, root) = (&*adapter, handle.get_root());
-            client.renew_tree_while(&handle, || commands.find_directory(token).is_some()).await;
+            client
+                .get_trees()
+                .renew_tree_while(&handle, || commands.find_directory(token).is_some())
+                .await;
             let is_abandoned = commands.temporary_trees.lock().remove(&token).is_some();
             if is_abandoned {
-                if let Err(error) = client.remove_temporary_tree(&handle).await {
+                if let Err(error) = client.get_trees().remove_temporary_tree(&handle).await {
                     tracing::warn!(%root, %error, "cannot remove a temporary tree");
                 }
                 adapter.coherence.invalidate_directory(directory);

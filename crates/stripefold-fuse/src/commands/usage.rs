@@ -25,7 +25,8 @@ impl MountCommand for ReportUsage {
         let (directory, count) = (context.directory, self.max_entry_count);
         ensure!(count <= MAX_ENTRY_COUNT, "{count} children exceed the limit of {MAX_ENTRY_COUNT}");
         let quota = context.check_access(directory, READ_ACCESS).await?.get_quota();
-        let report = context.client.report_usage(directory, &context.credentials, count);
+        let report =
+            context.client.get_trees().report_usage(directory, &context.credentials, count);
         Ok((context.run_until_cancelled(report).await??, quota))
     }
 }

@@ -20,7 +20,11 @@ impl MountCommand for WaitForPath {
     const IS_WAITING: bool = true;
 
     async fn execute(self, context: &CommandContext) -> Result<Self::Reply> {
-        let wait = context.client.wait_for_path(context.directory, &self.0, &context.credentials);
+        let wait = context.client.get_watches().wait_for_path(
+            context.directory,
+            &self.0,
+            &context.credentials,
+        );
         context.run_until_cancelled(wait).await?.map(Some).map_err(describe_error)
     }
 }
@@ -39,8 +43,8 @@ impl MountCommand for ReadWatchBatch {
         let slot = context.adapter.commands.find_watcher_slot(context.token);
         let slot = slot.ok_or(Error::from(Errno::Interrupted))?;
         let watcher = slot.lock().take();
-        let mut watcher =
-            watcher.map_or_else(|| context.client.watch_tree(context.directory), Ok)?;
+        let mut watcher = watcher
+            .map_or_else(|| context.client.get_watches().watch_tree(context.directory), Ok)?;
         let batch = context.run_until_cancelled(watcher.read_batch(&context.credentials)).await?;
         let batch = batch.map_err(describe_error)?;
         *slot.lock() = Some(watcher);

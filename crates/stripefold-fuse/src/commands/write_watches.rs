@@ -15,7 +15,7 @@ impl MountCommand for WatchWrites {
     const IS_MUTATING: bool = false;
 
     async fn execute(self, context: &CommandContext) -> Result<()> {
-        let watch = context.client.watch_writes(context.directory, None);
+        let watch = context.client.get_trees().watch_writes(context.directory, None);
         context.adapter.commands.set_write_watch(context.token, watch);
         Ok(())
     }

@@ -75,7 +75,7 @@ impl SnapshotServer {
         {
             return Ok(Some(path));
         }
-        let tree = client.find_image_tree(directory).await?;
+        let tree = client.get_trees().find_image_tree(directory).await?;
         let Some(tree) = tree.filter(|tree| !should_assign_owner || tree.is_readable_by(user))
         else {
             return Ok(None);

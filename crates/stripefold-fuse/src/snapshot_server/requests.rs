@@ -74,7 +74,7 @@ impl Connection {
             return Ok(Bytes::new());
         }
         let (directory, mut bytes) = (self.open_directory(node).await?, Vec::new());
-        let order = self.context.client.sort_image_directory(&directory.index).await?;
+        let order = self.context.client.get_trees().sort_image_directory(&directory.index).await?;
         let dot_entries = [(".", node), ("..", self.find_parent(node)?)];
         for rank in cookie as usize..dot_entries.len() + order.len() {
             let next_cookie = rank as u64 + 1;
@@ -115,7 +115,7 @@ impl Connection {
             return Ok(file);
         }
         let inode = self.read_node(node).await?.inode;
-        let (size, file) = (inode.size, self.context.client.open_image_file(inode));
+        let (size, file) = (inode.size, self.context.client.get_trees().open_image_file(inode));
         if end < size {
             self.streamed_files.insert(key, file.clone());
         }

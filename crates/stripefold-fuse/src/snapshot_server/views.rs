@@ -163,7 +163,7 @@ impl Views {
         let is_predecessor = |ViewState { view: other, overlay_count, .. }: &ViewState| {
             other.first_inode_number.is_some_and(|number| Some(number) == view.first_inode_number)
                 && (other.key.uid, &other.key.new_owner) == (view.key.uid, &view.key.new_owner)
-                && !client.is_pinned(other.key.directory)
+                && !client.get_open_files().is_pinned(other.key.directory)
                 && *overlay_count == 0
                 && Arc::strong_count(other) == 1
         };
@@ -179,7 +179,7 @@ impl Views {
     pub fn evict_idle_views(&mut self, client: &Client) -> Vec<ViewState> {
         let (mut view_count, mut node_count) = (0, 0);
         let is_surplus = |state: &mut ViewState| {
-            if client.is_pinned(state.view.key.directory) {
+            if client.get_open_files().is_pinned(state.view.key.directory) {
                 return false;
             }
             (view_count, node_count) = (view_count + 1, node_count + state.locations.len());
@@ -198,7 +198,8 @@ impl Views {
             let location = locations.get(&node).map(|(_, location)| *location);
             (location.is_some() || node == view.root_node).then_some((view, location))
         });
-        let pinned = matches.clone().find(|(view, _)| client.is_pinned(view.key.directory));
+        let pinned =
+            matches.clone().find(|(view, _)| client.get_open_files().is_pinned(view.key.directory));
         pinned.or_else(|| matches.next()).map(|(view, location)| (view.clone(), location))
     }
 

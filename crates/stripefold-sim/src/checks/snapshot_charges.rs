@@ -34,9 +34,13 @@ pub async fn check_snapshot_charges(
     mount: &SimulatedMount,
 ) -> anyhow::Result<()> {
     let mut snapshot_images = BTreeSet::new();
-    for snapshot in mount.client.list_snapshots().await? {
+    for snapshot in mount.client.get_trees().list_snapshots().await? {
         let root = mount.lookup(&(snapshot.directory, snapshot.get_entry_name()?)).await?;
-        let tree = mount.client.find_image_tree(root.context("a snapshot has no entry")?).await?;
+        let tree = mount
+            .client
+            .get_trees()
+            .find_image_tree(root.context("a snapshot has no entry")?)
+            .await?;
         snapshot_images.insert(tree.context("a snapshot has no image")?.image);
     }
     let inodes = scan_inodes(cluster).await?.into_iter();

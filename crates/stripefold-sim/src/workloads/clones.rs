@@ -111,16 +111,20 @@ impl Clones {
             model.0.insert(path, world.generate_bool(file_probability).then(|| file.clone()));
         }
         let shard_count = mount.client.get_cluster().get_map().count_writable_shards().max(1);
-        let writer =
-            mount.client.begin_image(ShardId(world.generate_in_range(0..shard_count))).await?;
+        let writer = mount
+            .client
+            .get_trees()
+            .begin_image(ShardId(world.generate_in_range(0..shard_count)))
+            .await?;
         let image = model.write_image(&writer, *world.choose_item(&[500, 1 << 20])).await?;
         self.attach_tree(mount, image, model).await
     }
 
     async fn clone_live_tree(&self, mount: &SimulatedMount, tree: Tree) -> Result<()> {
         let (client, root, model) = (&mount.client, tree.root, tree.model.clone());
-        let writer = client.begin_image(root.get_shard()).await?;
-        let image_tree = client.capture_tree(root, &UserCredentials::ROOT, &writer, &drop).await?;
+        let writer = client.get_trees().begin_image(root.get_shard()).await?;
+        let image_tree =
+            client.get_trees().capture_tree(root, &UserCredentials::ROOT, &writer, &drop).await?;
         self.release_tree(tree);
         self.attach_tree(mount, image_tree, model).await
     }
@@ -130,11 +134,14 @@ impl Clones {
         let source = vec![workload_name, self.get_location(tree.index).1];
         let key =
             SnapshotKey { source, name: Name::new(self.allocate_id().to_string().as_bytes())? };
-        let prepared =
-            mount.client.prepare_snapshot(key, None, &UserCredentials::ROOT, &drop).await?;
+        let prepared = mount
+            .client
+            .get_trees()
+            .prepare_snapshot(key, None, &UserCredentials::ROOT, &drop)
+            .await?;
         let model = tree.model.clone();
         self.release_tree(tree);
-        let snapshot = mount.client.publish_snapshot(prepared).await?;
+        let snapshot = mount.client.get_trees().publish_snapshot(prepared).await?;
         self.snapshots.lock().push((snapshot, model));
         Ok(())
     }
@@ -147,7 +154,8 @@ impl Clones {
     ) -> Result<()> {
         let clone = async {
             let root = find_snapshot_root(mount, &snapshot).await?.ok_or(Errno::NotFound)?;
-            let image = mount.client.find_image_tree(root).await?.ok_or(Errno::NotFound)?;
+            let image =
+                mount.client.get_trees().find_image_tree(root).await?.ok_or(Errno::NotFound)?;
             self.attach_tree(mount, image, model).await
         };
         let result = clone.await;
@@ -306,7 +314,11 @@ impl Clones {
                 return self.clone_snapshot(mount, (snapshot, model)).await;
             }
             self.snapshots.lock().retain(|(other, _)| *other != snapshot);
-            return mount.client.delete_snapshot(snapshot.key, &UserCredentials::ROOT).await;
+            return mount
+                .client
+                .get_trees()
+                .delete_snapshot(snapshot.key, &UserCredentials::ROOT)
+                .await;
         }
         let Some(tree) = self.acquire_tree(world) else { return self.import_tree(mount).await };
         match world.generate_in_range(0..10) {

@@ -119,7 +119,7 @@ pub(crate) async fn create_workload(
     } else {
         mount.own_children(InodeId::ROOT).await?;
         root = mount.make_directory(InodeId::ROOT, name).await?;
-        mount.client.change_policy(InodeId::ROOT, &UserCredentials::ROOT, &[]).await?;
+        mount.client.get_trees().change_policy(InodeId::ROOT, &UserCredentials::ROOT, &[]).await?;
     }
     let workload = start_workload(kind, root, mount, true).await?;
     Ok(if kind == Exclusive { workload } else { Arc::new(SyncedWorkload(workload)) })

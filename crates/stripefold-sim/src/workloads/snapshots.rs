@@ -141,7 +141,8 @@ impl Snapshots {
         match (path, content, world.generate_in_range(0..10)) {
             (None, ..) => {
                 let model = generate_model(world, get_file_name(&new_path));
-                let image_writer = mount.client.begin_image(self.root.get_shard()).await?;
+                let image_writer =
+                    mount.client.get_trees().begin_image(self.root.get_shard()).await?;
                 let tree = model.write_image(&image_writer, u32::MAX.into()).await?;
                 history.lock().begin_change(world.now(), |state| {
                     *state = convert_model(model, &new_path);
@@ -202,9 +203,10 @@ impl Snapshots {
         let (client, start) = (&mount.client, mount.world.now());
         let name = Name::new(self.name_count.fetch_add(1, Relaxed).to_string().as_bytes())?;
         let key = SnapshotKey { source: self.source.clone(), name };
-        let prepared = client.prepare_snapshot(key, None, &UserCredentials::ROOT, &drop).await?;
+        let prepared =
+            client.get_trees().prepare_snapshot(key, None, &UserCredentials::ROOT, &drop).await?;
         let mut intervals = vec![(start, mount.world.now())];
-        let snapshot = client.publish_snapshot(prepared).await?;
+        let snapshot = client.get_trees().publish_snapshot(prepared).await?;
         let state = read_snapshot(mount, &snapshot).await?;
         for (writer, history) in self.writers.list_objects() {
             let prefix = format!("{writer}-");
@@ -262,7 +264,11 @@ impl Workload for Snapshots {
             let row = self.snapshots.lock().swap_remove(world.generate_in_range(0..count));
             verify_snapshot(mount, &row).await?;
             if world.generate_bool(0.6) {
-                return mount.client.delete_snapshot(row.0.key, &UserCredentials::ROOT).await;
+                return mount
+                    .client
+                    .get_trees()
+                    .delete_snapshot(row.0.key, &UserCredentials::ROOT)
+                    .await;
             }
             self.snapshots.lock().push(row);
             Ok(())

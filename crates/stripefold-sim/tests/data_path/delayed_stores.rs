@@ -47,10 +47,10 @@ async fn map_and_close_file(fixture: &Fixture, length: usize) -> (InodeId, FileH
 }
 
 async fn load_and_close_file(client: &Client, inode: InodeId, handle: FileHandle, length: usize) {
-    client.allow_mapping(handle).unwrap();
+    client.get_open_files().allow_mapping(handle).unwrap();
     client.set_attributes(inode, Some(length as u64), Default::default()).await.unwrap();
     client.flush(handle, 0).await.unwrap();
-    client.load_pages(0, handle, 0, length).await.unwrap();
+    client.get_open_files().load_pages(0, handle, 0, length).await.unwrap();
 }
 
 #[test]
@@ -65,7 +65,7 @@ fn outage_fails_calls_and_delays_stores() {
                     (&fixture.writer, map_and_close_file(fixture, length).await);
                 let data = fixture.generate_data(length);
                 outage.begin_fault(fixture);
-                client.write_back_pages(handle, 0, &data).await.unwrap();
+                client.get_open_files().write_back_pages(handle, 0, &data).await.unwrap();
                 assert_eq!(client.fsync(handle).await.unwrap_err().to_errno(), Errno::Io);
                 // Unlike the stores, a change whose call has failed must not take effect later.
                 client.set_attributes(inode, Some(0), Default::default()).await.unwrap_err();
@@ -74,7 +74,7 @@ fn outage_fails_calls_and_delays_stores() {
                 outage.end_fault(fixture);
                 fixture.world.sleep(2 * fixture.cluster.get_settings().request_timeout).await;
                 fixture.assert_content(inode, &data).await;
-                assert!(!client.is_open_for_writing(inode));
+                assert!(!client.get_open_files().is_open_for_writing(inode));
                 client.fsync(open_file(client, inode).await).await.unwrap();
             },
         );
@@ -106,13 +106,13 @@ fn stores_outlast_a_failed_append_and_save_none_of_it() {
                 // The kernel's size includes the append.
                 let pages = &data[..LENGTH.next_multiple_of(4 * KIB)];
                 if !is_after_outage {
-                    client.write_back_pages(handle, 0, pages).await.unwrap();
+                    client.get_open_files().write_back_pages(handle, 0, pages).await.unwrap();
                 }
                 close_file(client, appender).await.unwrap_err();
                 outage.end_fault(fixture);
                 fixture.world.sleep(fixture.cluster.get_settings().request_timeout).await;
                 if is_after_outage {
-                    client.write_back_pages(handle, 0, pages).await.unwrap();
+                    client.get_open_files().write_back_pages(handle, 0, pages).await.unwrap();
                 }
                 client.release(handle).await.unwrap_err();
                 fixture.assert_content(inode, &data[..LENGTH]).await;
@@ -130,7 +130,11 @@ fn delayed_stores_do_not_undo_a_later_rewrite_of_another_client() {
             let (client, (inode, handle)) =
                 (&fixture.writer, map_and_close_file(fixture, MIB).await);
             Outage::Storage.begin_fault(fixture);
-            client.write_back_pages(handle, 0, &fixture.generate_data(MIB)).await.unwrap();
+            client
+                .get_open_files()
+                .write_back_pages(handle, 0, &fixture.generate_data(MIB))
+                .await
+                .unwrap();
             client.release(handle).await.unwrap_err();
             fixture.reader.set_attributes(inode, Some(0), Default::default()).await.unwrap();
             let other_handle = open_file(&fixture.reader, inode).await;
@@ -138,7 +142,10 @@ fn delayed_stores_do_not_undo_a_later_rewrite_of_another_client() {
             close_file(&fixture.reader, other_handle).await.unwrap();
             Outage::Storage.end_fault(fixture);
             fixture.world.sleep(fixture.cluster.get_settings().request_timeout).await;
-            assert!(!client.is_open_for_writing(inode), "the stores are still delayed");
+            assert!(
+                !client.get_open_files().is_open_for_writing(inode),
+                "the stores are still delayed"
+            );
             fixture.assert_content(inode, b"rewritten").await;
         },
     );
@@ -153,7 +160,7 @@ fn full_write_buffer_blocks_stores_and_fails_writes() {
             let (inode, handle) = map_and_close_file(fixture, MIB).await;
             let (data, other_handle) = (fixture.generate_data(MIB), open_file(client, inode).await);
             outage.begin_fault(fixture);
-            let mut write_back = pin!(client.write_back_pages(handle, 0, &data));
+            let mut write_back = pin!(client.get_open_files().write_back_pages(handle, 0, &data));
             assert!(runtime.run_with_timeout(OUTAGE_DURATION, &mut write_back).await.is_err());
             let error = client.write(other_handle, 0, &data).await.unwrap_err();
             assert_eq!(error.to_errno(), Errno::Io);
@@ -178,7 +185,7 @@ fn lock_passes_on_only_after_the_delayed_stores() {
             let lock = FileLock::for_range(LockMode::Exclusive, 0, u64::MAX);
             client.set_lock(holder, lock).await.unwrap();
             Outage::Storage.begin_fault(fixture);
-            client.write_back_pages(handle, 0, &data).await.unwrap();
+            client.get_open_files().write_back_pages(handle, 0, &data).await.unwrap();
             client.set_lock(holder, lock.with_mode(LockMode::Unlocked)).await.unwrap();
             let read_under_lock = async {
                 let successor = open_file(&fixture.reader, lock_inode).await;
@@ -204,15 +211,22 @@ fn exceeded_quota_keeps_the_stores_and_refuses_further_holes() {
             client.set_quota(InodeId::ROOT, limit).await.unwrap();
             let (inode, handle) = map_and_close_file(fixture, MIB).await;
             let mut data = fixture.generate_data(MIB / 2);
-            client.write_back_pages(handle, 0, &data).await.unwrap();
+            client.get_open_files().write_back_pages(handle, 0, &data).await.unwrap();
             client.fsync(handle).await.unwrap();
             fixture.world.sleep(fixture.cluster.get_settings().request_timeout).await;
-            let result = client.load_pages(0, handle, MIB as u64 / 2, 4 * KIB).await;
+            let result =
+                client.get_open_files().load_pages(0, handle, MIB as u64 / 2, 4 * KIB).await;
             assert_eq!(result, Err(Errno::QuotaExceeded.into()));
-            assert_eq!(client.load_pages(0, handle, 0, MIB / 2).await.unwrap(), data);
+            assert_eq!(
+                client.get_open_files().load_pages(0, handle, 0, MIB / 2).await.unwrap(),
+                data
+            );
             data.resize(MIB, 0);
             let other_handle = open_file(client, inode).await;
-            assert_eq!(client.load_pages(0, other_handle, 0, MIB).await.unwrap(), data);
+            assert_eq!(
+                client.get_open_files().load_pages(0, other_handle, 0, MIB).await.unwrap(),
+                data
+            );
             fixture.assert_content(inode, &data).await;
         },
     );
@@ -225,7 +239,7 @@ fn shutdown_in_an_outage_ends_the_wait_for_the_write_buffer() {
         let (client, (_, handle)) = (&fixture.writer, map_and_close_file(fixture, MIB).await);
         let (data, runtime) = (fixture.generate_data(MIB), fixture.world.get_runtime());
         Outage::Storage.begin_fault(fixture);
-        let mut write_back = pin!(client.write_back_pages(handle, 0, &data));
+        let mut write_back = pin!(client.get_open_files().write_back_pages(handle, 0, &data));
         assert!(runtime.run_with_timeout(OUTAGE_DURATION / 2, &mut write_back).await.is_err());
         client.stop_delaying_stores();
         runtime.run_with_timeout(OUTAGE_DURATION, write_back).await.unwrap().unwrap();
@@ -243,7 +257,7 @@ fn known_issue_write_back_beyond_the_buffer_ends_in_an_outage() {
         let (client, (_, handle)) = (&fixture.writer, map_and_close_file(fixture, MIB).await);
         let (data, runtime) = (fixture.generate_data(MIB), fixture.world.get_runtime());
         Outage::Storage.begin_fault(fixture);
-        let write_back = client.write_back_pages(handle, 0, &data);
+        let write_back = client.get_open_files().write_back_pages(handle, 0, &data);
         let result = runtime.run_with_timeout(3 * OUTAGE_DURATION, write_back).await;
         assert!(result.is_ok(), "the write-back has no bound");
     });
@@ -255,13 +269,14 @@ fn full_storage_nodes_delay_stores_until_space_returns() {
         let (client, (inode, handle)) = (&fixture.writer, map_and_close_file(fixture, MIB).await);
         let mount = fixture.cluster.add_mount("mount").await;
         let file_count = fill_cluster(&mount, "other").await.len();
-        let (data, watch) = (fixture.generate_data(MIB), client.watch_writes(InodeId::ROOT, None));
+        let (data, watch) =
+            (fixture.generate_data(MIB), client.get_trees().watch_writes(InodeId::ROOT, None));
         fixture.take_count("stripefold_client_reserve_writes_total");
-        client.write_back_pages(handle, 0, &data).await.unwrap();
+        client.get_open_files().write_back_pages(handle, 0, &data).await.unwrap();
         let no_space = Err(Errno::NoSpace.into());
         assert_eq!(client.fsync(handle).await, no_space);
         assert_eq!(client.release(handle).await, no_space);
-        assert_eq!(client.commit_tree(&watch, async |_| Ok(())).await, no_space);
+        assert_eq!(client.get_trees().commit_tree(&watch, async |_| Ok(())).await, no_space);
         let runtime = fixture.world.get_runtime();
         let mut wait = pin!(client.wait_for_stores());
         assert!(runtime.run_with_timeout(OUTAGE_DURATION, &mut wait).await.is_err());
@@ -271,7 +286,7 @@ fn full_storage_nodes_delay_stores_until_space_returns() {
         }
         runtime.run_with_timeout(OUTAGE_DURATION, wait).await.unwrap();
         fixture.assert_content(inode, &data).await;
-        client.commit_tree(&watch, async |_| Ok(())).await.unwrap();
+        client.get_trees().commit_tree(&watch, async |_| Ok(())).await.unwrap();
         client.shut_down().await.unwrap();
     });
 }
@@ -292,12 +307,12 @@ fn full_metadata_disks_delay_stores_until_space_returns() {
             };
             // The outage ends the session's grant. The reserve of the Raft log exceeds this capacity.
             Outage::Network.begin_fault(fixture);
-            client.write_back_pages(handle, 0, &data[..100]).await.unwrap();
+            client.get_open_files().write_back_pages(handle, 0, &data[..100]).await.unwrap();
             set_capacity(256 * MIB as u64);
             fixture.world.sleep(OUTAGE_DURATION).await;
             Outage::Network.end_fault(fixture);
             fixture.world.sleep(2 * fixture.cluster.get_settings().request_timeout).await;
-            client.write_back_pages(handle, 100, &data[100..]).await.unwrap();
+            client.get_open_files().write_back_pages(handle, 100, &data[100..]).await.unwrap();
             assert_eq!(client.fsync(handle).await, Err(Errno::NoSpace.into()));
             set_capacity(1 << 40);
             runtime.run_with_timeout(OUTAGE_DURATION, client.wait_for_stores()).await.unwrap();
@@ -323,7 +338,7 @@ fn removal_of_a_file_that_fills_the_cluster_ends_its_write_back() {
         let handle = open_file(client, inode).await;
         load_and_close_file(client, inode, handle, LENGTH).await;
         let data = fixture.generate_data(LENGTH);
-        let mut write_back = pin!(client.write_back_pages(handle, 0, &data));
+        let mut write_back = pin!(client.get_open_files().write_back_pages(handle, 0, &data));
         assert!(runtime.run_with_timeout(OUTAGE_DURATION, &mut write_back).await.is_err());
         let other_handle = open_file(client, inode).await;
         assert_eq!(client.write(other_handle, 0, &data).await, Err(Errno::NoSpace.into()));

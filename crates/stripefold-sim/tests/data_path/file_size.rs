@@ -627,7 +627,7 @@ fn page_fault_that_waits_for_the_size_has_a_later_write() {
             let remote_file = other.open_for_writing(inode).await.unwrap();
             other.client.write(remote_file.handle, 100, &[1; 200]).await.unwrap();
             other.client.fsync(remote_file.handle).await.unwrap();
-            mount.client.lease_file_data(inode).await.unwrap();
+            mount.client.get_open_files().lease_file_data(inode).await.unwrap();
             let write_byte = async {
                 world.sleep(Duration::from_micros(10 * seed)).await;
                 writer.write_range(&direct_file, 200, &[2]).await.unwrap();

@@ -13,21 +13,25 @@ use crate::fixture::*;
 
 async fn open_mappable_file(client: &Client, inode: InodeId) -> FileHandle {
     let handle = open_file(client, inode).await;
-    client.allow_mapping(handle).unwrap();
+    client.get_open_files().allow_mapping(handle).unwrap();
     handle
 }
 
 /// Returns a new sparse file, whose pages can replace the writer's copies of all others.
 async fn create_evicting_file(fixture: &Fixture) -> (InodeId, FileHandle) {
     let (inode, handle) = fixture.create_file().await;
-    fixture.writer.allow_mapping(handle).unwrap();
+    fixture.writer.get_open_files().allow_mapping(handle).unwrap();
     fixture.writer.set_attributes(inode, Some(1 << 30), Default::default()).await.unwrap();
     (inode, handle)
 }
 
 async fn evict_copies(client: &Client, evicting_handle: FileHandle) {
     for index in 0..65 {
-        client.load_pages(0, evicting_handle, (index * MIB) as u64, MIB).await.unwrap();
+        client
+            .get_open_files()
+            .load_pages(0, evicting_handle, (index * MIB) as u64, MIB)
+            .await
+            .unwrap();
     }
 }
 
@@ -46,12 +50,17 @@ fn stores_of_two_clients_to_the_same_pages_are_all_kept() {
                     let mut pages = Vec::new();
                     for round in 0..4 {
                         if round == 0 || fixture.world.generate_in_range(0..2) == 0 {
-                            pages = client.load_pages(0, handle, 0, length).await.unwrap().to_vec();
+                            pages = client
+                                .get_open_files()
+                                .load_pages(0, handle, 0, length)
+                                .await
+                                .unwrap()
+                                .to_vec();
                         }
                         for byte in pages.chunks_mut(run_length).skip(parity).step_by(2).flatten() {
                             *byte = byte.wrapping_add(1);
                         }
-                        client.write_back_pages(handle, 0, &pages).await.unwrap();
+                        client.get_open_files().write_back_pages(handle, 0, &pages).await.unwrap();
                         match fixture.world.generate_in_range(0..3) {
                             0 => client.fsync(handle).await.unwrap(),
                             1 => drop(client.get_attributes(inode).await.unwrap()),
@@ -89,7 +98,7 @@ fn page_whose_copy_is_evicted_is_merged_with_the_write_of_another_client() {
                 [(false, 9, &refusal), (true, 5000, &Ok(())), (true, 9, &Ok(()))]
             {
                 if is_loaded {
-                    client.load_pages(0, handle, 0, 4 * KIB).await.unwrap();
+                    client.get_open_files().load_pages(0, handle, 0, 4 * KIB).await.unwrap();
                 }
                 evict_copies(client, sparse_handle).await;
                 let mut page = fixture.generate_data(4 * KIB);
@@ -97,7 +106,7 @@ fn page_whose_copy_is_evicted_is_merged_with_the_write_of_another_client() {
                 expected[offset] ^= 1;
                 other.write(other_handle, offset as u64, &[expected[offset]]).await.unwrap();
                 other.fsync(other_handle).await.unwrap();
-                client.write_back_pages(handle, 0, &page).await.unwrap();
+                client.get_open_files().write_back_pages(handle, 0, &page).await.unwrap();
                 assert_eq!(client.fsync(handle).await, *result);
                 if result.is_ok() {
                     page[9] = expected[9];
@@ -111,7 +120,11 @@ fn page_whose_copy_is_evicted_is_merged_with_the_write_of_another_client() {
             other.write(other_handle, 1, &[2]).await.unwrap();
             other.fsync(other_handle).await.unwrap();
             for byte in [3, 4] {
-                client.write_back_pages(sparse_handle, 0, &[1, 0, byte]).await.unwrap();
+                client
+                    .get_open_files()
+                    .write_back_pages(sparse_handle, 0, &[1, 0, byte])
+                    .await
+                    .unwrap();
                 client.fsync(sparse_handle).await.unwrap();
                 assert_eq!(client.read(sparse_handle, 0, 3).await.unwrap()[..], [1, 2, byte]);
             }
@@ -133,21 +146,26 @@ fn merge_page_of_a_fragmented_file(has_own_commit: bool, is_remote_store: bool) 
             }
             other.fsync(other_handle).await.unwrap();
             let handle = open_mappable_file(client, inode).await;
-            let mut page = client.load_pages(0, handle, 0, 4 * KIB).await.unwrap().to_vec();
+            let mut page =
+                client.get_open_files().load_pages(0, handle, 0, 4 * KIB).await.unwrap().to_vec();
             if has_own_commit {
                 (page[0], expected[0]) = (!page[0], !page[0]);
-                client.write_back_pages(handle, 0, &page).await.unwrap();
+                client.get_open_files().write_back_pages(handle, 0, &page).await.unwrap();
                 client.fsync(handle).await.unwrap();
             }
             evict_copies(client, create_evicting_file(fixture).await.1).await;
             (page[1], expected[1], expected[2]) = (!page[1], !page[1], !page[2]);
             if is_remote_store {
-                other.allow_mapping(other_handle).unwrap();
+                other.get_open_files().allow_mapping(other_handle).unwrap();
                 fixture.sleep_milliseconds(2000).await;
-                let mut page =
-                    other.load_pages(0, other_handle, 0, 4 * KIB).await.unwrap().to_vec();
+                let mut page = other
+                    .get_open_files()
+                    .load_pages(0, other_handle, 0, 4 * KIB)
+                    .await
+                    .unwrap()
+                    .to_vec();
                 page[2] = expected[2];
-                other.write_back_pages(other_handle, 0, &page).await.unwrap();
+                other.get_open_files().write_back_pages(other_handle, 0, &page).await.unwrap();
             } else {
                 other.write(other_handle, 2, &[expected[2]]).await.unwrap();
             }
@@ -155,7 +173,7 @@ fn merge_page_of_a_fragmented_file(has_own_commit: bool, is_remote_store: bool) 
             // The store to the second page is saved in any case.
             expected[5000] ^= 1;
             page.extend(&expected[4 * KIB..8 * KIB]);
-            client.write_back_pages(handle, 0, &page).await.unwrap();
+            client.get_open_files().write_back_pages(handle, 0, &page).await.unwrap();
             if let Err(error) = client.fsync(handle).await {
                 assert_eq!(error.to_errno(), Errno::Io);
                 expected[1] = !expected[1];
@@ -205,7 +223,12 @@ fn store_to_a_rewritten_byte_is_refused_even_if_the_leader_has_changed() {
             for has_failover in [false, true] {
                 let (inode, mut expected) = fixture.write_file(4 * KIB).await;
                 let handle = open_mappable_file(client, inode).await;
-                let mut page = client.load_pages(0, handle, 0, 4 * KIB).await.unwrap().to_vec();
+                let mut page = client
+                    .get_open_files()
+                    .load_pages(0, handle, 0, 4 * KIB)
+                    .await
+                    .unwrap()
+                    .to_vec();
                 (page[0], page[8]) = (!page[0], !page[8]);
                 rewrite_first_record(fixture, inode, &mut expected).await;
                 if has_failover {
@@ -214,7 +237,7 @@ fn store_to_a_rewritten_byte_is_refused_even_if_the_leader_has_changed() {
                     expected[8] = page[8];
                 }
                 client.get_attributes(inode).await.unwrap();
-                client.write_back_pages(handle, 0, &page).await.unwrap();
+                client.get_open_files().write_back_pages(handle, 0, &page).await.unwrap();
                 assert!(client.read(handle, 0, 4 * KIB).await.unwrap() == expected);
                 assert_eq!(client.fsync(handle).await, Err(Errno::Io.into()));
                 fixture.assert_content(inode, &expected).await;
@@ -234,12 +257,13 @@ fn known_issue_disjoint_store_outlasts_a_failover() {
             let client = &fixture.writer;
             let (inode, mut expected) = fixture.write_file(4 * KIB).await;
             let handle = open_mappable_file(client, inode).await;
-            let mut page = client.load_pages(0, handle, 0, 4 * KIB).await.unwrap().to_vec();
+            let mut page =
+                client.get_open_files().load_pages(0, handle, 0, 4 * KIB).await.unwrap().to_vec();
             page[8] = !page[8];
             rewrite_first_record(fixture, inode, &mut expected).await;
             restart_metadata_nodes(fixture);
             client.get_attributes(inode).await.unwrap();
-            client.write_back_pages(handle, 0, &page).await.unwrap();
+            client.get_open_files().write_back_pages(handle, 0, &page).await.unwrap();
             let result = client.fsync(handle).await;
             if read_file(&fixture.reader, inode).await.unwrap() == expected {
                 assert_eq!(result, Err(Errno::Io.into()), "[durability] a loss is not reported");
@@ -263,12 +287,12 @@ fn store_to_an_own_write_that_has_replaced_a_remote_one_is_saved() {
                 let (inode, mut page) = fixture.write_file(4 * KIB).await;
                 let handle = open_mappable_file(client, inode).await;
                 rewrite_first_record(fixture, inode, &mut page.clone()).await;
-                client.write_through_pages(handle, 0, &page).await.unwrap();
+                client.get_open_files().write_through_pages(handle, 0, &page).await.unwrap();
                 if is_write_saved {
                     client.fsync(handle).await.unwrap();
                 }
                 page[0] = !page[0];
-                client.write_back_pages(handle, 0, &page).await.unwrap();
+                client.get_open_files().write_back_pages(handle, 0, &page).await.unwrap();
                 client.fsync(handle).await.unwrap();
                 fixture.assert_content(inode, &page).await;
             }
@@ -286,15 +310,15 @@ fn partial_write_back_of_a_page_without_a_copy_does_not_make_a_remote_zero_a_sto
             let (inode, mut expected) = fixture.write_file(4 * KIB).await;
             let (handle, other_handle) =
                 (open_mappable_file(client, inode).await, open_mappable_file(other, inode).await);
-            let page = client.load_pages(0, handle, 0, 4 * KIB).await.unwrap();
+            let page = client.get_open_files().load_pages(0, handle, 0, 4 * KIB).await.unwrap();
             evict_copies(client, create_evicting_file(fixture).await.1).await;
-            client.write_back_pages(handle, 0, &page[..100]).await.unwrap();
+            client.get_open_files().write_back_pages(handle, 0, &page[..100]).await.unwrap();
             client.fsync(handle).await.unwrap();
-            other.load_pages(0, other_handle, 0, 4 * KIB).await.unwrap();
+            other.get_open_files().load_pages(0, other_handle, 0, 4 * KIB).await.unwrap();
             expected[100..].fill(0);
-            other.write_back_pages(other_handle, 0, &expected).await.unwrap();
+            other.get_open_files().write_back_pages(other_handle, 0, &expected).await.unwrap();
             other.fsync(other_handle).await.unwrap();
-            client.write_back_pages(handle, 0, &page).await.unwrap();
+            client.get_open_files().write_back_pages(handle, 0, &page).await.unwrap();
             assert_eq!(client.fsync(handle).await, Err(Errno::Io.into()));
             fixture.assert_content(inode, &expected).await;
         },
@@ -310,14 +334,20 @@ fn page_that_is_loaded_again_before_its_merge_without_a_copy_has_the_remote_writ
             let (client, (inode, mut expected)) =
                 (&fixture.writer, fixture.write_file(4 * KIB).await);
             let handle = open_mappable_file(client, inode).await;
-            let mut page = client.load_pages(0, handle, 0, 4 * KIB).await.unwrap().to_vec();
+            let mut page =
+                client.get_open_files().load_pages(0, handle, 0, 4 * KIB).await.unwrap().to_vec();
             evict_copies(client, create_evicting_file(fixture).await.1).await;
             rewrite_first_record(fixture, inode, &mut expected).await;
             client.get_attributes(inode).await.unwrap();
             for offset in [8, 9] {
                 (page[offset], expected[offset]) = (!page[offset], !page[offset]);
-                client.write_back_pages(handle, 0, &page).await.unwrap();
-                page = client.load_pages(0, handle, 0, 4 * KIB).await.unwrap().to_vec();
+                client.get_open_files().write_back_pages(handle, 0, &page).await.unwrap();
+                page = client
+                    .get_open_files()
+                    .load_pages(0, handle, 0, 4 * KIB)
+                    .await
+                    .unwrap()
+                    .to_vec();
                 client.fsync(handle).await.unwrap();
             }
             fixture.assert_content(inode, &expected).await;
@@ -333,12 +363,16 @@ fn uncommitted_write_back_adds_no_zeros_to_a_truncated_file() {
         async |fixture| {
             let (client, (inode, _)) = (&fixture.writer, fixture.write_file(4 * KIB).await);
             let handle = open_mappable_file(client, inode).await;
-            let mut page = client.load_pages(0, handle, 0, 4 * KIB).await.unwrap().to_vec();
+            let mut page =
+                client.get_open_files().load_pages(0, handle, 0, 4 * KIB).await.unwrap().to_vec();
             page[0] = !page[0];
-            client.write_back_pages(handle, 0, &page).await.unwrap();
+            client.get_open_files().write_back_pages(handle, 0, &page).await.unwrap();
             fixture.reader.set_attributes(inode, Some(10), Default::default()).await.unwrap();
             assert_eq!(client.get_attributes(inode).await.unwrap().inode.size, 10);
-            assert_eq!(client.load_pages(0, handle, 0, 4 * KIB).await.unwrap()[..], page[..10]);
+            assert_eq!(
+                client.get_open_files().load_pages(0, handle, 0, 4 * KIB).await.unwrap()[..],
+                page[..10]
+            );
             client.fsync(handle).await.unwrap();
             fixture.assert_content(inode, &page[..10]).await;
         },
@@ -353,15 +387,18 @@ fn write_back_to_a_new_file_keeps_the_commit_that_precedes_its_first_own_commit(
         async |fixture| {
             let (client, other) = (&fixture.writer, &fixture.reader);
             let (inode, handle) = fixture.create_file().await;
-            client.allow_mapping(handle).unwrap();
+            client.get_open_files().allow_mapping(handle).unwrap();
             client.fsync(handle).await.unwrap();
             client.write(handle, 3, &[4]).await.unwrap();
-            assert_eq!(client.load_pages(0, handle, 0, 4 * KIB).await.unwrap()[..], [0, 0, 0, 4]);
+            assert_eq!(
+                client.get_open_files().load_pages(0, handle, 0, 4 * KIB).await.unwrap()[..],
+                [0, 0, 0, 4]
+            );
             let other_handle = open_file(other, inode).await;
             other.write(other_handle, 1, &[2]).await.unwrap();
             other.fsync(other_handle).await.unwrap();
             fixture.sleep_milliseconds(2000).await;
-            client.write_back_pages(handle, 0, &[1, 0, 0, 4]).await.unwrap();
+            client.get_open_files().write_back_pages(handle, 0, &[1, 0, 0, 4]).await.unwrap();
             client.fsync(handle).await.unwrap();
             fixture.assert_content(inode, &[1, 2, 0, 4]).await;
         },
@@ -386,7 +423,11 @@ fn loss_after_the_last_close_fails_the_next_fsync_once() {
             let (client, (inode, handle)) =
                 (&fixture.writer, create_file_beyond_quota(fixture).await);
             client.flush(handle, 0).await.unwrap();
-            client.write_back_pages(handle, 0, &fixture.generate_data(MIB)).await.unwrap();
+            client
+                .get_open_files()
+                .write_back_pages(handle, 0, &fixture.generate_data(MIB))
+                .await
+                .unwrap();
             client.release(handle).await.unwrap_err();
             let handle = open_file(client, inode).await;
             assert_eq!(client.fsync(handle).await, Err(Errno::Io.into()));
@@ -405,7 +446,11 @@ fn refused_write_back_fails_the_close_of_each_writer_and_of_no_reader() {
             let (inode, first_handle) = create_file_beyond_quota(fixture).await;
             let handle = open_mappable_file(client, inode).await;
             let reader_handle = client.open(inode, OpenOptions::default()).await.unwrap().handle;
-            client.write_back_pages(handle, 0, &fixture.generate_data(MIB)).await.unwrap();
+            client
+                .get_open_files()
+                .write_back_pages(handle, 0, &fixture.generate_data(MIB))
+                .await
+                .unwrap();
             close_file(client, reader_handle).await.unwrap();
             for handle in [first_handle, handle] {
                 assert_eq!(close_file(client, handle).await, Err(Errno::QuotaExceeded.into()));
@@ -425,7 +470,8 @@ fn write_back_of_many_runs_completes_while_another_client_keeps_committing() {
             for remote_offset in [LENGTH, LENGTH - 9] {
                 let (inode, _) = fixture.write_file(LENGTH + 1).await;
                 let handle = open_mappable_file(client, inode).await;
-                let original = client.load_pages(0, handle, 0, LENGTH + 1).await.unwrap();
+                let original =
+                    client.get_open_files().load_pages(0, handle, 0, LENGTH + 1).await.unwrap();
                 let mut expected = fixture.generate_data(LENGTH + 1);
                 expected[LENGTH] = original[LENGTH];
                 expected[remote_offset] = original[remote_offset];
@@ -442,7 +488,11 @@ fn write_back_of_many_runs_completes_while_another_client_keeps_committing() {
                 };
                 let save_pages = async {
                     fixture.sleep_milliseconds(100).await;
-                    client.write_back_pages(handle, 0, &expected[..LENGTH]).await.unwrap();
+                    client
+                        .get_open_files()
+                        .write_back_pages(handle, 0, &expected[..LENGTH])
+                        .await
+                        .unwrap();
                     client.fsync(handle).await.unwrap();
                     is_saved.set(true);
                 };
@@ -466,12 +516,13 @@ fn write_back_under_a_range_lock_does_not_wait_for_the_shard() {
                 .set_lock(handle, FileLock::for_range(LockMode::Shared, 9999, 9999))
                 .await
                 .unwrap();
-            client.load_pages(0, handle, 0, 4 * KIB).await.unwrap();
+            client.get_open_files().load_pages(0, handle, 0, 4 * KIB).await.unwrap();
             let nodes = fixture.cluster.get_nodes(NodeKind::Metadata);
             nodes.iter().for_each(|node| node.machine.pause());
             let page = fixture.generate_data(4 * KIB);
-            let (result, duration) =
-                fixture.measure_duration(client.write_back_pages(handle, 0, &page)).await;
+            let (result, duration) = fixture
+                .measure_duration(client.get_open_files().write_back_pages(handle, 0, &page))
+                .await;
             assert_eq!((result, duration), (Ok(()), Duration::ZERO));
             nodes.iter().for_each(|node| node.machine.resume());
             client.fsync(handle).await.unwrap();

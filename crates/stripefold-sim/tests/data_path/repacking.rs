@@ -162,9 +162,10 @@ fn stripes_that_a_move_would_not_free_stay_until_it_does() {
         |_| {},
         async |fixture, mount| {
             let files = fixture.write_small_files(&mount, 20).await;
-            let image = mount.client.begin_image(ShardId(0)).await.unwrap();
+            let image = mount.client.get_trees().begin_image(ShardId(0)).await.unwrap();
             mount
                 .client
+                .get_trees()
                 .capture_tree(InodeId::ROOT, &UserCredentials::ROOT, &image, &drop)
                 .await
                 .unwrap();
@@ -189,7 +190,7 @@ fn hold_or_overwrite_during_the_write_of_a_pack_keeps_the_file_out_of_it() {
             let other =
                 mount.write_file(&create_location(directory, "other"), &data).await.unwrap();
             let stripes = fixture.get_stripes(inode).await;
-            let image = mount.client.begin_image(ShardId(0)).await.unwrap();
+            let image = mount.client.get_trees().begin_image(ShardId(0)).await.unwrap();
             let sync_latency = Duration::from_millis(500);
             for node in &fixture.storage_nodes {
                 node.machine.get_disk().set_sync_latency(sync_latency..=sync_latency);
@@ -211,6 +212,7 @@ fn hold_or_overwrite_during_the_write_of_a_pack_keeps_the_file_out_of_it() {
                 .unwrap();
             mount
                 .client
+                .get_trees()
                 .capture_tree(directory, &UserCredentials::ROOT, &image, &drop)
                 .await
                 .unwrap();

@@ -232,7 +232,11 @@ fn revalidated_read_sees_each_saved_overwrite_and_costs_few_queries() {
                     fixture.sleep_milliseconds(pause_milliseconds).await;
                     fixture.take_count("GetInodes");
                     for _ in 0..READ_COUNT {
-                        reader.revalidate_data(inode, RevalidationCause::Read).await.unwrap();
+                        reader
+                            .get_open_files()
+                            .revalidate_data(inode, RevalidationCause::Read)
+                            .await
+                            .unwrap();
                         let data = reader.read(read_handle, 0, 8).await.unwrap();
                         assert_eq!(
                             data[..],
@@ -266,7 +270,11 @@ fn size_during_the_commit_of_an_append_includes_it_and_the_resize_of_another_mou
                     if round % 4 < 2 {
                         return writer.get_attributes(inode).await.unwrap().inode.size;
                     }
-                    writer.revalidate_data(inode, RevalidationCause::Read).await.unwrap();
+                    writer
+                        .get_open_files()
+                        .revalidate_data(inode, RevalidationCause::Read)
+                        .await
+                        .unwrap();
                     writer.get_read_attributes(handle).unwrap().inode.size
                 };
                 let (result, actual_size) = join(writer.fsync(handle), get_size).await;

@@ -119,7 +119,7 @@ fn imports_wait_for_the_space_of_removed_trees() {
         for id in 1..=10 {
             let file = FileModel { id, content: generate_content(id, 8 * MIB).into() };
             let model = TreeModel([("/file".into(), Some(file))].into());
-            let writer = mount.client.begin_image(ShardId(0)).await.unwrap();
+            let writer = mount.client.get_trees().begin_image(ShardId(0)).await.unwrap();
             let tree = model.write_image(&writer, MIB as u64).await.unwrap();
             mount.attach_image(&location, tree, Default::default()).await.unwrap();
             drop(writer);

@@ -18,7 +18,7 @@ const FILE_LENGTH: usize = 3000;
 async fn attach_listed_clone(scenario: &Scenario) -> InodeId {
     let mount = &scenario.a;
     let paths: Vec<_> = (1..=BRANCH_COUNT).map(|id| (format!("/{id}/x/y/f"), id)).collect();
-    let writer = mount.client.begin_image(ShardId(0)).await.unwrap();
+    let writer = mount.client.get_trees().begin_image(ShardId(0)).await.unwrap();
     let tree = create_model(&paths, FILE_LENGTH).write_image(&writer, 1 << 20).await.unwrap();
     let root = attach_clone(mount, "clone", &tree).await;
     assert_ne!(root.get_shard(), ROOT.get_shard(), "steps between shards must be covered");
@@ -97,8 +97,9 @@ fn each_call_accepts_the_id_of_an_unstored_inode() {
         assert_eq!(a.client.create_unlinked(id, inode).await.unwrap().0.parent, id);
 
         let (id, writer) =
-            (find_id("/8/x/y").await, a.client.begin_image(ShardId(0)).await.unwrap());
-        let tree = a.client.capture_tree(id, &UserCredentials::ROOT, &writer, &drop).await;
+            (find_id("/8/x/y").await, a.client.get_trees().begin_image(ShardId(0)).await.unwrap());
+        let tree =
+            a.client.get_trees().capture_tree(id, &UserCredentials::ROOT, &writer, &drop).await;
         assert_eq!(tree.unwrap().directory.inode_count, 1);
 
         let id = find_id("/9/x/y/f").await;
@@ -200,7 +201,7 @@ fn huge_directory_is_read_and_changed_without_materializing_it() {
     run_image_scenario(async |scenario| {
         let Scenario { a, b, .. } = scenario;
         let paths: Vec<_> = (1..=ENTRY_COUNT).map(|id| (format!("/{id}"), id)).collect();
-        let writer = a.client.begin_image(ShardId(0)).await.unwrap();
+        let writer = a.client.get_trees().begin_image(ShardId(0)).await.unwrap();
         let tree = create_model(&paths, 0).write_image(&writer, 1 << 20).await.unwrap();
         let root = attach_clone(a, "wide", &tree).await;
         drop(writer);
@@ -239,7 +240,7 @@ fn clone_is_read_and_changed_while_its_leader_reaches_too_few_storage_nodes() {
         let Scenario { cluster, a, b } = scenario;
         // Enough records for a stripe that needs four fragments.
         let paths: Vec<_> = (1..=4000).map(|id| (format!("/d/{id}"), id)).collect();
-        let writer = a.client.begin_image(ShardId(0)).await.unwrap();
+        let writer = a.client.get_trees().begin_image(ShardId(0)).await.unwrap();
         let tree = create_model(&paths, 0).write_image(&writer, 1 << 20).await.unwrap();
         let root = attach_clone(a, "clone", &tree).await;
         let leader = cluster.find_leader(root.get_shard()).unwrap();
@@ -265,7 +266,11 @@ fn open_file_of_a_clone_sees_each_commit_of_another_mount() {
             b.client.fsync(writer.handle).await.unwrap();
             // Enough unchanged reads for a lease of the file's data.
             for _ in 0..20 {
-                a.client.revalidate_data(id, RevalidationCause::Read).await.unwrap();
+                a.client
+                    .get_open_files()
+                    .revalidate_data(id, RevalidationCause::Read)
+                    .await
+                    .unwrap();
                 assert_eq!(a.client.read(reader.handle, 0, 1).await.unwrap()[..], [version]);
             }
         }
@@ -278,7 +283,7 @@ fn inode_is_found_while_another_materialization_moves_it_to_a_subdirectory() {
     run_image_scenario(async |scenario @ Scenario { cluster, a, .. }| {
         let mut paths = Vec::from_iter((2..400).map(|id| (format!("/x/y/{id}"), id)));
         paths.extend(["/x/link", "/link"].map(|path| (path.to_owned(), 1)));
-        let writer = a.client.begin_image(ShardId(0)).await.unwrap();
+        let writer = a.client.get_trees().begin_image(ShardId(0)).await.unwrap();
         let tree = create_model(&paths, 0).write_image(&writer, 1 << 20).await.unwrap();
         let root = attach_clone(a, "clone", &tree).await;
         let files = a.list_directory(resolve_path(a, root, "/x/y").await.unwrap()).await.unwrap();
@@ -343,7 +348,7 @@ fn clone_is_changed_while_its_leader_misses_two_storage_nodes_and_a_third_is_cor
     run_image_scenario(async |Scenario { cluster, a, b }| {
         // Enough records for a stripe that needs four fragments.
         let paths: Vec<_> = (1..=4000).map(|id| (format!("/{id}"), id)).collect();
-        let writer = a.client.begin_image(ShardId(0)).await.unwrap();
+        let writer = a.client.get_trees().begin_image(ShardId(0)).await.unwrap();
         let tree = create_model(&paths, 0).write_image(&writer, 1 << 20).await.unwrap();
         let root = attach_clone(a, "clone", &tree).await;
         let leader = cluster.find_leader(root.get_shard()).unwrap();
@@ -363,7 +368,7 @@ fn known_issue_last_file_of_a_clone_keeps_only_its_own_data() {
     const LENGTH: usize = 1 << 20;
     run_image_scenario(async |scenario @ Scenario { cluster, a, .. }| {
         let paths = Vec::from_iter((1..=16).map(|id| (format!("/{id}"), id)));
-        let writer = a.client.begin_image(ShardId(0)).await.unwrap();
+        let writer = a.client.get_trees().begin_image(ShardId(0)).await.unwrap();
         let tree = create_model(&paths, LENGTH).write_image(&writer, 1 << 20).await.unwrap();
         let root = attach_clone(a, "clone", &tree).await;
         drop(writer);

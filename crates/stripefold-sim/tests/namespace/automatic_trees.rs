@@ -55,7 +55,7 @@ fn only_the_subdirectories_that_are_made_under_the_policy_have_write_back() {
             let is_split = !b.get_attributes(jobs).await.unwrap().partitions.is_empty();
             assert_eq!(is_split, split_entry_count == 4);
             plain_directories.push(jobs);
-            b.client.change_policy(jobs, &UserCredentials::ROOT, &[]).await.unwrap();
+            b.client.get_trees().change_policy(jobs, &UserCredentials::ROOT, &[]).await.unwrap();
             plain_directories.push(a.make_directory(jobs, "after").await.unwrap());
             for directory in plain_directories {
                 assert!(!has_write_back(scenario, a, directory).await, "directory {directory}");
@@ -167,8 +167,11 @@ fn policy_without_an_expiry_rule_walks_no_tree() {
         let (jobs, job) = start_job(scenario).await;
         create_files(a, job, "file", 2).await;
         scenario.sleep(IDLE_DURATION).await;
-        let status = a.client.get_policy(jobs).await.unwrap().unwrap();
+        let status = a.client.get_trees().get_policy(jobs).await.unwrap().unwrap();
         assert_eq!((status.policy.rules, status.last_pass), (vec![PolicyRule::OwnChildren], None));
-        assert_eq!(a.client.run_policy(jobs, None, |_| {}).await, Ok(Default::default()));
+        assert_eq!(
+            a.client.get_trees().run_policy(jobs, None, |_| {}).await,
+            Ok(Default::default())
+        );
     });
 }

@@ -164,7 +164,7 @@ fn copies_of_a_directory_are_listed_in_the_same_order() {
         let Scenario { a, b, .. } = scenario;
         let source = a.make_directory(ROOT, "source").await.unwrap();
         create_files(a, source, "file", 100).await;
-        let writer = a.client.begin_image(ShardId(0)).await.unwrap();
+        let writer = a.client.get_trees().begin_image(ShardId(0)).await.unwrap();
         let paths = Vec::from_iter((0..100).map(|id| (format!("/file-{id}"), 100 - id)));
         let tree = images::create_model(&paths, 1).write_image(&writer, 1 << 20).await.unwrap();
         let clones = join_all(["x", "y"].map(|name| images::attach_clone(a, name, &tree))).await;

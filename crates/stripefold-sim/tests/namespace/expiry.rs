@@ -73,7 +73,7 @@ fn files_that_are_touched_replaced_or_moved_out_during_a_pass_stay() {
                 node.machine.get_disk().set_sync_latency(latency);
             }
             world.choose_item(&nodes).machine.shift_wall_clock(YEAR_MILLISECONDS);
-            a.client.change_policy(root, USER, RULES).await.unwrap();
+            a.client.get_trees().change_policy(root, USER, RULES).await.unwrap();
             let sleep_randomly = || {
                 scenario.sleep(Duration::from_millis(a.client.get_runtime().generate_u64() % 500))
             };
@@ -120,7 +120,7 @@ fn files_that_are_touched_replaced_or_moved_out_during_a_pass_stay() {
                 join_all(subtrees[..10].iter().map(move_subtree)),
                 fail_leader,
             );
-            a.client.run_policy(root, None, |_| {}).await.unwrap();
+            a.client.get_trees().run_policy(root, None, |_| {}).await.unwrap();
 
             let mut expected = BTreeSet::from_iter(kept_files.iter().flatten().copied());
             rescued_count += files.iter().filter(|(_, file)| expected.contains(file)).count();
@@ -140,7 +140,7 @@ fn jump_of_all_clocks_removes_no_recent_file() {
     for shifts in [[YEAR_MILLISECONDS, 0], [-YEAR_MILLISECONDS, YEAR_MILLISECONDS]] {
         run_default_scenario(async |scenario @ Scenario { a, cluster, .. }| {
             let root = a.make_directory(ROOT, "logs").await.unwrap();
-            a.client.change_policy(root, USER, RULES).await.unwrap();
+            a.client.get_trees().change_policy(root, USER, RULES).await.unwrap();
             for (index, shift) in shifts.into_iter().enumerate() {
                 create_files(a, root, &index.to_string(), 2).await;
                 for node in cluster.get_nodes(NodeKind::Metadata) {
@@ -150,10 +150,10 @@ fn jump_of_all_clocks_removes_no_recent_file() {
                 let leader = cluster.find_leader(root.get_shard()).unwrap();
                 leader.machine.cut_power();
                 leader.start();
-                a.client.run_policy(root, None, |_| {}).await.unwrap();
+                a.client.get_trees().run_policy(root, None, |_| {}).await.unwrap();
             }
             assert_eq!(list_files(a, root).await.len(), 4, "[expiry] shifts {shifts:?}");
-            let status = a.client.get_policy(root).await.unwrap().unwrap();
+            let status = a.client.get_trees().get_policy(root).await.unwrap().unwrap();
             assert!(status.clock_lag > Duration::from_hours(300 * 24), "{status:?}");
         });
     }
@@ -175,24 +175,25 @@ fn restricted_client_cannot_reach_beyond_its_subtree_and_workspaces_stay() {
         let machine = cluster.add_machine("tenant");
         let tenant = cluster.start_restricted_mount(&machine, scope).await.unwrap().client;
         for (directory, setter) in [(other, &user), (logs, USER)] {
-            let result = tenant.change_policy(directory, setter, RULES).await;
+            let result = tenant.get_trees().change_policy(directory, setter, RULES).await;
             assert!(matches!(result, Err(Error::Posix(_))), "{result:?}");
-            assert!(a.client.get_policy(directory).await.unwrap().is_none());
+            assert!(a.client.get_trees().get_policy(directory).await.unwrap().is_none());
         }
 
         let (directory, name) = create_location(logs, "workspace");
         let tree = TemporaryTree { directory, name, creator: user.clone() };
         let content = TreeContent::EmptyDirectory(inode.clone());
-        let workspace = a.client.create_temporary_tree(tree, content).await.unwrap().get_root();
+        let workspace =
+            a.client.get_trees().create_temporary_tree(tree, content).await.unwrap().get_root();
         let source_file = create_old_files(a, workspace, "source", 1).await[0].1;
         create_old_files(a, logs, "old", 2).await;
-        tenant.change_policy(logs, &user, RULES).await.unwrap();
-        tenant.run_policy(logs, None, |_| {}).await.unwrap();
+        tenant.get_trees().change_policy(logs, &user, RULES).await.unwrap();
+        tenant.get_trees().run_policy(logs, None, |_| {}).await.unwrap();
         assert_eq!(list_files(a, logs).await, [source_file].into());
 
         a.rename(&inner, &outer, RenameMode::Replace).await.unwrap();
         create_old_files(a, logs, "old", 2).await;
-        let result = a.client.run_policy(logs, None, |_| {}).await;
+        let result = a.client.get_trees().run_policy(logs, None, |_| {}).await;
         assert_eq!(result, Err(Errno::AccessDenied.into()));
         assert_eq!(list_files(a, logs).await.len(), 3);
     });
@@ -204,7 +205,7 @@ fn wait_for_a_dead_mount_does_not_postpone_the_next_pass() {
         let root = a.make_directory(ROOT, "logs").await.unwrap();
         create_files(a, root, "file", 2).await;
         let rules = [PolicyRule::ExpireAfter(Duration::from_secs(5))];
-        a.client.change_policy(root, USER, &rules).await.unwrap();
+        a.client.get_trees().change_policy(root, USER, &rules).await.unwrap();
         a.machine.cut_power();
         let leader = cluster.find_leader(root.get_shard()).unwrap();
         leader.machine.cut_power();

@@ -42,7 +42,7 @@ fn one_lookup_covers_the_calls_that_read_a_file() {
         let read_file = async {
             let handle = client.open(inode, OpenOptions::default()).await?.handle;
             assert!(client.get_attributes(inode).await?.validity.list_leases().next().is_none());
-            client.revalidate_data(inode, RevalidationCause::Read).await?;
+            client.get_open_files().revalidate_data(inode, RevalidationCause::Read).await?;
             assert!(client.read(handle, 6, 100).await?.is_empty());
             client.read(handle, 0, 100).await
         };

@@ -55,7 +55,7 @@ fn clones_spread_over_all_shards_and_materialize_only_what_is_used() {
     run_image_scenario(async |scenario| {
         let Scenario { a, b, .. } = scenario;
         let paths: Vec<_> = (1..=100).map(|id| (format!("/{}/{id}", id % 10), id)).collect();
-        let writer = a.client.begin_image(ShardId(1)).await.unwrap();
+        let writer = a.client.get_trees().begin_image(ShardId(1)).await.unwrap();
         let tree = create_model(&paths, 5000).write_image(&writer, 1 << 20).await.unwrap();
         let names: Vec<_> = (0..40).map(|index| format!("clone-{index}")).collect();
         let roots = join_all(names.iter().map(|name| attach_clone(a, name, &tree))).await;
@@ -86,7 +86,7 @@ fn clones_spread_over_all_shards_and_materialize_only_what_is_used() {
 fn lazy_directory_is_readable_while_its_leader_reaches_no_storage_node() {
     run_image_scenario(async |scenario| {
         let Scenario { cluster, a, b } = scenario;
-        let writer = a.client.begin_image(ShardId(0)).await.unwrap();
+        let writer = a.client.get_trees().begin_image(ShardId(0)).await.unwrap();
         let tree = create_model(&[("/d/f", 1)], 9000).write_image(&writer, 1 << 20).await.unwrap();
         let root = attach_clone(a, "clone", &tree).await;
         let leader = cluster.find_leader(root.get_shard()).unwrap();
@@ -102,7 +102,7 @@ fn lazy_directory_is_readable_while_its_leader_reaches_no_storage_node() {
 fn file_that_leaves_its_clone_keeps_the_image() {
     run_image_scenario(async |scenario| {
         let Scenario { a, b, .. } = scenario;
-        let writer = a.client.begin_image(ShardId(0)).await.unwrap();
+        let writer = a.client.get_trees().begin_image(ShardId(0)).await.unwrap();
         let tree = create_model(&[("/d/f", 1)], 9000).write_image(&writer, 1 << 20).await.unwrap();
         let root = attach_clone(a, "clone", &tree).await;
         assert_ne!(root.get_shard(), ShardId(0), "the clone's shard must not count the stripe");
@@ -127,7 +127,7 @@ fn hard_link_is_complete_under_each_name_while_its_extents_span_entries() {
     run_image_scenario(async |scenario| {
         let Scenario { a, b, .. } = scenario;
         let model = create_model(&[("/a/f", 1), ("/b/f", 1), ("/c/f", 1)], 50_000);
-        let writer = a.client.begin_image(ShardId(0)).await.unwrap();
+        let writer = a.client.get_trees().begin_image(ShardId(0)).await.unwrap();
         let root = attach_clone(a, "clone", &model.write_image(&writer, 5).await.unwrap()).await;
         let read_path = async |mount: &SimulatedMount, path| {
             let inode = resolve_path(mount, root, path).await.unwrap();
@@ -154,7 +154,7 @@ fn hard_link_is_complete_under_each_name_while_its_extents_span_entries() {
 #[test]
 fn read_only_attachment_refuses_every_change() {
     run_image_scenario(async |Scenario { a, .. }| {
-        let writer = a.client.begin_image(ShardId(0)).await.unwrap();
+        let writer = a.client.get_trees().begin_image(ShardId(0)).await.unwrap();
         let tree = create_model(&[("/d/f", 1)], 100).write_image(&writer, 1 << 20).await.unwrap();
         let options = AttachOptions::SNAPSHOT;
         let root = a.attach_image(&create_location(ROOT, "snapshot"), tree, options).await.unwrap();
@@ -177,7 +177,7 @@ fn read_only_attachment_refuses_every_change() {
         ]);
         assert_eq!(results, vec![Err(Errno::ReadOnly.into()); 10]);
 
-        let subtree = a.client.find_image_tree(location.0).await.unwrap().unwrap();
+        let subtree = a.client.get_trees().find_image_tree(location.0).await.unwrap().unwrap();
         let clone = attach_clone(a, "clone", &subtree).await;
         a.unlink(&create_location(clone, "f")).await.unwrap();
         assert_eq!(a.lookup(&location).await.unwrap(), Some(file));
@@ -187,7 +187,7 @@ fn read_only_attachment_refuses_every_change() {
 #[test]
 fn image_of_a_dead_writer_is_reclaimed() {
     run_image_scenario(async |scenario| {
-        let writer = scenario.a.client.begin_image(ShardId(2)).await.unwrap();
+        let writer = scenario.a.client.get_trees().begin_image(ShardId(2)).await.unwrap();
         create_model(&[("/f", 1)], 9000).write_image(&writer, 1 << 20).await.unwrap();
         scenario.sleep(5 * RETENTION).await;
         let audit = audit_references(scenario.cluster.get_admin(), &Default::default()).await;
@@ -201,7 +201,8 @@ fn image_of_a_dead_writer_is_reclaimed() {
 fn second_clone_reads_from_the_cache_of_the_first() {
     let configure = |settings: &mut Settings| settings.clone_cache_size.0 = 1 << 20;
     run_scenario(1, configure, async |Scenario { a, cluster, .. }| {
-        let (writer, length) = (a.client.begin_image(ShardId(0)).await.unwrap(), 300_000);
+        let (writer, length) =
+            (a.client.get_trees().begin_image(ShardId(0)).await.unwrap(), 300_000);
         let tree = create_model(&[("/f", 1)], length).write_image(&writer, 1 << 20).await.unwrap();
         let mut files = Vec::new();
         for name in ["first", "second"] {
@@ -223,7 +224,7 @@ fn hold_of_a_garbage_stripe_keeps_the_other_holds_of_its_batch() {
             let extents = a.get_attributes(id).await.unwrap().extents.clone().unwrap();
             stripes.push(SharedExtents::find_shareable_stripe(&extents[0]).unwrap());
         }
-        let writer = a.client.begin_image(ShardId(1)).await.unwrap();
+        let writer = a.client.get_trees().begin_image(ShardId(1)).await.unwrap();
         let rounds = [(stripes.clone(), false), (stripes[1..].to_vec(), true)];
         for (location, (stripes, expected)) in locations.iter().zip(rounds) {
             a.unlink(location).await.unwrap();
@@ -237,7 +238,7 @@ fn hold_of_a_garbage_stripe_keeps_the_other_holds_of_its_batch() {
 #[test]
 fn long_record_after_a_directory_is_not_a_trailer() {
     run_image_scenario(async |Scenario { a, .. }| {
-        let writer = a.client.begin_image(ShardId(0)).await.unwrap();
+        let writer = a.client.get_trees().begin_image(ShardId(0)).await.unwrap();
         let tree = create_model(&[("/a", 1), ("/b", 2)], 5000).write_image(&writer, 5).await;
         let (tree, reader) = (tree.unwrap(), a.client.get_image_reader());
         let index = reader.read_index(tree.image, tree.directory.range).await.unwrap();
@@ -256,7 +257,7 @@ async fn create_clone_with_lost_image(
     // The long names put the image into a stripe.
     let mut paths = Vec::from_iter((2..600).map(|id| (format!("/b/{id:0>200}"), id)));
     paths.extend(["/a/f", "/b/f", "/c/f"].map(|path| (path.to_owned(), 1)));
-    let writer = a.client.begin_image(ShardId(0)).await.unwrap();
+    let writer = a.client.get_trees().begin_image(ShardId(0)).await.unwrap();
     let tree = create_model(&paths, 0).write_image(&writer, 1 << 20).await.unwrap();
     let root = attach_clone(a, "clone", &tree).await;
     let source = locate_path(a, root, "/a/f").await.unwrap();

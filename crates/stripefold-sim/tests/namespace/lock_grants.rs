@@ -179,13 +179,16 @@ fn shared_memory_of_a_dead_client_is_locked_until_its_other_users_leave() {
             .map(|(mode, byte)| FileLock::for_range(mode, byte, byte));
         a.client.set_lock(file.handle, presence).await.unwrap();
         b.client.set_lock(other.handle, presence).await.unwrap();
-        a.client.check_mapped_write(file.inode, 0, 4096).await.unwrap();
+        a.client.get_open_files().check_mapped_write(file.inode, 0, 4096).await.unwrap();
         a.client.set_lock(file.handle, mutex).await.unwrap();
         assert_eq!(b.client.set_lock(other.handle, mutex).await, Err(Errno::NoLocks.into()));
         a.machine.kill();
         scenario.sleep(Duration::from_secs(40)).await;
         assert_eq!(b.client.wait_for_lock(other.handle, mutex).await, Err(Errno::NoLocks.into()));
-        assert_eq!(b.client.check_mapped_write(file.inode, 0, 4096).await, Err(Errno::Io.into()));
+        assert_eq!(
+            b.client.get_open_files().check_mapped_write(file.inode, 0, 4096).await,
+            Err(Errno::Io.into())
+        );
         b.client.set_lock(other.handle, presence.with_mode(Unlocked)).await.unwrap();
         b.client.set_lock(other.handle, mutex).await.unwrap();
     });

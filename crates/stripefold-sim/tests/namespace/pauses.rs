@@ -48,7 +48,7 @@ fn pause_fails_no_change_that_waits_for_the_log_of_an_owned_tree() {
 #[test]
 fn pause_fails_no_lookup_in_a_clone() {
     run_default_scenario(async |scenario @ Scenario { a, b, .. }| {
-        let writer = a.client.begin_image(ShardId(0)).await.unwrap();
+        let writer = a.client.get_trees().begin_image(ShardId(0)).await.unwrap();
         let model = create_model(&[("/x/file".to_owned(), 1)], 100);
         let tree = model.write_image(&writer, 1 << 20).await.unwrap();
         for index in 0..20 {
@@ -93,9 +93,11 @@ fn pause_fails_no_snapshot_of_a_tree_that_changes_meanwhile() {
                 ["source", &index.to_string()].map(|name| create_location(ROOT, name).1);
             let (key, client) = (SnapshotKey { source: vec![source], name }, b.client.clone());
             let snapshot = b.client.get_runtime().spawn_scoped(async move {
-                let prepared =
-                    client.prepare_snapshot(key, None, &UserCredentials::ROOT, &drop).await?;
-                client.publish_snapshot(prepared).await.map(drop)
+                let prepared = client
+                    .get_trees()
+                    .prepare_snapshot(key, None, &UserCredentials::ROOT, &drop)
+                    .await?;
+                client.get_trees().publish_snapshot(prepared).await.map(drop)
             });
             for size in 0..2 * index {
                 a.client.set_attributes(file, Some(size), Default::default()).await.unwrap();

@@ -324,7 +324,7 @@ fn removal_that_an_outage_delays_causes_no_refusal() {
 fn size_change_of_a_hard_link_in_a_clone_counts_for_its_lazy_names() {
     run_image_scenario(async |scenario @ Scenario { a, b, .. }| {
         let paths = ["/t/a/f", "/t/a/g", "/t/b/c/f", "/t/f"].map(|path| (path, 1));
-        let writer = a.client.begin_image(ShardId(0)).await.unwrap();
+        let writer = a.client.get_trees().begin_image(ShardId(0)).await.unwrap();
         let tree = create_model(&paths, BLOCK.len()).write_image(&writer, 1 << 20).await.unwrap();
         for (name, block_count) in [("shrunk", 0), ("grown", 2)] {
             let root = attach_clone(a, name, &tree).await;
@@ -355,14 +355,15 @@ fn usage_of_a_clone_omits_a_lazy_unlistable_directory_after_a_change_of_its_sibl
             let reply = a.client.make_node(parent, &name, inode).await.unwrap();
             create_files(a, reply.attributes.inode.id, "file", 1).await;
         }
-        let writer = a.client.begin_image(ShardId(0)).await.unwrap();
-        let tree = a.client.capture_tree(source, &UserCredentials::ROOT, &writer, &drop).await;
+        let writer = a.client.get_trees().begin_image(ShardId(0)).await.unwrap();
+        let tree =
+            a.client.get_trees().capture_tree(source, &UserCredentials::ROOT, &writer, &drop).await;
         let root = attach_clone(a, "clone", &tree.unwrap()).await;
         let changes = AttributeChanges { mode: Some(0o755), ..AttributeChanges::default() };
         let id = resolve_path(a, root, "/parent/x").await.unwrap();
         a.client.set_attributes(id, None, changes).await.unwrap();
         let user = UserCredentials { uid: 2001, gid: 2001, groups: None, capabilities: 0 };
-        let report = a.client.report_usage(root, &user, 0).await.unwrap();
+        let report = a.client.get_trees().report_usage(root, &user, 0).await.unwrap();
         assert_eq!((report.total.inode_count, report.unlisted_count), (5, 1));
     });
 }

@@ -134,14 +134,14 @@ fn write_back_after_a_restart_keeps_the_write_of_another_client_to_its_page() {
         let inode = a.write_file(&create_location(ROOT, "file"), &[0; 4]).await.unwrap();
         let options = OpenOptions { is_writable: true, should_truncate: false };
         let handle = a.client.open(inode, options).await.unwrap().handle;
-        a.client.allow_mapping(handle).unwrap();
-        a.client.load_pages(0, handle, 0, 4096).await.unwrap();
+        a.client.get_open_files().allow_mapping(handle).unwrap();
+        a.client.get_open_files().load_pages(0, handle, 0, 4096).await.unwrap();
         a.client.write(handle, 4096, &[3]).await.unwrap();
         let other = b.open_for_writing(inode).await.unwrap();
         b.client.write(other.handle, 1, &[2]).await.unwrap();
         b.client.fsync(other.handle).await.unwrap();
         let next = restart_mount(scenario, a).await;
-        next.client.write_back_pages(handle, 0, &[1, 0, 0, 0]).await.unwrap();
+        next.client.get_open_files().write_back_pages(handle, 0, &[1, 0, 0, 0]).await.unwrap();
         next.client.fsync(handle).await.unwrap();
         assert_eq!(next.client.read(handle, 0, 4).await.unwrap()[..], [1, 2, 0, 0]);
     });
@@ -152,8 +152,8 @@ fn stores_outlast_an_outage_after_a_restart_from_a_release_that_saves_no_close()
     run_default_scenario(async |scenario @ Scenario { cluster, a, b }| {
         let inode = a.write_file(&create_location(ROOT, "file"), &[0; 4]).await.unwrap();
         let handle = a.open_for_writing(inode).await.unwrap().handle;
-        a.client.allow_mapping(handle).unwrap();
-        a.client.load_pages(0, handle, 0, 4096).await.unwrap();
+        a.client.get_open_files().allow_mapping(handle).unwrap();
+        a.client.get_open_files().load_pages(0, handle, 0, 4096).await.unwrap();
         a.client.flush(handle, 0).await.unwrap();
         let _mutations = a.client.pause_mutations().await.unwrap();
         let state = serde_json::to_string(&a.client.save_state(false)).unwrap();
@@ -161,7 +161,7 @@ fn stores_outlast_an_outage_after_a_restart_from_a_release_that_saves_no_close()
         let next = cluster.start_mount(&a.machine).await.unwrap();
         next.client.restore_state(serde_json::from_str(&[head, tail].concat()).unwrap());
         cluster.get_world().get_network().isolate_machine(&a.machine);
-        next.client.write_back_pages(handle, 0, &[1; 4]).await.unwrap();
+        next.client.get_open_files().write_back_pages(handle, 0, &[1; 4]).await.unwrap();
         next.client.release(handle).await.unwrap_err();
         cluster.get_world().get_network().heal_partitions();
         scenario.sleep(crate::replays::AFTER_SESSION_TIMEOUT).await;

@@ -106,7 +106,8 @@ fn usage_of_a_subtree_includes_files_whose_inodes_are_in_other_shards() {
         let scope = Scope { root, ..Scope::UNRESTRICTED };
         let machine = cluster.add_machine("tenant");
         let tenant = cluster.start_restricted_mount(&machine, scope).await.unwrap();
-        let report = tenant.client.report_usage(root, &UserCredentials::ROOT, 0).await.unwrap();
+        let report =
+            tenant.client.get_trees().report_usage(root, &UserCredentials::ROOT, 0).await.unwrap();
         assert_eq!(report.total.inode_count, 13);
     });
 }

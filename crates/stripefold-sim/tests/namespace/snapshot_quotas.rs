@@ -26,8 +26,9 @@ fn build_limit(file_count: u64) -> Usage {
 }
 
 async fn create_snapshot(mount: &SimulatedMount, name: &str) -> Result<Snapshot> {
-    let prepared = mount.client.prepare_snapshot(build_key(name), None, USER, &drop).await?;
-    mount.client.publish_snapshot(prepared).await
+    let prepared =
+        mount.client.get_trees().prepare_snapshot(build_key(name), None, USER, &drop).await?;
+    mount.client.get_trees().publish_snapshot(prepared).await
 }
 
 /// Overwrites the file in place, if it exists.
@@ -105,7 +106,8 @@ fn each_stripe_that_only_snapshots_use_counts_once_for_each_ancestor() {
 
         let root =
             a.lookup(&(snapshots[0].directory, snapshots[0].get_entry_name().unwrap())).await;
-        let tree = a.client.find_image_tree(root.unwrap().unwrap()).await.unwrap().unwrap();
+        let tree =
+            a.client.get_trees().find_image_tree(root.unwrap().unwrap()).await.unwrap().unwrap();
         attach_clone(a, "clone", &tree).await;
         assert_retained_files(0).await;
         a.remove_tree(&create_location(ROOT, "clone"), USER).await.unwrap();
@@ -113,7 +115,7 @@ fn each_stripe_that_only_snapshots_use_counts_once_for_each_ancestor() {
 
         for snapshot in snapshots {
             assert_eq!(write_output(b, limited).await, Err(EXCEEDED));
-            a.client.delete_snapshot(snapshot.key, USER).await.unwrap();
+            a.client.get_trees().delete_snapshot(snapshot.key, USER).await.unwrap();
         }
         write_output(b, limited).await.unwrap();
         assert_retained_files(0).await;
@@ -126,10 +128,14 @@ fn schedule_reports_an_exceeded_quota_until_it_succeeds_again() {
         let limited = make_limited_directory(a, ROOT, build_limit(1)).await;
         let job = a.make_directory(limited, "job").await.unwrap();
         let policy = SchedulePolicy { interval: MAX_USAGE_DELAY, keep_count: 100 };
-        a.client.set_snapshot_schedule(build_key("often"), USER, Some(policy)).await.unwrap();
+        a.client
+            .get_trees()
+            .set_snapshot_schedule(build_key("often"), USER, Some(policy))
+            .await
+            .unwrap();
         let list_errors = async || {
             scenario.sleep(3 * policy.interval).await;
-            let failures = b.client.list_schedule_failures().await.unwrap();
+            let failures = b.client.get_trees().list_schedule_failures().await.unwrap();
             Vec::from_iter(failures.into_iter().map(|failure| (failure.key, failure.error)))
         };
         write_output(a, job).await.unwrap();
@@ -154,8 +160,9 @@ fn clone_that_is_attached_after_the_deletion_of_its_snapshot_ends_the_charge() {
         write_output(a, job).await.unwrap();
         scenario.sleep(MAX_USAGE_DELAY).await;
         let root = a.lookup(&(snapshot.directory, snapshot.get_entry_name().unwrap())).await;
-        let tree = a.client.find_image_tree(root.unwrap().unwrap()).await.unwrap().unwrap();
-        a.client.delete_snapshot(snapshot.key, USER).await.unwrap();
+        let tree =
+            a.client.get_trees().find_image_tree(root.unwrap().unwrap()).await.unwrap().unwrap();
+        a.client.get_trees().delete_snapshot(snapshot.key, USER).await.unwrap();
         scenario.sleep(2 * PROPAGATION_DELAY).await;
         attach_clone(a, "clone", &tree).await;
         scenario.sleep(8 * RETENTION).await;
@@ -169,11 +176,12 @@ fn snapshot_is_charged_to_its_source_although_another_directory_takes_the_name()
         let limited = make_limited_directory(a, ROOT, build_limit(3)).await;
         let source = a.make_directory(limited, "job").await.unwrap();
         write_output(a, source).await.unwrap();
-        let prepared = a.client.prepare_snapshot(build_key("x"), None, USER, &drop).await.unwrap();
+        let prepared =
+            a.client.get_trees().prepare_snapshot(build_key("x"), None, USER, &drop).await.unwrap();
         let [old_name, new_name] = ["job", "previous"].map(|name| create_location(limited, name));
         a.rename(&old_name, &new_name, RenameMode::NoReplace).await.unwrap();
         let successor = a.make_directory(limited, "job").await.unwrap();
-        a.client.publish_snapshot(prepared).await.unwrap();
+        a.client.get_trees().publish_snapshot(prepared).await.unwrap();
         write_output(a, source).await.unwrap();
         scenario.sleep(8 * RETENTION).await;
         for (directory, expected) in [(source, 1), (successor, 0)] {
@@ -193,7 +201,8 @@ fn removed_tree_is_cloned_back_within_its_quota() {
         a.remove_tree(&location, USER).await.unwrap();
         scenario.sleep(8 * RETENTION).await;
         let root = a.lookup(&(snapshot.directory, snapshot.get_entry_name().unwrap())).await;
-        let tree = a.client.find_image_tree(root.unwrap().unwrap()).await.unwrap().unwrap();
+        let tree =
+            a.client.get_trees().find_image_tree(root.unwrap().unwrap()).await.unwrap().unwrap();
         let locations = [location, create_location(limited, "second")];
         let attach_clone = |location| a.attach_image(location, tree.clone(), Default::default());
         let results = join_all(locations.iter().map(attach_clone)).await;
@@ -217,7 +226,8 @@ fn clone_gets_no_room_that_another_snapshot_retains() {
         let snapshot = create_snapshot(a, "current").await.unwrap();
         scenario.sleep(8 * RETENTION).await;
         let root = a.lookup(&(snapshot.directory, snapshot.get_entry_name().unwrap())).await;
-        let tree = a.client.find_image_tree(root.unwrap().unwrap()).await.unwrap().unwrap();
+        let tree =
+            a.client.get_trees().find_image_tree(root.unwrap().unwrap()).await.unwrap().unwrap();
         let location = create_location(limited, "clone");
         assert_eq!(a.attach_image(&location, tree, Default::default()).await.err(), Some(EXCEEDED));
     });
@@ -231,8 +241,11 @@ fn content_of_another_directory_must_fit_the_quota_of_the_source() {
         let content = a.make_directory(ROOT, "content").await.unwrap();
         for (name, expected) in [("first", None), ("second", Some(EXCEEDED))] {
             write_output(a, a.make_directory(content, name).await.unwrap()).await.unwrap();
-            let result =
-                a.client.prepare_snapshot(build_key(name), Some(content), USER, &drop).await;
+            let result = a
+                .client
+                .get_trees()
+                .prepare_snapshot(build_key(name), Some(content), USER, &drop)
+                .await;
             assert_eq!(result.err(), expected);
         }
     });

@@ -34,8 +34,13 @@ fn build_key(name: &str) -> SnapshotKey {
 }
 
 async fn create_snapshot(mount: &SimulatedMount, name: &str) -> Snapshot {
-    let prepared = mount.client.prepare_snapshot(build_key(name), None, USER, &drop).await.unwrap();
-    mount.client.publish_snapshot(prepared).await.unwrap()
+    let prepared = mount
+        .client
+        .get_trees()
+        .prepare_snapshot(build_key(name), None, USER, &drop)
+        .await
+        .unwrap();
+    mount.client.get_trees().publish_snapshot(prepared).await.unwrap()
 }
 
 #[test]
@@ -97,7 +102,7 @@ fn capture_does_not_combine_the_pages_of_two_leaders() {
         let nodes = cluster.get_nodes(NodeKind::Metadata).into_iter().map(|node| node.machine);
         let others = Vec::from_iter(nodes.filter(|node| node.get_name() != old_leader.get_name()));
         let locations = [source, subdirectory].map(|directory| create_location(directory, "file"));
-        let writer = b.client.begin_image(subdirectory.get_shard()).await.unwrap();
+        let writer = b.client.get_trees().begin_image(subdirectory.get_shard()).await.unwrap();
         let network = a.world.get_network();
         network.block_link(&old_leader, &b.machine);
         others.iter().for_each(|node| network.block_link(&b.machine, node));
@@ -114,11 +119,12 @@ fn capture_does_not_combine_the_pages_of_two_leaders() {
             scenario.sleep(Duration::from_millis(10)).await;
             network.heal_partitions();
         };
-        let capture = b.client.capture_tree(source, USER, &writer, &drop);
+        let capture = b.client.get_trees().capture_tree(source, USER, &writer, &drop);
         let tree = join(capture, change_leader).await.0.unwrap();
         // The subdirectory is read after both changes, so the capture must have the first one too.
-        let writer = b.client.begin_image(subdirectory.get_shard()).await.unwrap();
-        let expected = b.client.capture_tree(source, USER, &writer, &drop).await.unwrap();
+        let writer = b.client.get_trees().begin_image(subdirectory.get_shard()).await.unwrap();
+        let expected =
+            b.client.get_trees().capture_tree(source, USER, &writer, &drop).await.unwrap();
         assert_eq!(tree.directory.inode_count, expected.directory.inode_count);
     });
 }
@@ -150,20 +156,24 @@ fn schedule_runs_without_mounts_across_restarts_and_keeps_snapshots_of_a_removed
         let (location, content) = (create_location(source, "file"), generate_content(1, 20_000));
         a.write_file(&location, &content).await.unwrap();
         let policy = SchedulePolicy { interval: Duration::from_secs(5), keep_count: 2 };
-        a.client.set_snapshot_schedule(build_key("often"), USER, Some(policy)).await.unwrap();
+        a.client
+            .get_trees()
+            .set_snapshot_schedule(build_key("often"), USER, Some(policy))
+            .await
+            .unwrap();
         let manual = create_snapshot(a, "manual").await;
         a.client.shut_down().await.unwrap();
         scenario.sleep(policy.interval).await;
-        let first = b.client.list_snapshots().await.unwrap();
+        let first = b.client.get_trees().list_snapshots().await.unwrap();
         for node in cluster.get_nodes(NodeKind::Metadata) {
             node.machine.kill();
             scenario.sleep(policy.interval).await;
             node.start();
             scenario.sleep(policy.interval).await;
         }
-        b.client.remove_tree(ROOT, &manual.key.source[0], USER).await.unwrap();
+        b.client.get_trees().remove_tree(ROOT, &manual.key.source[0], USER).await.unwrap();
         scenario.sleep(policy.interval * 4).await;
-        let last = b.client.list_snapshots().await.unwrap();
+        let last = b.client.get_trees().list_snapshots().await.unwrap();
         assert_eq!((last.len(), &last[0]), (3, &manual));
         assert!(last[1].time > first[1].time.saturating_add(policy.interval * 4));
         for snapshot in &last {
@@ -178,9 +188,13 @@ fn no_change_waits_for_the_failed_leader_that_ran_a_schedule() {
     run_default_scenario(async |scenario @ Scenario { cluster, a, .. }| {
         a.make_directory(ROOT, "source").await.unwrap();
         let policy = SchedulePolicy { interval: Duration::from_secs(1), keep_count: 2 };
-        a.client.set_snapshot_schedule(build_key("often"), USER, Some(policy)).await.unwrap();
+        a.client
+            .get_trees()
+            .set_snapshot_schedule(build_key("often"), USER, Some(policy))
+            .await
+            .unwrap();
         scenario.sleep(LEASE_TERM).await;
-        assert!(a.client.list_snapshots().await.unwrap().len() >= 2);
+        assert!(a.client.get_trees().list_snapshots().await.unwrap().len() >= 2);
         cluster.find_leader(ROOT.get_shard()).unwrap().machine.kill();
         let (result, duration) = scenario.measure_duration(a.make_directory(ROOT, "new")).await;
         assert!(result.is_ok() && duration < LEASE_TERM / 2, "{result:?} after {duration:?}");
@@ -204,29 +218,35 @@ fn schedule_captures_a_tree_whose_inodes_exceed_the_buffer_of_a_node() {
                 .insert_entry(FILE_COUNT, create_location(ROOT, key.to_string()).1, key)
                 .unwrap();
         }
-        let (writer, source) =
-            (a.client.begin_image(ShardId(1)).await.unwrap(), create_location(ROOT, "source"));
+        let (writer, source) = (
+            a.client.get_trees().begin_image(ShardId(1)).await.unwrap(),
+            create_location(ROOT, "source"),
+        );
         let tree = writer.seal(builder, FILE_COUNT).await.unwrap();
         a.attach_image(&source, tree, Default::default()).await.unwrap();
         drop(writer);
 
         let policy = SchedulePolicy { interval: Duration::from_hours(10_000), keep_count: 1 };
-        a.client.set_snapshot_schedule(build_key("large"), USER, Some(policy)).await.unwrap();
+        a.client
+            .get_trees()
+            .set_snapshot_schedule(build_key("large"), USER, Some(policy))
+            .await
+            .unwrap();
         let find_snapshot =
-            || async { b.client.list_snapshots().await?.pop().context("none exists") };
+            || async { b.client.get_trees().list_snapshots().await?.pop().context("none exists") };
         let snapshot = cluster.wait_until_ok("snapshot", 4 * LEASE_TERM, find_snapshot).await;
         let root =
             b.lookup(&(snapshot.directory, snapshot.get_entry_name().unwrap())).await.unwrap();
         let directory = resolve_path(b, root.unwrap(), "/source").await.unwrap();
-        let tree = b.client.find_image_tree(directory).await.unwrap().unwrap();
+        let tree = b.client.get_trees().find_image_tree(directory).await.unwrap().unwrap();
         let content = b.client.read_image(tree.image, tree.directory.range).await.unwrap();
         let entries = decode_image_entries(&content).unwrap().into_iter();
         let expected = (0..FILE_COUNT)
             .map(|key| (create_location(ROOT, key.to_string()).1, build_xattrs(key)));
         assert!(entries.map(|entry| (entry.name, entry.inode.xattrs)).eq(expected));
 
-        a.client.set_snapshot_schedule(build_key("large"), USER, None).await.unwrap();
-        a.client.delete_snapshot(snapshot.key, USER).await.unwrap();
+        a.client.get_trees().set_snapshot_schedule(build_key("large"), USER, None).await.unwrap();
+        a.client.get_trees().delete_snapshot(snapshot.key, USER).await.unwrap();
         a.remove_tree(&source, USER).await.unwrap();
         stripefold_sim::checks::remove_tree(a, ROOT).await.unwrap();
         scenario.wait_for_reclamation().await;
@@ -256,11 +276,20 @@ fn capture_during_the_removal_of_its_tree_is_whole_or_fails() {
             paused.machine.pause();
             let count_inodes = async || -> stripefold_protocol::Result<u64> {
                 let count = if round % 2 == 0 {
-                    let writer = a.client.begin_image(root.get_shard()).await?;
-                    a.client.capture_tree(root, USER, &writer, &drop).await?.directory.inode_count
+                    let writer = a.client.get_trees().begin_image(root.get_shard()).await?;
+                    a.client
+                        .get_trees()
+                        .capture_tree(root, USER, &writer, &drop)
+                        .await?
+                        .directory
+                        .inode_count
                 } else {
-                    let prepared =
-                        a.client.prepare_snapshot(build_key("x"), Some(root), USER, &drop);
+                    let prepared = a.client.get_trees().prepare_snapshot(
+                        build_key("x"),
+                        Some(root),
+                        USER,
+                        &drop,
+                    );
                     prepared.await?.snapshot.inode_count - 1
                 };
                 a.client.find_directory_path(root).await.map(|_| count)
@@ -291,8 +320,8 @@ fn capture_succeeds_while_an_ancestor_is_renamed() {
         };
         let capture_repeatedly = async {
             for _ in 0..100 {
-                let writer = a.client.begin_image(root.get_shard()).await.unwrap();
-                a.client.capture_tree(root, USER, &writer, &drop).await.unwrap();
+                let writer = a.client.get_trees().begin_image(root.get_shard()).await.unwrap();
+                a.client.get_trees().capture_tree(root, USER, &writer, &drop).await.unwrap();
             }
         };
         tokio::select! {
@@ -330,7 +359,7 @@ fn snapshot_with_many_access_rules_is_found_only_for_those_who_can_read_all_of_i
             ] {
                 let key = SnapshotKey { source: Vec::new(), ..build_key(name) };
                 let query = SnapshotQuery { root, key, owner_uid: 0, user: user.clone() };
-                let tree = tenant.client.find_snapshot_tree(query).await.unwrap();
+                let tree = tenant.client.get_trees().find_snapshot_tree(query).await.unwrap();
                 assert_eq!(tree.is_some(), expected, "{name} for uid {} in {scope:?}", user.uid);
             }
         }
@@ -397,7 +426,7 @@ fn check_capture_of_replaced_import(is_snapshot: bool, replacement_count: usize)
         let source = a.make_directory(ROOT, "source").await.unwrap();
         let location = create_location(source, "import");
         let import_tree = async |paths: &[(&str, u64)]| {
-            let writer = a.client.begin_image(ShardId(0)).await.unwrap();
+            let writer = a.client.get_trees().begin_image(ShardId(0)).await.unwrap();
             let tree = create_model(paths, 9000).write_image(&writer, 1 << 20).await.unwrap();
             a.attach_image(&location, tree, AttachOptions::default()).await.unwrap();
         };
@@ -409,7 +438,7 @@ fn check_capture_of_replaced_import(is_snapshot: bool, replacement_count: usize)
                 let result = prepare_snapshot(&context, build_key("x"), None, USER, &drop).await;
                 return result.map(|prepared| prepared.snapshot.inode_count - 1);
             }
-            let writer = b.client.begin_image(source.get_shard()).await?;
+            let writer = b.client.get_trees().begin_image(source.get_shard()).await?;
             Ok(capture_tree(&context, source, USER, &writer, &drop).await?.directory.inode_count)
         };
         let replace_imports = async {
@@ -444,7 +473,7 @@ fn known_issue_capture_fails_if_each_attempt_loses_a_removed_import() {
 async fn find_source_tree(mount: &SimulatedMount, snapshot: &Snapshot) -> ImageTree {
     let root = mount.lookup(&(snapshot.directory, snapshot.get_entry_name().unwrap())).await;
     let directory = resolve_path(mount, root.unwrap().unwrap(), "/source").await.unwrap();
-    mount.client.find_image_tree(directory).await.unwrap().unwrap()
+    mount.client.get_trees().find_image_tree(directory).await.unwrap().unwrap()
 }
 
 #[test]
@@ -488,9 +517,10 @@ fn snapshot_of_a_clone_writes_only_changed_directories_and_holds_only_its_files(
                     .extend(rows.into_iter().map(|(path, file)| (changed.clone() + &path, file)));
             }
             let key = build_key(&version.to_string());
-            let prepared = b.client.prepare_snapshot(key, Some(root), USER, &drop).await.unwrap();
-            a.client.delete_snapshot(snapshot.key, USER).await.unwrap();
-            snapshot = b.client.publish_snapshot(prepared).await.unwrap();
+            let prepared =
+                b.client.get_trees().prepare_snapshot(key, Some(root), USER, &drop).await.unwrap();
+            a.client.get_trees().delete_snapshot(snapshot.key, USER).await.unwrap();
+            snapshot = b.client.get_trees().publish_snapshot(prepared).await.unwrap();
             a.remove_tree(&job, USER).await.unwrap();
 
             let (reader, image) =
@@ -528,7 +558,7 @@ fn snapshot_of_a_clone_writes_only_changed_directories_and_holds_only_its_files(
         let root = b.attach_image(&job, tree, Default::default()).await.unwrap();
         let actual = TreeModel::read_tree(b, root).await.unwrap();
         assert_eq!(actual.describe_paths(), model.describe_paths());
-        a.client.delete_snapshot(snapshot.key, USER).await.unwrap();
+        a.client.get_trees().delete_snapshot(snapshot.key, USER).await.unwrap();
         a.remove_tree(&job, USER).await.unwrap();
         stripefold_sim::checks::remove_tree(a, ROOT).await.unwrap();
         scenario.wait_for_reclamation().await;

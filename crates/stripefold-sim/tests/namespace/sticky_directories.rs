@@ -42,7 +42,7 @@ async fn apply_change(client: &Client, change: Change, names: [&Location; 2]) ->
         Change::RemoveDirectory => client.remove_name_as(contested, true, &remover).await.map(drop),
         Change::RemoveTree => {
             let user = UserCredentials { uid: UID, gid: UID, groups: None, capabilities: 0 };
-            client.remove_tree(contested.0, contested.1, &user).await
+            client.get_trees().remove_tree(contested.0, contested.1, &user).await
         }
         Change::MoveAway => rename([contested, other], RenameMode::Replace).await,
         Change::Exchange => rename([other, contested], RenameMode::Exchange).await,

@@ -14,7 +14,7 @@ async fn create_tree(mount: &SimulatedMount, location: &Location) -> TemporaryTr
     let creator = UserCredentials { uid: UID, gid: UID, groups: Some(Vec::new()), capabilities: 0 };
     let tree = TemporaryTree { directory: location.0, name: location.1.clone(), creator };
     let content = TreeContent::EmptyDirectory(NewInode::new(FileKind::Directory, 0, UID, UID));
-    let handle = mount.client.create_temporary_tree(tree, content).await.unwrap();
+    let handle = mount.client.get_trees().create_temporary_tree(tree, content).await.unwrap();
     mount.write_file(&create_location(handle.get_root(), "file"), b"data").await.unwrap();
     handle
 }
@@ -34,7 +34,7 @@ fn tree_is_removed_only_after_its_renewals_end() {
             create_files(b, jobs, "file", 200).await;
             for _ in 0..3 {
                 scenario.sleep(timeout * 9 / 10).await;
-                let result = a.client.renew_temporary_tree(&handle).await;
+                let result = a.client.get_trees().renew_temporary_tree(&handle).await;
                 assert_eq!(result, Ok(()), "[temporary-tree] a renewed tree was removed");
             }
             let leader = cluster.find_leader(jobs.get_shard()).unwrap();
@@ -43,7 +43,10 @@ fn tree_is_removed_only_after_its_renewals_end() {
             assert_eq!(b.lookup(&location).await, Ok(Some(handle.get_root())));
             scenario.sleep(timeout / 3).await;
             assert_eq!(b.lookup(&location).await, Ok(None));
-            assert_eq!(a.client.renew_temporary_tree(&handle).await, Err(Errno::NotFound.into()));
+            assert_eq!(
+                a.client.get_trees().renew_temporary_tree(&handle).await,
+                Err(Errno::NotFound.into())
+            );
         },
     );
 }
@@ -58,7 +61,7 @@ fn removal_spares_renamed_trees_successors_and_other_users_files() {
         b.rename(&reused, &renamed, RenameMode::NoReplace).await.unwrap();
         let inode = NewInode::new(FileKind::Directory, 0o700, UID, UID);
         b.client.make_node(ROOT, &reused.1, inode.clone()).await.unwrap();
-        a.client.remove_temporary_tree(&handle).await.unwrap();
+        a.client.get_trees().remove_temporary_tree(&handle).await.unwrap();
 
         let root = create_tree(a, &shared).await.get_root();
         let reply = b.client.make_node(root, &shared.1, NewInode { uid: 0, ..inode }).await;
@@ -77,7 +80,8 @@ fn lost_write_fails_only_the_commit_of_its_own_tree() {
         let (client, network) = (&a.client, cluster.get_world().get_network());
         let root = a.make_directory(ROOT, "failing").await.unwrap();
         let other_root = a.make_directory(ROOT, "other").await.unwrap();
-        let [watch, other_watch] = [root, other_root].map(|root| client.watch_writes(root, None));
+        let [watch, other_watch] =
+            [root, other_root].map(|root| client.get_trees().watch_writes(root, None));
         let (inner, name) = create_location(a.make_directory(root, "inner").await.unwrap(), "file");
         let inode = NewInode::new(FileKind::Regular, 0o644, UID, UID);
         let (_, file) = client.create(inner, &name, inode).await.unwrap();
@@ -89,8 +93,8 @@ fn lost_write_fails_only_the_commit_of_its_own_tree() {
         client.unlink(inner, &name).await.unwrap();
 
         let skip_mappings = |_| async { Ok(()) };
-        assert_eq!(client.commit_tree(&other_watch, skip_mappings).await, Ok(()));
-        client.commit_tree(&watch, skip_mappings).await.unwrap_err();
+        assert_eq!(client.get_trees().commit_tree(&other_watch, skip_mappings).await, Ok(()));
+        client.get_trees().commit_tree(&watch, skip_mappings).await.unwrap_err();
     });
 }
 
@@ -101,7 +105,7 @@ fn tree_that_was_renamed_during_its_removal_can_get_its_name_back() {
         let [location, renamed] = ["tree", "renamed"].map(|name| create_location(ROOT, name));
         let handle = create_tree(a, &location).await;
         b.rename(&location, &renamed, RenameMode::NoReplace).await.unwrap();
-        a.client.remove_temporary_tree(&handle).await.unwrap();
+        a.client.get_trees().remove_temporary_tree(&handle).await.unwrap();
         b.rename(&renamed, &location, RenameMode::NoReplace).await.unwrap();
         scenario.sleep(cluster.get_settings().get_temporary_tree_timeout() * 5 / 4).await;
         assert_eq!(b.lookup(&location).await, Ok(Some(handle.get_root())));
@@ -115,7 +119,7 @@ fn lowering_session_timeout_keeps_a_tree_that_is_in_use() {
         let (location, runtime) = (create_location(ROOT, "tree"), a.client.get_runtime());
         let handle = create_tree(a, &location).await;
         let end = runtime.now() + cluster.get_settings().session_timeout * 4;
-        let renewals = a.client.renew_tree_while(&handle, || runtime.now() < end);
+        let renewals = a.client.get_trees().renew_tree_while(&handle, || runtime.now() < end);
         futures::join!(renewals, crate::settings::restart_with_short_timeouts(scenario));
         assert_eq!(b.lookup(&location).await, Ok(Some(handle.get_root())));
     });

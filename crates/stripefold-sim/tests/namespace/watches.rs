@@ -25,7 +25,9 @@ fn idle_waiters_share_their_polls_and_wake_within_50_ms_of_the_rename() {
             ["PollChanges", "LookupCommitted", "GetCommittedInodes"].map(get_count).iter().sum()
         };
         let paths = Vec::from_iter((0..1000).map(|index| format!("out/{index}")));
-        let waiters = paths.iter().map(|path| b.client.wait_for_path(ROOT, path.as_bytes(), USER));
+        let waiters = paths
+            .iter()
+            .map(|path| b.client.get_watches().wait_for_path(ROOT, path.as_bytes(), USER));
         let publish_file = async {
             scenario.sleep(Duration::from_secs(5)).await;
             let start_count = count_requests();
@@ -56,9 +58,9 @@ fn unreachable_watcher_delays_no_writer_and_catches_up_after_a_silent_failover()
         let (machine, network) = (cluster.add_machine("tenant"), cluster.get_world().get_network());
         let scope = Scope { root, ..Scope::UNRESTRICTED };
         let client = cluster.start_restricted_mount(&machine, scope).await.unwrap().client;
-        let result = client.wait_for_path(ROOT, b"absent", USER).await;
+        let result = client.get_watches().wait_for_path(ROOT, b"absent", USER).await;
         assert_eq!(result, Err(Errno::AccessDenied.into()));
-        let mut watcher = client.watch_tree(root).unwrap();
+        let mut watcher = client.get_watches().watch_tree(root).unwrap();
         let watch_files = async {
             let mut file_count = 0;
             while file_count < 4 {
@@ -77,7 +79,7 @@ fn unreachable_watcher_delays_no_writer_and_catches_up_after_a_silent_failover()
             create_files(a, root, "third", 1).await;
             scenario.now()
         };
-        let waiter = client.wait_for_path(root, b"third-0", USER);
+        let waiter = client.get_watches().wait_for_path(root, b"third-0", USER);
         let ((), write_time, result) = futures::join!(watch_files, write_files, waiter);
         assert_eq!(result, Ok(PathWaitResult::Exists));
         assert!(scenario.now() - write_time < Duration::from_secs(3));

@@ -91,8 +91,9 @@ fn quotas_include_the_data_of_snapshots_when_the_repair_ends() {
             ["0", "kept"].map(|text| create_location(InodeId::ROOT, text).1),
         );
         let key = SnapshotKey { source: vec![source], name };
-        let prepared = client.prepare_snapshot(key, None, &UserCredentials::ROOT, &drop).await;
-        client.publish_snapshot(prepared.unwrap()).await.unwrap();
+        let prepared =
+            client.get_trees().prepare_snapshot(key, None, &UserCredentials::ROOT, &drop).await;
+        client.get_trees().publish_snapshot(prepared.unwrap()).await.unwrap();
         fixture.writer.unlink(&fixture.locate_file(0)).await.unwrap();
         fixture.world.sleep(REFUSAL_DURATION).await;
         fixture.restore_backup(&fixture.create_backup().await.1).await.unwrap();

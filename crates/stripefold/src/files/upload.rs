@@ -46,7 +46,8 @@ async fn upload_tree(
     location: (InodeId, Name),
 ) -> Result<()> {
     let directory = duplicate_named_directory(&source, source_path)?;
-    let mut import = files.client.begin_import(location, files.user.clone(), take_umask()).await?;
+    let mut import =
+        files.client.get_trees().begin_import(location, files.user.clone(), take_umask()).await?;
     let (reader, mut decoder) = (SourceReader::spawn_thread(source)?, RecordDecoder::default());
     for batch in &reader.batches {
         decoder.add_input(&batch, &mut import).await?;

@@ -50,7 +50,7 @@ pub type EntryContent = (ImageInode, ImageTarget);
 
 impl<'a> DirectoryComparer<'a> {
     pub fn new(context: &'a CommandContext, images: [ImageId; 2]) -> Self {
-        let memory = context.client.create_memory_reservation();
+        let memory = context.client.get_trees().create_memory_reservation();
         Self { context, images, memory, memory_bytes: AtomicUsize::new(0) }
     }
 
@@ -195,7 +195,7 @@ impl<'a> DirectoryComparer<'a> {
                 0,
             );
             inode.extents = Some(source.extents);
-            self.context.client.open_image_file(inode)
+            self.context.client.get_trees().open_image_file(inode)
         });
         let mut position = 0;
         for range in ranges {

@@ -52,7 +52,7 @@ async fn pin_tree(
     handle: DirectoryHandle,
 ) -> Result<ImageTree> {
     context.client.pin_directory(handle).await?;
-    (context.client.find_image_tree(directory).await?)
+    (context.client.get_trees().find_image_tree(directory).await?)
         .context("a path is not in a snapshot, or a file in it has a hard link outside it")
 }
 

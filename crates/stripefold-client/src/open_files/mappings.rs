@@ -14,18 +14,10 @@ use stripefold_platform::{Instant, Runtime};
 use stripefold_protocol::{Error, Inode, InodeId, Result};
 use tokio::sync::RwLock;
 
-use super::Client;
-use super::files::{OpenHandle, OpenInode};
 use super::page_bases::PageWrite;
+use super::{OpenFiles, OpenHandle, OpenInode};
 use crate::FileHandle;
 use crate::data::{PAGE_LENGTH, WriteBase, align_to_pages};
-
-/// The mode, owner and group of an inode.
-pub type Permissions = (u16, u32, u32);
-
-pub fn get_permissions(inode: &Inode) -> Permissions {
-    (inode.mode, inode.uid, inode.gid)
-}
 
 const MAX_RECENT_LOADS: usize = 16;
 
@@ -36,7 +28,7 @@ struct PageLoad {
     range: Range<u64>,
 }
 
-pub(super) struct Mappings {
+pub(crate) struct Mappings {
     /// The handles that allow a writable mapping. A mapping keeps its handle open.
     pub handle_count: AtomicUsize,
     /// The kernel has filled a page since the first such open, which drops all pages.
@@ -171,7 +163,7 @@ impl Mappings {
     }
 }
 
-impl Client {
+impl OpenFiles {
     /// The kernel can map the file writably through `handle`. From now until its release, the
     /// file's attributes get no timeout, because a store does not invalidate them.
     ///
@@ -255,7 +247,7 @@ impl Client {
         Ok(self.0.file_handles.get(handle.0)?.file.get_change_count())
     }
 
-    /// Like [`Self::read`], for whole pages that the kernel caches.
+    /// Like [`crate::Client::read`], for whole pages that the kernel caches.
     pub async fn load_pages(
         &self,
         thread_id: u32,
@@ -364,7 +356,7 @@ impl Client {
         })
     }
 
-    /// Like [`Self::write`], for bytes that the kernel has also put into its pages.
+    /// Like [`crate::Client::write`], for bytes that the kernel has also put into its pages.
     pub async fn write_through_pages(
         &self,
         handle: FileHandle,
@@ -374,7 +366,7 @@ impl Client {
         let open = self.get_handle(handle)?;
         let data_version = open.file.get_data_version();
         open.inode.mappings.has_pages.store(true, SeqCst);
-        self.write(handle, offset, data).await?;
+        self.get_writable_handle(handle)?.file.write(offset, data).await?;
         let (page_length, end) = (PAGE_LENGTH as u64, offset + data.len() as u64);
         let pages = offset.next_multiple_of(page_length)..end - end % page_length;
         if !pages.is_empty() {
@@ -389,7 +381,7 @@ impl Client {
         Ok(())
     }
 
-    /// Like [`Self::append`], for bytes that the kernel takes to be at `offset`.
+    /// Like [`crate::Client::append`], for bytes that the kernel takes to be at `offset`.
     pub async fn append_at(&self, handle: FileHandle, offset: u64, data: &[u8]) -> Result<()> {
         let open = self.get_writable_handle(handle)?;
         open.file.append(data).await?;
@@ -414,7 +406,7 @@ impl Client {
         read_start.into_iter().chain(truncation_start).min()
     }
 
-    /// Like [`Self::write`], for the dirty pages of a mapping. Each open descriptor reports a failure
+    /// Like [`crate::Client::write`], for the dirty pages of a mapping. Each open descriptor reports a failure
     /// as it does that of a commit. The kernel would report it once, to any `close` of the file.
     pub async fn write_back_pages(
         &self,
@@ -436,8 +428,8 @@ impl Client {
 
     async fn buffer_pages(&self, handle: &OpenHandle, offset: u64, data: &[u8]) -> Result<()> {
         let (inode, bases) = (&handle.inode, &self.0.page_bases);
-        let (client, id, length) = (self.clone(), inode.id, data.len() as u64);
-        let claim = async move { client.check_mapped_write(id, offset, length).await };
+        let (open_files, id, length) = (self.clone(), inode.id, data.len() as u64);
+        let claim = async move { open_files.check_mapped_write(id, offset, length).await };
         let claim = claim.boxed().shared();
         // No signal ends the kernel's wait for a write-back, so only the commit waits for the shard.
         if self.get_runtime().poll_then_spawn(claim.clone().map(drop)) {
@@ -513,5 +505,20 @@ impl Client {
         inode.mappings.stale_ranges.lock().push((id, range));
         drop(ordering);
         Ok(DirectChange { inode, id })
+    }
+
+    /// The files of which the kernel can have pages that it has not written back.
+    pub fn list_mapped_files(&self) -> Vec<InodeId> {
+        let ids = self.0.open_inodes.list_all().into_iter().map(|inode| inode.id);
+        ids.filter(|id| self.find_mapped_size(*id).is_some()).collect()
+    }
+
+    /// Call before the write-back of `length` bytes of a shared mapping. Fails if another client
+    /// has modified them through its own mapping, under a lock that did not exclude this one.
+    pub async fn check_mapped_write(&self, inode: InodeId, offset: u64, length: u64) -> Result<()> {
+        self.0.locks.write_back_count.fetch_add(1, SeqCst);
+        let Some(locks) = self.0.locks.find_inode(inode) else { return Ok(()) };
+        let result = locks.claim_mapped_range(offset, offset + length.saturating_sub(1)).await;
+        result.inspect_err(|_| self.0.metadata.page_cache.discard_version(inode))
     }
 }

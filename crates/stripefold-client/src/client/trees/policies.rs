@@ -11,29 +11,29 @@ use stripefold_protocol::{
     DirectoryFlag, Error, Feature, Inode, InodeId, Request, Result, UserCredentials,
 };
 
-use super::Client;
-use super::attributes::take_changed_inode;
+use super::Trees;
+use crate::client::attributes::take_changed_inode;
 
-impl Client {
+impl Trees<'_> {
     async fn query_policy<T>(
-        &self,
+        self,
         directory: InodeId,
         request: &impl Request<Response = Versioned<T>>,
     ) -> Result<Versioned<T>> {
-        if !self.get_cluster().get_map().supports(Feature::Policies) {
+        if !self.client.get_cluster().get_map().supports(Feature::Policies) {
             return Err(Error::Unavailable("policies need an upgrade of all nodes".into()));
         }
-        self.drain_inode_log(directory).await?;
-        self.0.metadata.sessions.query_shard(directory.get_shard(), request).await
+        self.client.drain_inode_log(directory).await?;
+        self.client.0.metadata.sessions.query_shard(directory.get_shard(), request).await
     }
 
-    pub async fn get_policy(&self, directory: InodeId) -> Result<Option<PolicyStatus>> {
+    pub async fn get_policy(self, directory: InodeId) -> Result<Option<PolicyStatus>> {
         Ok(self.query_policy(directory, &GetPolicy { directory }).await?.value)
     }
 
     /// The policy of `directory` with `rules` in place of those of the same kinds.
     pub async fn merge_policy(
-        &self,
+        self,
         directory: InodeId,
         setter: &UserCredentials,
         rules: &[PolicyRule],
@@ -48,21 +48,21 @@ impl Client {
 
     /// Stores the result of [`Self::merge_policy`] and returns it. Empty `rules` remove the policy.
     pub async fn change_policy(
-        &self,
+        self,
         directory: InodeId,
         setter: &UserCredentials,
         rules: &[PolicyRule],
     ) -> Result<Policy> {
         let (deadline, mut backoff) =
-            (self.0.metadata.context.create_deadline(), Backoff::FOREGROUND);
+            (self.client.0.metadata.context.create_deadline(), Backoff::FOREGROUND);
         loop {
             let Versioned { index: read_index, value: mut policy } =
                 self.merge_policy(directory, setter, rules).await?;
             policy.rules.retain(|_| !rules.is_empty());
             let request = ChangePolicy { directory, policy, read_index };
             match self.query_policy(directory, &request).await {
-                Err(Error::Conflict) if self.get_runtime().now() < deadline => {
-                    backoff.wait(self.get_runtime()).await
+                Err(Error::Conflict) if self.client.get_runtime().now() < deadline => {
+                    backoff.wait(self.client.get_runtime()).await
                 }
                 result => return result.map(|_| request.policy),
             }
@@ -70,8 +70,8 @@ impl Client {
     }
 
     /// Makes the new clone `root` an automatic tree if its parent has that policy, and returns its state.
-    pub(super) async fn apply_ownership_policy(&self, root: Arc<Inode>) -> Arc<Inode> {
-        let metadata = &self.0.metadata;
+    pub(super) async fn apply_ownership_policy(self, root: Arc<Inode>) -> Arc<Inode> {
+        let metadata = &self.client.0.metadata;
         let make_automatic = async {
             (!root.has_flag(DirectoryFlag::AutomaticTree)).then_some(())?;
             let parent = metadata.get_parent_inode(root.parent).await.ok()?;
@@ -87,12 +87,13 @@ impl Client {
 
     /// Runs one pass, or counts what `dry_run` would remove. A failover restarts the pass and its report.
     pub async fn run_policy(
-        &self,
+        self,
         directory: InodeId,
         dry_run: Option<Policy>,
         report_progress: impl Fn(&ExpiryReport),
     ) -> Result<ExpiryReport> {
-        let request = RunPolicy { directory, id: self.get_runtime().generate_u64(), dry_run };
+        let request =
+            RunPolicy { directory, id: self.client.get_runtime().generate_u64(), dry_run };
         loop {
             match self.query_policy(directory, &request).await?.value {
                 (report, true) => return Ok(report),

@@ -46,7 +46,7 @@ pub(super) enum PageWrite {
 pub(super) struct PageBases(Mutex<Tables>);
 
 #[derive(Default, Serialize, Deserialize)]
-pub(super) struct SavedPageBases {
+pub(crate) struct SavedPageBases {
     copies: Vec<(PageId, u64, Bytes)>,
     hashes: Vec<(PageId, (u64, u64))>,
 }

@@ -14,7 +14,8 @@ use stripefold_protocol::metadata::NewInode;
 use stripefold_protocol::usage::Usage;
 use stripefold_protocol::*;
 
-use super::Client;
+use super::Trees;
+use crate::Client;
 use crate::{ImageWriter, LookupReply};
 
 pub const MAX_IMPORT_PATH_LENGTH: usize = 4096;
@@ -71,29 +72,33 @@ pub struct TreeImport {
     pending_packs: VecDeque<(Vec<Piece>, PackWrite)>,
 }
 
-impl Client {
+impl Trees<'_> {
     /// Fails at once if `user` cannot create `name`.
     pub async fn begin_import(
-        &self,
+        self,
         (directory, name): (InodeId, Name),
         user: UserCredentials,
         umask: u16,
     ) -> Result<TreeImport> {
-        let parent = self.get_walk_attributes(directory).await?;
+        let parent = self.client.get_walk_attributes(directory).await?;
         user.check_access(&parent.get_access_rules(), WRITE_ACCESS | EXECUTE_ACCESS)?;
-        if let LookupReply::Found(_) = self.lookup(directory, &name).await? {
+        if let LookupReply::Found(_) = self.client.lookup(directory, &name).await? {
             return Err(Errno::Exists.into());
         }
         parent.check_writable()?;
-        let shard_count = self.get_cluster().get_map().count_writable_shards();
-        let shard = ShardId(self.get_runtime().generate_index(shard_count.into()) as u16);
+        let shard_count = self.client.get_cluster().get_map().count_writable_shards();
+        let shard = ShardId(self.client.get_runtime().generate_index(shard_count.into()) as u16);
         let inode = NewInode::new(FileKind::Directory, PERMISSION_BITS, user.uid, user.gid);
         let inode = NewInode { umask, ..inode }.inherit_from(&parent);
-        let inode =
-            inode.into_inode(directory, directory, 0, self.0.metadata.context.clock.choose_time());
+        let inode = inode.into_inode(
+            directory,
+            directory,
+            0,
+            self.client.0.metadata.context.clock.choose_time(),
+        );
         let writer = Arc::new(self.begin_image(shard).await?);
         let mut import = TreeImport {
-            client: self.clone(),
+            client: self.client.clone(),
             parent,
             name,
             user,
@@ -160,7 +165,10 @@ impl TreeImport {
     }
 
     pub async fn attach_tree(self, tree: ImageTree) -> Result<Arc<Inode>> {
-        self.client.attach_image(self.parent.id, &self.name, tree, AttachOptions::default()).await
+        self.client
+            .get_trees()
+            .attach_image(self.parent.id, &self.name, tree, AttachOptions::default())
+            .await
     }
 
     fn is_directory(&mut self, key: u64) -> bool {

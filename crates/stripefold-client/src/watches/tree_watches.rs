@@ -14,8 +14,8 @@ use stripefold_protocol::{
     UserCredentials,
 };
 
-use super::Client;
-use crate::subscriptions::{ChangeQueue, OUTAGE_BACKOFF, Subscription};
+use super::Watches;
+use super::subscriptions::{ChangeQueue, OUTAGE_BACKOFF, Subscription};
 
 /// A call returns once its listings have this many entries.
 const BATCH_ENTRY_COUNT: usize = 4096;
@@ -41,7 +41,7 @@ pub struct WatchBatch {
 }
 
 pub struct TreeWatcher {
-    client: Client,
+    watches: Watches,
     root: InodeId,
     queue: Arc<ChangeQueue>,
     /// By path.
@@ -60,13 +60,13 @@ struct WatchedDirectory {
     subscriptions: Vec<Subscription>,
 }
 
-impl Client {
+impl Watches {
     pub fn watch_tree(&self, root: InodeId) -> Result<TreeWatcher> {
         self.check_watches_supported()?;
         let (queue, directories, paths, last_tag, due_paths, next_round_time) = Default::default();
-        let client = self.clone();
+        let watches = self.clone();
         let mut watcher = TreeWatcher {
-            client,
+            watches,
             root,
             queue,
             directories,
@@ -84,7 +84,7 @@ impl TreeWatcher {
     /// Waits for a possible change. Fails with `NotFound` once the root is removed, and with `NoSpace`
     /// at the client's limit. After an error or a cancellation, the watcher can miss changes.
     pub async fn read_batch(&mut self, user: &UserCredentials) -> Result<WatchBatch> {
-        let runtime = self.client.get_runtime().clone();
+        let runtime = self.watches.metadata.get_runtime().clone();
         runtime.sleep_until(self.next_round_time).await;
         while self.due_paths.is_empty() {
             self.queue.wait_for_change().await;
@@ -110,7 +110,7 @@ impl TreeWatcher {
                     continue;
                 }
                 Err(error) => {
-                    self.client.wait_after_outage(error, &mut backoff).await?;
+                    self.watches.wait_after_outage(error, &mut backoff).await?;
                     self.due_paths.insert(path);
                     continue;
                 }
@@ -167,17 +167,17 @@ impl TreeWatcher {
         path: &[Name],
         user: &UserCredentials,
     ) -> Result<BTreeMap<Name, EntryState>> {
-        let Self { client, queue, directories, .. } = self;
+        let Self { watches, queue, directories, .. } = self;
         let WatchedDirectory { id, tag, subscriptions, .. } =
             directories.get_mut(path).ok_or(Errno::NotFound)?;
         let id = *id;
         subscriptions.clear();
         let mut subscribe = |shard, key| {
-            let subscription = client.0.subscriptions.subscribe_to_key((shard, key), queue, *tag);
+            let subscription = watches.subscriptions.subscribe_to_key((shard, key), queue, *tag);
             subscription.map(|subscription| subscriptions.push(subscription))
         };
         subscribe(id.get_shard(), WatchKey::Contents(id))?;
-        let directory = client.read_committed_inode(id).await?.ok_or(Errno::NotFound)?;
+        let directory = watches.read_committed_inode(id).await?.ok_or(Errno::NotFound)?;
         if !user.can_copy(&directory.get_access_rules()) {
             return Err(Errno::AccessDenied.into());
         }
@@ -188,7 +188,7 @@ impl TreeWatcher {
             if shard != id.get_shard() {
                 subscribe(shard, WatchKey::Contents(id))?;
             }
-            entries.extend(list_partition(client, &directory, shard).await?);
+            entries.extend(list_partition(watches, &directory, shard).await?);
         }
         let mut file_ids = BTreeSet::from_iter(
             (entries.iter().filter(|(_, entry)| entry.kind != FileKind::Directory))
@@ -198,7 +198,7 @@ impl TreeWatcher {
         // A file from another directory needs its own subscription, and another read after that.
         for needs_subscriptions in [true, false] {
             let ids = std::mem::take(&mut file_ids);
-            for file in client.read_committed_inodes(ids).await? {
+            for file in watches.read_committed_inodes(ids).await? {
                 if needs_subscriptions && file.parent != id {
                     subscribe(file.id.get_shard(), WatchKey::File(file.id))?;
                     file_ids.insert(file.id);
@@ -215,7 +215,7 @@ impl TreeWatcher {
 }
 
 async fn list_partition(
-    client: &Client,
+    watches: &Watches,
     directory: &Inode,
     shard: ShardId,
 ) -> Result<Vec<(Name, Entry)>> {
@@ -229,7 +229,7 @@ async fn list_partition(
             should_include_inodes: false,
             cache: Default::default(),
         });
-        let page = client.0.metadata.sessions.query_shard(shard, &request).await?.value;
+        let page = watches.metadata.sessions.query_shard(shard, &request).await?.value;
         entries.extend(page.entries.into_iter().map(|(name, found)| (name, found.entry)));
         match entries.last() {
             Some((name, _)) if !page.is_last => start = DirectoryPosition::After(name.clone()),

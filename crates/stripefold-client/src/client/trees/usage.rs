@@ -14,7 +14,7 @@ use stripefold_protocol::{
     UserCredentials, get_partition_start,
 };
 
-use super::Client;
+use super::Trees;
 
 const CONCURRENT_READ_COUNT: usize = 32;
 
@@ -34,19 +34,10 @@ struct Listing {
     restricted_trees: Vec<(Name, InodeId, TreeUsage)>,
 }
 
-impl Client {
-    /// The usage of `inode` with everything below it.
-    pub async fn get_usage(&self, inode: InodeId) -> Result<Usage> {
-        self.drain_inode_log(inode).await?;
-        let request = GetUsage { shard: inode.get_shard(), inodes: vec![inode] };
-        let usage =
-            self.0.metadata.sessions.query_shard(request.shard, &request).await?.value.pop();
-        Ok(usage.flatten().ok_or(Errno::Stale)?.to_usage())
-    }
-
+impl Trees<'_> {
     /// The usage of what `credentials` can list below `directory`.
     pub async fn report_usage(
-        &self,
+        self,
         directory: InodeId,
         credentials: &UserCredentials,
         max_entry_count: usize,
@@ -90,17 +81,17 @@ impl Client {
     }
 
     async fn get_listable_directory(
-        &self,
+        self,
         directory: InodeId,
         credentials: &UserCredentials,
     ) -> Result<Arc<Inode>> {
-        let inode = self.0.metadata.get_inode(directory).await?;
+        let inode = self.client.0.metadata.get_inode(directory).await?;
         credentials.check_access(&inode.get_access_rules(), READ_ACCESS | EXECUTE_ACCESS)?;
         Ok(inode)
     }
 
     async fn list_restricted_tree(
-        &self,
+        self,
         directory: InodeId,
         usage: TreeUsage,
         credentials: &UserCredentials,
@@ -114,8 +105,8 @@ impl Client {
         Ok(listing)
     }
 
-    async fn list_usage(&self, directory: &Inode, max_entry_count: usize) -> Result<Listing> {
-        let metadata = &self.0.metadata;
+    async fn list_usage(self, directory: &Inode, max_entry_count: usize) -> Result<Listing> {
+        let metadata = &self.client.0.metadata;
         let attempt = || async {
             let partitions = metadata.cache.get_partitions(directory.id);
             let is_split = partitions.is_some();
@@ -147,11 +138,12 @@ impl Client {
         metadata.context.follow_splits(attempt).await
     }
 
-    async fn list_range_usage(&self, mut request: ListUsage) -> Result<Listing> {
+    async fn list_range_usage(self, mut request: ListUsage) -> Result<Listing> {
         let (mut listing, mut next_hash) = (Listing::default(), Some(request.hashes.start));
         while let Some(start_hash) = next_hash {
             request.hashes.start = start_hash;
-            let page = self.0.metadata.sessions.query_shard(request.shard, &request).await?.value;
+            let page =
+                self.client.0.metadata.sessions.query_shard(request.shard, &request).await?.value;
             let report = &mut listing.report;
             next_hash = page.next_hash;
             report.total += page.total;
@@ -172,13 +164,13 @@ impl Client {
 
     /// Leaves out the entries whose inode is gone.
     async fn fetch_usages(
-        &self,
+        self,
         mut entries: Vec<(Name, Entry)>,
     ) -> Result<Vec<((Name, Entry), TreeUsage)>> {
         entries.sort_unstable_by_key(|(_, entry)| entry.inode);
         let inodes: Vec<_> = entries.iter().map(|(_, entry)| entry.inode).collect();
         let fetches = GetUsage::build_requests(inodes).into_iter().map(|request| async move {
-            self.0.metadata.sessions.query_shard(request.shard, &request).await
+            self.client.0.metadata.sessions.query_shard(request.shard, &request).await
         });
         let usages = try_join_all(fetches).await?.into_iter().flat_map(|reply| reply.value);
         Ok(entries

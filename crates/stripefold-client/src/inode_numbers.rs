@@ -8,6 +8,7 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 use std::sync::Arc;
 
+use parking_lot::Mutex;
 use rustc_hash::{FxHashMap, FxHashSet};
 use serde::{Deserialize, Serialize};
 use stripefold_protocol::image::{
@@ -17,7 +18,8 @@ use stripefold_protocol::image::{
 use stripefold_protocol::{Error, Feature, InodeId, Result};
 use stripefold_stripes::KeyCursor;
 
-use super::Client;
+use crate::data::Files;
+use crate::metadata::Metadata;
 
 /// Beyond it, the files of further clones show their ids.
 const MAX_CLONE_COUNT: usize = 65_536;
@@ -38,7 +40,7 @@ struct NumberedClone {
 
 /// A clone stays here while any of its inodes exists, so a number never changes while it is mounted.
 #[derive(Clone, Default, Serialize, Deserialize)]
-pub(super) struct InodeNumbers {
+pub(crate) struct NumberTable {
     /// By the id of the root.
     clones: BTreeMap<u64, NumberedClone>,
     reserved_prefixes: FxHashSet<u32>,
@@ -49,7 +51,7 @@ pub(super) struct InodeNumbers {
     last_checked_root: u64,
 }
 
-impl InodeNumbers {
+impl NumberTable {
     /// `None` if only the shard knows whether `id` is in a clone.
     fn find_clone(&self, id: InodeId) -> Option<Option<Arc<AttachedTree>>> {
         match self.clones.range(id.0..).next() {
@@ -113,43 +115,62 @@ impl InodeNumbers {
     }
 }
 
-impl Client {
-    /// The numbers of those `files` that do not show their ids. None may be a directory.
-    pub async fn find_inode_numbers(&self, files: &[InodeId]) -> Result<FxHashMap<InodeId, u64>> {
+pub(crate) struct InodeNumbers {
+    metadata: Arc<Metadata>,
+    files: Files,
+    table: Mutex<NumberTable>,
+}
+
+impl InodeNumbers {
+    pub fn new(metadata: Arc<Metadata>, files: Files) -> Arc<Self> {
+        Arc::new(Self { metadata, files, table: Mutex::default() })
+    }
+
+    pub fn save_state(&self) -> NumberTable {
+        self.table.lock().clone()
+    }
+
+    pub fn restore_state(&self, table: NumberTable) {
+        *self.table.lock() = table;
+    }
+
+    pub async fn find_numbers(
+        self: &Arc<Self>,
+        files: &[InodeId],
+    ) -> Result<FxHashMap<InodeId, u64>> {
         let (mut numbers, mut last_cursor) = (FxHashMap::default(), None::<KeyCursor>);
         for &id in files {
             let Some(tree) = self.find_numbered_clone(id).await? else { continue };
             let root = tree.root;
             last_cursor.take_if(|cursor| cursor.tree.root != root);
-            let cursor =
-                last_cursor.get_or_insert_with(|| KeyCursor::new(self.get_image_reader(), tree));
+            let cursor = last_cursor
+                .get_or_insert_with(|| KeyCursor::new(self.files.get_image_reader(), tree));
             let number = match cursor.find_key(id).await {
-                Ok(key) => {
-                    key.and_then(|key| self.0.inode_numbers.lock().compose_number(root, key))
-                }
-                Err(error) => {
-                    self.0.inode_numbers.lock().handle_read_error(root, error).map(|()| None)?
-                }
+                Ok(key) => key.and_then(|key| self.table.lock().compose_number(root, key)),
+                Err(error) => self.table.lock().handle_read_error(root, error).map(|()| None)?,
             };
             numbers.extend(number.map(|number| (id, number)));
         }
         Ok(numbers)
     }
 
-    async fn find_numbered_clone(&self, id: InodeId) -> Result<Option<Arc<AttachedTree>>> {
+    async fn find_numbered_clone(
+        self: &Arc<Self>,
+        id: InodeId,
+    ) -> Result<Option<Arc<AttachedTree>>> {
         if !is_image_id(id) {
             return Ok(None);
         }
-        if let Some(tree) = self.0.inode_numbers.lock().find_clone(id) {
+        if let Some(tree) = self.table.lock().find_clone(id) {
             return Ok(tree);
         }
-        if !self.0.metadata.can_read_images()
-            || !self.get_cluster().get_map().supports(Feature::CloneOrigins)
+        if !self.metadata.can_read_images()
+            || !self.metadata.get_cluster().get_map().supports(Feature::CloneOrigins)
         {
             return Ok(None);
         }
         let (origin, is_unreadable) = self.read_clone_origin(id).await?;
-        let mut numbers = self.0.inode_numbers.lock();
+        let mut numbers = self.table.lock();
         // A concurrent call can have reported numbers already.
         if let Some(tree) = numbers.find_clone(id) {
             return Ok(tree);
@@ -168,7 +189,9 @@ impl Client {
             CloneOrigin::Absent(ids) => numbers.insert_absent_range(ids),
         }
         for (root, attachment) in (0..2).filter_map(|_| numbers.select_checked_clone()) {
-            self.get_runtime().spawn(self.clone().remove_clone_if_purged(root, attachment));
+            self.metadata
+                .get_runtime()
+                .spawn(self.clone().remove_clone_if_purged(root, attachment));
         }
         Ok(numbers.find_clone(id).flatten())
     }
@@ -176,21 +199,21 @@ impl Client {
     /// Imports and the clones of earlier releases' snapshots have no footer, and keep showing their ids.
     /// Also returns whether the image is unreadable.
     async fn read_clone_origin(&self, inode: InodeId) -> Result<(CloneOrigin, bool)> {
-        let (sessions, request) = (&self.0.metadata.sessions, FindCloneOrigin { inode });
+        let (sessions, request) = (&self.metadata.sessions, FindCloneOrigin { inode });
         let origin = sessions.query_shard(inode.get_shard(), &request).await?.value;
         let CloneOrigin::Present(tree, _) = &origin else { return Ok((origin, false)) };
-        match self.get_image_reader().find_footer(tree.image).await {
+        match self.files.get_image_reader().find_footer(tree.image).await {
             Ok(None) => Ok((CloneOrigin::Absent(tree.get_ids()), false)),
             Err(error) if error.is_transient() => Err(error),
             footer => Ok((origin, footer.is_err())),
         }
     }
 
-    async fn remove_clone_if_purged(self, root: InodeId, attachment: PinId) {
+    async fn remove_clone_if_purged(self: Arc<Self>, root: InodeId, attachment: PinId) {
         let request = HasAttachment { shard: root.get_shard(), attachment };
-        let reply = self.0.metadata.sessions.query_shard(request.shard, &request).await;
+        let reply = self.metadata.sessions.query_shard(request.shard, &request).await;
         if reply.is_ok_and(|reply| !reply.value) {
-            self.0.inode_numbers.lock().remove_clone(root);
+            self.table.lock().remove_clone(root);
         }
     }
 }
@@ -201,8 +224,8 @@ mod tests {
 
     use super::*;
 
-    fn insert_clones(roots: &[InodeId]) -> InodeNumbers {
-        let mut numbers = InodeNumbers::default();
+    fn insert_clones(roots: &[InodeId]) -> NumberTable {
+        let mut numbers = NumberTable::default();
         for &root in roots {
             let (image, attachment, options) = decode(&[0; 8]).unwrap();
             let (first_id, prefixes) = (InodeId(root.0 - 9), [].into());

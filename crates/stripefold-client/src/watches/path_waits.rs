@@ -13,8 +13,8 @@ use stripefold_protocol::{
     get_entry_shard,
 };
 
-use super::Client;
-use crate::subscriptions::{ChangeQueue, OUTAGE_BACKOFF, Subscription};
+use super::Watches;
+use super::subscriptions::{ChangeQueue, OUTAGE_BACKOFF, Subscription};
 
 /// As in Linux. It also ends a cycle of symlinks.
 const MAX_SYMLINK_COUNT: usize = 40;
@@ -26,7 +26,7 @@ pub enum PathWaitResult {
     Leaves(Bytes),
 }
 
-impl Client {
+impl Watches {
     /// Follows symlinks. Fails with `AccessDenied` if `user` cannot search a directory on the path.
     pub async fn wait_for_path(
         &self,
@@ -42,7 +42,7 @@ impl Client {
                 Ok(Some(result)) => return Ok(result),
                 Ok(None) => queue.wait_for_change().await,
                 // A directory on the path was removed during the walk.
-                Err(Error::Posix(Errno::Stale)) => backoff.wait(self.get_runtime()).await,
+                Err(Error::Posix(Errno::Stale)) => backoff.wait(self.metadata.get_runtime()).await,
                 Err(error) => self.wait_after_outage(error, &mut backoff).await?,
             }
         }
@@ -50,7 +50,12 @@ impl Client {
 
     pub(super) fn check_watches_supported(&self) -> Result<()> {
         let error = || Error::Invalid("watches need an upgrade of all nodes".into());
-        self.get_cluster().get_map().supports(Feature::Watches).then_some(()).ok_or_else(error)
+        self.metadata
+            .get_cluster()
+            .get_map()
+            .supports(Feature::Watches)
+            .then_some(())
+            .ok_or_else(error)
     }
 
     /// Returns `error` unless a later attempt can succeed.
@@ -60,10 +65,10 @@ impl Client {
         backoff: &mut Backoff,
     ) -> Result<()> {
         let is_outage = error.is_transient() || matches!(error, Error::Unavailable(_));
-        if !is_outage || self.find_fence().is_some() {
+        if !is_outage || self.metadata.sessions.find_fence().is_some() {
             return Err(error);
         }
-        backoff.wait(self.get_runtime()).await;
+        backoff.wait(self.metadata.get_runtime()).await;
         Ok(())
     }
 
@@ -133,9 +138,9 @@ impl Client {
         for key in
             [WatchKey::Name(directory, name.compute_hash(directory)), WatchKey::Split(directory)]
         {
-            subscriptions.push(self.0.subscriptions.subscribe_to_key((shard, key), queue, 0)?);
+            subscriptions.push(self.subscriptions.subscribe_to_key((shard, key), queue, 0)?);
         }
-        let (metadata, is_prefetch) = (&self.0.metadata, true);
+        let (metadata, is_prefetch) = (&self.metadata, true);
         let cache = metadata.cache.get_cache_id();
         let request = LookupCommitted(Lookup { shard, directory, name, cache, is_prefetch });
         match metadata.sessions.query_shard(shard, &request).await {
@@ -155,7 +160,7 @@ impl Client {
         &self,
         ids: impl IntoIterator<Item = InodeId>,
     ) -> Result<Vec<Inode>> {
-        let (metadata, mut inodes) = (&self.0.metadata, Vec::new());
+        let (metadata, mut inodes) = (&self.metadata, Vec::new());
         let mut groups = BTreeMap::<_, Vec<_>>::new();
         ids.into_iter().for_each(|id| groups.entry(id.get_shard()).or_default().push(id));
         for (shard, ids) in groups {

@@ -8,12 +8,12 @@ use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::SeqCst};
 use parking_lot::Mutex;
 use stripefold_protocol::{InodeId, Result};
 
-use super::Client;
+use super::OpenFiles;
 
 const MAX_READER_THREAD_COUNT: usize = 64;
 
 #[derive(Default)]
-pub(super) struct PageReaders {
+pub(crate) struct PageReaders {
     has_readers: AtomicBool,
     /// The threads that have last opened or read the file, oldest first.
     threads: Mutex<Vec<u32>>,
@@ -54,7 +54,7 @@ impl PageReaders {
     }
 }
 
-impl Client {
+impl OpenFiles {
     /// True if a handle of the open file `inode` has been able to use the kernel's pages.
     pub fn has_page_readers(&self, inode: InodeId) -> bool {
         self.0.open_inodes.find(inode).is_some_and(|open| open.readers.has_readers())

@@ -9,8 +9,8 @@ use stripefold_protocol::metadata::{
 use stripefold_protocol::usage::Usage;
 use stripefold_protocol::{Errno, Error, InodeId, Result};
 
-use super::Client;
-use super::names::take_created_inode;
+use super::Trees;
+use crate::client::names::take_created_inode;
 
 const USAGE_CHECK_INTERVAL: Duration = Duration::from_millis(500);
 
@@ -26,21 +26,21 @@ impl TemporaryTreeHandle {
     }
 }
 
-impl Client {
+impl Trees<'_> {
     /// Renew the result within each [`stripefold_protocol::Settings::get_temporary_tree_timeout`].
     pub async fn create_temporary_tree(
-        &self,
+        self,
         tree: TemporaryTree,
         mut content: TreeContent,
     ) -> Result<TemporaryTreeHandle> {
-        let (metadata, TemporaryTree { directory, name, .. }) = (&self.0.metadata, &tree);
+        let (metadata, TemporaryTree { directory, name, .. }) = (&self.client.0.metadata, &tree);
         let _quota_charge = match &mut content {
             TreeContent::EmptyDirectory(inode) => {
-                *inode = self.apply_inheritance(tree.directory, inode.clone()).await?;
-                (self.reserve_name_quota(*directory, name, Usage::ONE_INODE).await?, None)
+                *inode = self.client.apply_inheritance(tree.directory, inode.clone()).await?;
+                (self.client.reserve_name_quota(*directory, name, Usage::ONE_INODE).await?, None)
             }
             TreeContent::Image(image, _) => {
-                self.reserve_clone_quota(*directory, name, image).await?
+                self.client.reserve_clone_quota(*directory, name, image).await?
             }
         };
         let operation = Operation::CreateTemporaryTree(tree.clone(), Box::new(content));
@@ -54,22 +54,28 @@ impl Client {
         Ok(TemporaryTreeHandle { tree, renewal: RenewTemporaryTree { shard, root } })
     }
 
-    pub async fn renew_temporary_tree(&self, handle: &TemporaryTreeHandle) -> Result<()> {
-        self.0.metadata.sessions.query_shard(handle.renewal.shard, &handle.renewal).await.map(drop)
+    pub async fn renew_temporary_tree(self, handle: &TemporaryTreeHandle) -> Result<()> {
+        self.client
+            .0
+            .metadata
+            .sessions
+            .query_shard(handle.renewal.shard, &handle.renewal)
+            .await
+            .map(drop)
     }
 
     /// Returns once `is_in_use` is false.
     pub async fn renew_tree_while(
-        &self,
+        self,
         handle: &TemporaryTreeHandle,
         is_in_use: impl Fn() -> bool,
     ) {
-        let runtime = self.get_runtime();
+        let runtime = self.client.get_runtime();
         // A mount that restarts more often than `session_timeout` must still renew the tree.
         let (mut start, mut divisor) = (runtime.now(), 8);
         while is_in_use() {
             // An operator can lower it at any time.
-            let interval = self.get_cluster().get_settings().session_timeout;
+            let interval = self.client.get_cluster().get_settings().session_timeout;
             if runtime.now() >= start + interval / divisor {
                 (start, divisor) = (runtime.now(), 1);
                 if let Err(error) = self.renew_temporary_tree(handle).await {
@@ -81,15 +87,16 @@ impl Client {
     }
 
     /// If the name no longer refers to this tree, the tree stays for good.
-    pub async fn remove_temporary_tree(&self, handle: &TemporaryTreeHandle) -> Result<()> {
+    pub async fn remove_temporary_tree(self, handle: &TemporaryTreeHandle) -> Result<()> {
         let (tree, root) = (&handle.tree, handle.get_root());
-        self.0.quotas.record_usage_release();
-        match self.mutate_name(tree.directory, &tree.name, || tree.build_removal(root)).await {
+        self.client.0.quotas.record_usage_release();
+        match self.client.mutate_name(tree.directory, &tree.name, || tree.build_removal(root)).await
+        {
             Err(Error::Posix(Errno::NotFound | Errno::Stale)) => {}
             result => return result.map(drop),
         }
         let request = ForgetTemporaryTree(handle.renewal);
-        match self.0.metadata.sessions.query_shard(handle.renewal.shard, &request).await {
+        match self.client.0.metadata.sessions.query_shard(handle.renewal.shard, &request).await {
             // A restricted client has no access to a tree that has been removed.
             Ok(_) | Err(Error::Posix(_)) => Ok(()),
             Err(error) => Err(error),

@@ -14,9 +14,8 @@ use stripefold_protocol::metadata::{LeaseKey, ReportBlockedRevocation};
 use stripefold_protocol::timing::Tunable;
 use stripefold_protocol::{Feature, Inode, InodeId, Result, Timestamp};
 
-use super::Client;
-use super::files::OpenInode;
-use crate::{AttributeReply, FileHandle};
+use super::{OpenFiles, OpenInode};
+use crate::FileHandle;
 
 /// About as many queries take as long as the two log entries that grant and release a lease.
 const MIN_UNCHANGED_QUERY_COUNT: u32 = 8;
@@ -54,7 +53,7 @@ impl DataLease {
     }
 }
 
-pub(super) struct Revalidation {
+pub(crate) struct Revalidation {
     lease: Mutex<DataLease>,
     /// Held while the kernel's pages are being dropped. Has the file's failure count at the last drop.
     reload_lock: tokio::sync::Mutex<u64>,
@@ -69,7 +68,7 @@ impl Revalidation {
     }
 }
 
-impl Client {
+impl OpenFiles {
     /// Later reads of the open file `id` see the commits that were complete at the call.
     pub async fn revalidate_data(&self, id: InodeId, cause: RevalidationCause) -> Result<()> {
         self.revalidate_open_inode(id, cause).await?;
@@ -273,20 +272,5 @@ impl Client {
         }
         open.mappings.min_page_version.fetch_max(data_version, SeqCst);
         Ok(())
-    }
-
-    /// The attributes for a read through `handle`. The kernel drops all pages at a new mtime, even one
-    /// of its own writes. It uses a reply without a timeout only for the size, so that keeps the old one.
-    pub fn get_read_attributes(&self, handle: FileHandle) -> Result<AttributeReply> {
-        let handle = self.get_handle(handle)?;
-        let kernel_mtime = &handle.inode.revalidation.kernel_mtime;
-        let mtime = *kernel_mtime.lock();
-        let (inode, is_dirty) = handle.file.get_overlaid_inode();
-        let mut reply = self.complete_attribute_reply(inode, is_dirty);
-        if reply.inode.mtime != mtime && reply.validity.list_leases().next().is_none() {
-            Arc::make_mut(&mut reply.inode).mtime = mtime;
-            *kernel_mtime.lock() = mtime;
-        }
-        Ok(reply)
     }
 }

@@ -10,43 +10,45 @@ use stripefold_protocol::{
 use stripefold_rpc::ClusterClient;
 use stripefold_stripes::ImageReader;
 
-use super::Client;
+use super::Trees;
+use crate::Client;
 use crate::ImageWriter;
 
 /// A rename of an ancestor fails one check just as a removal does.
 const MAX_PATH_CHECK_COUNT: usize = 10;
 
-impl Client {
+impl Trees<'_> {
     /// See [`capture_tree`] and [`Self::check_directory_linked`]. Keep `writer` until the result is attached.
     pub async fn capture_tree(
-        &self,
+        self,
         root: InodeId,
         user: &UserCredentials,
         writer: &ImageWriter,
         report_progress: &(dyn Fn(u64) + Sync),
     ) -> Result<ImageTree> {
-        self.drain_inode_log(root).await?;
-        let tree = capture_tree(self, root, user, writer, report_progress).await?;
+        self.client.drain_inode_log(root).await?;
+        let tree = capture_tree(self.client, root, user, writer, report_progress).await?;
         self.check_directory_linked(root).await.map(|()| tree)
     }
 
     /// Call it after a capture of `directory`. Fails with `NotFound` if it has lost its path, after
     /// which the shards empty it at different times. A cached path stays valid until `tree remove`
     /// returns, so this asks the shards.
-    pub(super) async fn check_directory_linked(&self, directory: InodeId) -> Result<()> {
+    pub(super) async fn check_directory_linked(self, directory: InodeId) -> Result<()> {
         let mut backoff = Backoff::FOREGROUND;
         for _ in 1..MAX_PATH_CHECK_COUNT {
             match self.check_directory_path(directory).await {
-                Err(Error::Posix(Errno::NotFound)) => backoff.wait(self.get_runtime()).await,
+                Err(Error::Posix(Errno::NotFound)) => backoff.wait(self.client.get_runtime()).await,
                 result => return result,
             }
         }
         self.check_directory_path(directory).await
     }
 
-    async fn check_directory_path(&self, directory: InodeId) -> Result<()> {
-        let path = self.find_directory_path(directory).await?;
-        let directories = resolve_directory_path(self, &path, &UserCredentials::ROOT).await?;
+    async fn check_directory_path(self, directory: InodeId) -> Result<()> {
+        let path = self.client.find_directory_path(directory).await?;
+        let directories =
+            resolve_directory_path(self.client, &path, &UserCredentials::ROOT).await?;
         (directories[path.len()].id == directory).then_some(()).ok_or(Errno::NotFound.into())
     }
 }
@@ -78,7 +80,7 @@ impl CaptureContext for Client {
     }
 
     async fn open_image(&self, shard: ShardId) -> Result<ImageWriter> {
-        self.begin_image(shard).await
+        self.get_trees().begin_image(shard).await
     }
 
     fn get_image_reader(&self) -> &ImageReader {

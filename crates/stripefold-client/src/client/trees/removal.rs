@@ -11,33 +11,34 @@ use stripefold_protocol::{
 };
 use stripefold_rpc::ClusterClient;
 
-use super::Client;
+use super::Trees;
 use crate::LookupReply;
 use crate::pauses::retry_after_pauses;
 
 const DELETION_TIMEOUT: Tunable = Tunable::from_secs(600);
 const DELETION_POLL_INTERVAL: Tunable = Tunable::from_millis(100);
 
-impl Client {
+impl Trees<'_> {
     /// Removes `name` and all below it, or nothing if `rm -r` would refuse `user` any part. Durable
     /// on return. Fails with `Stale` if the name is replaced meanwhile. Waits for the deletion only
     /// if that can change the link count of a file outside the tree, and fails with `Unavailable`
     /// if that wait does, although the name is gone.
     pub async fn remove_tree(
-        &self,
+        self,
         directory: InodeId,
         name: &Name,
         user: &UserCredentials,
     ) -> Result<()> {
-        let rules = self.get_walk_attributes(directory).await?.get_access_rules();
+        let rules = self.client.get_walk_attributes(directory).await?.get_access_rules();
         user.check_access(&rules, EXECUTE_ACCESS)?;
-        let LookupReply::Found(entry) = self.lookup(directory, name).await? else {
+        let LookupReply::Found(entry) = self.client.lookup(directory, name).await? else {
             return Err(Errno::NotFound.into());
         };
         let inode = entry.attributes.inode;
         user.check_removal(&rules, inode.uid)?;
         if inode.kind != FileKind::Directory {
             return self
+                .client
                 .remove_entry(directory, name, Entry { inode: inode.id, kind: inode.kind })
                 .await
                 .map(drop);
@@ -48,11 +49,11 @@ impl Client {
             root: inode.id,
             user: user.clone(),
         };
-        self.0.quotas.record_usage_release();
-        let effects = self.mutate_name(directory, name, create_operation).await?;
+        self.client.0.quotas.record_usage_release();
+        let effects = self.client.mutate_name(directory, name, create_operation).await?;
         // A change of the root tells that the tree can have hard links.
         if effects.inodes.iter().any(|changed| changed.id == inode.id)
-            && let Err(error) = wait_for_deletion(self.get_cluster(), Some(inode.id)).await
+            && let Err(error) = wait_for_deletion(self.client.get_cluster(), Some(inode.id)).await
         {
             return Err(Error::Unavailable(format!(
                 "its name is gone, but the link counts of other files can still include it, because \

@@ -7,14 +7,13 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 
 use stripefold_platform::Instant;
-use stripefold_protocol::metadata::{MAX_BATCH_LENGTH, NewInode, Operation, is_pin_request_urgent};
+use stripefold_protocol::access::Access;
+use stripefold_protocol::metadata::{MAX_BATCH_LENGTH, Operation, is_pin_request_urgent};
 use stripefold_protocol::timing::{Tunable, compute_pin_age, compute_pin_check_interval};
-use stripefold_protocol::{FileKind, InodeId, Result, ShardId, Timestamp};
+use stripefold_protocol::{InodeId, Permission, Result, ShardId};
 use tokio::sync::{Mutex, SetOnce};
 
-use super::Client;
-use super::files::{OpenInode, OpenInodes};
-use crate::DirectoryHandle;
+use super::{OpenInode, OpenInodes};
 use crate::metadata::Metadata;
 use crate::sessions::{PinRequests, Session};
 
@@ -27,7 +26,7 @@ const PIN_RETRY_INTERVAL: Tunable = Tunable::from_millis(20);
 const FORGET_DELAY: Tunable = Tunable::from_millis(50);
 
 /// The pin of an open inode.
-pub(super) struct Pin {
+pub(crate) struct Pin {
     metadata: Arc<Metadata>,
     /// Keeps the session from being closed as idle.
     session: Option<Arc<Session>>,
@@ -93,33 +92,11 @@ impl Drop for Pin {
 }
 
 /// Makes a directory an open inode.
-pub(super) struct DirectoryPin(Arc<OpenInodes>, pub Arc<OpenInode>);
+pub(crate) struct DirectoryPin(pub(super) Arc<OpenInodes>, pub Arc<OpenInode>);
 
 impl Drop for DirectoryPin {
     fn drop(&mut self) {
         self.0.remove_handle(self.1.id);
-    }
-}
-
-impl Client {
-    /// Keeps the directory's inode until `handle` is released, and so the image that it is from.
-    pub async fn pin_directory(&self, handle: DirectoryHandle) -> Result<()> {
-        let (directory, metadata) = (self.0.directory_handles.get(handle.0)?, &self.0.metadata);
-        let _session = metadata.sessions.get_session(directory.id.get_shard()).await?;
-        let link_time = metadata.mutations.get_link_time();
-        let is_linked = metadata.get_inode(directory.id).await?.link_count > 0;
-        let inode = &directory.pin.get_or_init(|| self.create_directory_pin(directory.id)).1;
-        inode.pin.verify_open(inode.id, is_linked.then_some(link_time)).await
-    }
-
-    pub fn is_pinned(&self, inode: InodeId) -> bool {
-        self.0.open_inodes.find(inode).is_some()
-    }
-
-    pub(super) fn create_directory_pin(&self, id: InodeId) -> DirectoryPin {
-        let inode = NewInode::new(FileKind::Directory, 0, 0, 0).into_inode(id, id, 0, Timestamp(0));
-        let inodes = &self.0.open_inodes;
-        DirectoryPin(inodes.clone(), inodes.add_handle(&inode, &self.0.metadata))
     }
 }
 
@@ -259,5 +236,18 @@ impl ShardPins {
         }
         required.values().for_each(|logged| _ = logged.set(()));
         Ok(())
+    }
+}
+
+/// Keeps the capabilities of open files, and fetches cached names again before theirs are dropped.
+pub(super) async fn retain_capabilities(metadata: Arc<Metadata>, open_inodes: Arc<OpenInodes>) {
+    let Some(table) = metadata.get_cluster().get_rpc().get_capabilities() else { return };
+    loop {
+        table.generation_ended.notified().await;
+        let ids = open_inodes.list_all().into_iter().map(|inode| inode.id);
+        for id in ids.chain(metadata.kernel_pins.list_inodes()) {
+            table.find_capability(&Access::Inode(id, Permission::Inspect));
+        }
+        metadata.cache.evict_all_scopes();
     }
 }

@@ -1,12 +1,14 @@
 //! `statfs`.
 
+use std::sync::Arc;
+
 use stripefold_platform::Instant;
 use stripefold_protocol::Result;
 use stripefold_protocol::controller::{Capacity, GetCapacity};
 use stripefold_protocol::timing::Tunable;
 
-use super::Client;
 use crate::FileSystemStatistics;
+use crate::context::ClientContext;
 
 const STATISTICS_LIFETIME: Tunable = Tunable::from_secs(1);
 /// After this time a refresh gives way to the previous result.
@@ -15,24 +17,28 @@ const REFRESH_TIMEOUT: Tunable = Tunable::from_secs(1);
 const FREE_INODE_COUNT: u64 = 1 << 40;
 
 #[derive(Clone, Copy)]
-pub(super) struct RecentStatistics {
+struct RecentStatistics {
     statistics: FileSystemStatistics,
     expiry_time: Instant,
 }
 
-impl Client {
-    /// About a second old at most, or older while the controller is unavailable.
+pub(crate) struct StatisticsCache {
+    context: Arc<ClientContext>,
+    recent: tokio::sync::Mutex<Option<RecentStatistics>>,
+}
+
+impl StatisticsCache {
+    pub fn new(context: Arc<ClientContext>) -> Self {
+        Self { context, recent: Default::default() }
+    }
+
     pub async fn get_statistics(&self) -> Result<FileSystemStatistics> {
-        self.0
-            .metadata
-            .context
-            .run_with_deadline(|deadline| self.refresh_statistics(deadline))
-            .await
+        self.context.run_with_deadline(|deadline| self.refresh_statistics(deadline)).await
     }
 
     async fn refresh_statistics(&self, deadline: Instant) -> Result<FileSystemStatistics> {
-        let runtime = self.get_runtime();
-        let mut recent = runtime.run_until(deadline, self.0.statistics.lock()).await?;
+        let runtime = self.context.get_runtime();
+        let mut recent = runtime.run_until(deadline, self.recent.lock()).await?;
         let statistics = match *recent {
             Some(recent) if runtime.now() < recent.expiry_time => return Ok(recent.statistics),
             Some(recent) => self
@@ -49,10 +55,11 @@ impl Client {
     }
 
     async fn fetch_statistics(&self, deadline: Instant) -> Result<FileSystemStatistics> {
-        let cluster = self.get_cluster();
-        let timeout = (deadline - self.get_runtime().now()).min(REFRESH_TIMEOUT.get_value()) / 2;
+        let cluster = &self.context.cluster;
+        let timeout =
+            (deadline - self.context.get_runtime().now()).min(REFRESH_TIMEOUT.get_value()) / 2;
         let Capacity { capacity_bytes, available_bytes, inode_count } =
-            match self.0.metadata.context.call_any_node(&GetCapacity, timeout).await {
+            match self.context.call_any_node(&GetCapacity, timeout).await {
                 Some(capacity) => capacity,
                 None => cluster.measure_capacity(deadline).await?,
             };

@@ -2,8 +2,9 @@
 
 use stripefold_protocol::{Result, encode};
 
-use super::keys::Prefix;
-use super::{Applier, Reader};
+use crate::applier::Applier;
+use crate::records::keys::Prefix;
+use crate::records::reader::Reader;
 
 const STORE_KEY: [u8; 1] = [Prefix::CapabilityKey as u8];
 
@@ -13,11 +14,9 @@ impl Reader<'_> {
     }
 }
 
-impl Applier<'_> {
-    pub(super) fn initialize_capability_key(&mut self, secret: [u8; 32]) -> Result<()> {
-        if self.get_reader().find_capability_key()?.is_none() {
-            self.store.put_new(STORE_KEY.to_vec(), encode(&secret));
-        }
-        Ok(())
+pub(crate) fn initialize_capability_key(applier: &mut Applier, secret: [u8; 32]) -> Result<()> {
+    if applier.get_reader().find_capability_key()?.is_none() {
+        applier.store.put_new(STORE_KEY.to_vec(), encode(&secret));
     }
+    Ok(())
 }

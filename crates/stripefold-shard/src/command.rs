@@ -11,8 +11,22 @@ use stripefold_protocol::metadata::{
 };
 use stripefold_protocol::{CacheId, Error, InodeId, Result, SessionId, SessionTimeouts, Timestamp};
 
-use super::{ExtentRange, GarbageItem, LockChange, PartitionSummary, StepOutput, StepValue};
-use crate::ExecuteStep;
+use crate::ShardState;
+use crate::data::backups::BackupChange;
+use crate::data::extent_generations::ExtentRange;
+use crate::data::extent_moves::ExtentMove;
+use crate::data::packs::{PackCommit, PackSource};
+use crate::locks::LockChange;
+use crate::namespace::policies::PolicyClock;
+use crate::namespace::splits::PartitionSummary;
+use crate::namespace::usage::propagation::UsageBatch;
+use crate::namespace::usage::retention::ImageCharge;
+use crate::records::garbage_queues::{GarbageItem, ImageResource};
+use crate::records::lazy_items::LazyItem;
+use crate::rewrite::RewriteChange;
+use crate::trees::materialization::DirectoryRecords;
+use crate::workflows::expiry::ExpiryBatch;
+use crate::workflows::steps::{ExecuteStep, StepOutput, StepValue};
 
 /// A command with the leader's time. The shard's clock follows these times but never goes back.
 #[derive(Debug, Deserialize)]
@@ -24,7 +38,7 @@ pub struct TimedCommand {
     pub has_early_moves: bool,
 }
 
-impl super::ShardState {
+impl ShardState {
     pub fn get_time(&self) -> Timestamp {
         self.header.clock
     }
@@ -90,8 +104,8 @@ pub enum Command {
     /// The first command of each term.
     SkipInodeNumbers,
     /// Fences the packer's uncommitted stripes. Its next ones have this index as their session id.
-    BeginPacking(super::PackSource),
-    CommitPack(super::PackCommit),
+    BeginPacking(PackSource),
+    CommitPack(PackCommit),
     RecordAccesses(Vec<FileAccess>),
     ApplyLog {
         owner: u64,
@@ -99,18 +113,18 @@ pub enum Command {
         request: ApplyLog,
     },
     InitializeCapabilityKey([u8; 32]),
-    Materialize(Vec<super::DirectoryRecords>),
-    ReleaseImages(Vec<(GarbageItem<super::ImageResource>, bool)>),
+    Materialize(Vec<DirectoryRecords>),
+    ReleaseImages(Vec<(GarbageItem<ImageResource>, bool)>),
     PurgeHolds(Vec<GarbageItem<stripefold_protocol::image::ImageId>>),
     /// Applies usage changes and batches those of other shards. Lists the confirmed batches.
     PropagateUsage(Vec<(stripefold_protocol::ShardId, u64)>),
-    ReceiveUsage(stripefold_protocol::ShardId, super::UsageBatch),
+    ReceiveUsage(stripefold_protocol::ShardId, UsageBatch),
     ApplyUsageChanges,
     /// The number of a snapshot, its image, and the directories of its source's path.
     BeginSnapshotCharge(u64, stripefold_protocol::image::ImageId, Vec<InodeId>),
     /// The number of a snapshot, and the index of the charge that all shards have applied.
     ConfirmSnapshotCharge(u64, u64),
-    ChargeHolds(super::ImageCharge),
+    ChargeHolds(ImageCharge),
     CountSnapshotExtents(Vec<(InodeId, stripefold_protocol::Extent)>),
     /// Like `CloseSession`, but the client can still replay its operation log.
     ExpireSession {
@@ -123,28 +137,28 @@ pub enum Command {
         request: ReplayLog,
     },
     EvictClient(stripefold_protocol::ClientId),
-    ChangeBackup(u64, super::BackupChange),
-    Rewrite(u64, super::RewriteChange),
+    ChangeBackup(u64, BackupChange),
+    Rewrite(u64, RewriteChange),
     AbandonStripes(Vec<stripefold_protocol::StripeId>),
     /// One entry of each directory, from the top.
-    MaterializePath(Vec<super::DirectoryRecords>),
+    MaterializePath(Vec<DirectoryRecords>),
     /// A file in a run of the removed directory `ancestor`.
     MaterializeUnlinked {
         ancestor: InodeId,
-        file: super::DirectoryRecords,
+        file: DirectoryRecords,
     },
     ForgetTemporaryTree(InodeId),
     /// Drops the links of the names that are only in the image of a removed attachment.
     DropLazyLinks(stripefold_protocol::image::PinId),
     PrepareEviction(stripefold_protocol::ClientId),
-    MoveExtents(super::ExtentMove),
-    /// With the policy's [`super::PolicyRecord::top_directory`].
+    MoveExtents(ExtentMove),
+    /// With the policy's [`PolicyRecord::top_directory`].
     ChangePolicy(Box<stripefold_protocol::metadata::ChangePolicy>, InodeId),
     /// Each with the policy's directory, and the log index at which it was set.
-    RecordPolicyClocks(Vec<(InodeId, u64, super::PolicyClock)>),
+    RecordPolicyClocks(Vec<(InodeId, u64, PolicyClock)>),
     /// The roots of attachments.
     RecordCloneTimes(Vec<InodeId>),
-    ExpireFiles(Box<super::ExpiryBatch>),
+    ExpireFiles(Box<ExpiryBatch>),
     /// A command, because only the executor's state has the recent commits.
     ListChangedRanges(stripefold_protocol::metadata::ListChangedRanges),
 }
@@ -216,10 +230,10 @@ pub struct Events {
     /// Directories whose exclusive lease has to end.
     pub recalled_directories: Vec<InodeId>,
     /// What a change needs to be materialized.
-    pub lazy_items: Vec<super::LazyItem>,
+    pub lazy_items: Vec<LazyItem>,
     pub has_unlocked_entry: bool,
     pub watch_keys: Vec<stripefold_protocol::metadata::WatchKey>,
-    /// The id of a finished [`super::ExpiryBatch`], and the outcome of each of its files.
+    /// The id of a finished [`ExpiryBatch`], and the outcome of each of its files.
     pub expiry_outcomes: Option<(u64, Vec<Result<()>>)>,
 }
 

@@ -7,9 +7,14 @@ use serde::{Deserialize, Serialize};
 use stripefold_platform::ScanVisitor;
 use stripefold_protocol::{Error, Result};
 
-use super::keys::Prefix;
-use super::{Applier, Command, Header, Reader, ShardState};
-use crate::store::define_tables;
+use crate::applier::Applier;
+use crate::command::Command;
+use crate::data::backups;
+use crate::namespace::inodes;
+use crate::records::keys::Prefix;
+use crate::records::reader::Reader;
+use crate::records::store::define_tables;
+use crate::{Header, ShardState};
 
 /// The keys outside belong to Raft.
 pub const KEY_RANGE: Range<&[u8]> = &[1]..&[u8::MAX];
@@ -130,7 +135,7 @@ impl ShardState {
 
     /// A rollback restores names that no link count includes, so an operation that is still running
     /// must not delete them. Clients are refused earlier, by `Leader::check_repaired`.
-    pub(super) fn is_suspended(&self, command: &Command) -> bool {
+    pub(crate) fn is_suspended(&self, command: &Command) -> bool {
         let recovery = self.get_recovery();
         match command {
             Command::Rewrite(..) => false,
@@ -149,86 +154,82 @@ impl Reader<'_> {
     }
 }
 
-impl Applier<'_> {
-    pub(super) fn change_rewrite(&mut self, id: u64, change: RewriteChange) -> Result<()> {
-        let mut recovery = self.state.get_recovery();
-        let is_paused = matches!(change, RewriteChange::FinishWrites { .. });
-        match (change, recovery.rewrite.filter(|rewrite| rewrite.id == id)) {
-            (RewriteChange::Begin { .. }, Some(_)) => {}
-            (RewriteChange::Begin { is_restore }, None)
-                if is_restore || recovery.rewrite.is_none_or(|rewrite| !rewrite.is_restore) =>
-            {
-                let has_changes = recovery.rewrite.is_some_and(|rewrite| rewrite.has_changes);
-                recovery.rewrite = Some(Rewrite {
-                    id,
-                    is_restore,
-                    begin_index: self.index,
-                    next_sequence: 0,
-                    has_changes,
-                });
-            }
-            (RewriteChange::Write { sequence, changes }, Some(rewrite))
-                if sequence <= rewrite.next_sequence =>
-            {
-                if sequence == rewrite.next_sequence {
-                    self.write_keys(changes)?;
-                    recovery.rewrite =
-                        Some(Rewrite { next_sequence: sequence + 1, has_changes: true, ..rewrite });
-                }
-            }
-            (
-                RewriteChange::Finish { sequence } | RewriteChange::FinishWrites { sequence },
-                Some(rewrite),
-            ) if sequence == rewrite.next_sequence => {
-                if self.state.timeline_start < rewrite.begin_index {
-                    return Err(Error::Busy);
-                }
-                self.skip_inode_numbers();
-                self.retain_all_backups()?;
-                recovery = Recovery { rewrite: None, repair_index: 0, finish_index: self.index };
-                if !rewrite.is_restore && !is_paused {
-                    self.advance_backup_watermark()?;
-                    recovery.repair_index = self.index;
-                }
-            }
-            (RewriteChange::Resume { index }, _)
-                if recovery.rewrite.is_none()
-                    && (self.state.timeline_start..=index).contains(&recovery.finish_index) =>
-            {
-                self.advance_backup_watermark()?;
-                recovery.repair_index = self.index;
-            }
-            (RewriteChange::Cancel, Some(rewrite)) if !rewrite.has_changes => {
-                recovery.rewrite = None
-            }
-            (
-                RewriteChange::Finish { .. }
-                | RewriteChange::FinishWrites { .. }
-                | RewriteChange::Cancel,
-                _,
-            ) if recovery.rewrite.is_none() => {}
-            _ => {
-                let shard = self.state.id;
-                return Err(Error::Invalid(format!(
-                    "another restore or repair has changed shard {shard}"
-                )));
+pub(crate) fn change_rewrite(applier: &mut Applier, id: u64, change: RewriteChange) -> Result<()> {
+    let mut recovery = applier.state.get_recovery();
+    let is_paused = matches!(change, RewriteChange::FinishWrites { .. });
+    match (change, recovery.rewrite.filter(|rewrite| rewrite.id == id)) {
+        (RewriteChange::Begin { .. }, Some(_)) => {}
+        (RewriteChange::Begin { is_restore }, None)
+            if is_restore || recovery.rewrite.is_none_or(|rewrite| !rewrite.is_restore) =>
+        {
+            let has_changes = recovery.rewrite.is_some_and(|rewrite| rewrite.has_changes);
+            recovery.rewrite = Some(Rewrite {
+                id,
+                is_restore,
+                begin_index: applier.index,
+                next_sequence: 0,
+                has_changes,
+            });
+        }
+        (RewriteChange::Write { sequence, changes }, Some(rewrite))
+            if sequence <= rewrite.next_sequence =>
+        {
+            if sequence == rewrite.next_sequence {
+                write_keys(applier, changes)?;
+                recovery.rewrite =
+                    Some(Rewrite { next_sequence: sequence + 1, has_changes: true, ..rewrite });
             }
         }
-        self.state.recovery.record.insert(self.store, (), recovery);
-        Ok(())
+        (
+            RewriteChange::Finish { sequence } | RewriteChange::FinishWrites { sequence },
+            Some(rewrite),
+        ) if sequence == rewrite.next_sequence => {
+            if applier.state.timeline_start < rewrite.begin_index {
+                return Err(Error::Busy);
+            }
+            inodes::skip_inode_numbers(applier);
+            backups::retain_all_backups(applier)?;
+            recovery = Recovery { rewrite: None, repair_index: 0, finish_index: applier.index };
+            if !rewrite.is_restore && !is_paused {
+                backups::advance_backup_watermark(applier)?;
+                recovery.repair_index = applier.index;
+            }
+        }
+        (RewriteChange::Resume { index }, _)
+            if recovery.rewrite.is_none()
+                && (applier.state.timeline_start..=index).contains(&recovery.finish_index) =>
+        {
+            backups::advance_backup_watermark(applier)?;
+            recovery.repair_index = applier.index;
+        }
+        (RewriteChange::Cancel, Some(rewrite)) if !rewrite.has_changes => recovery.rewrite = None,
+        (
+            RewriteChange::Finish { .. }
+            | RewriteChange::FinishWrites { .. }
+            | RewriteChange::Cancel,
+            _,
+        ) if recovery.rewrite.is_none() => {}
+        _ => {
+            let shard = applier.state.id;
+            return Err(Error::Invalid(format!(
+                "another restore or repair has changed shard {shard}"
+            )));
+        }
     }
+    applier.state.recovery.record.insert(applier.store, (), recovery);
+    Ok(())
+}
 
-    fn write_keys(&mut self, changes: KeyChanges) -> Result<()> {
-        for (key, value) in changes {
-            match value {
-                None if key[..] == [Prefix::Header as u8] => self.state.header = Header::default(),
-                _ => self.state.observe_change(&key, value.as_deref())?,
-            }
-            match value {
-                Some(value) => self.store.put(key, value),
-                None => self.store.delete(key),
-            }
+fn write_keys(applier: &mut Applier, changes: KeyChanges) -> Result<()> {
+    for (key, value) in changes {
+        match value {
+            None if key[..] == [Prefix::Header as u8] => applier.state.header = Header::default(),
+            _ => applier.state.observe_change(&key, value.as_deref())?,
         }
-        Ok(())
+        match value {
+            Some(value) => applier.store.put(key, value),
+            None => applier.store.delete(key),
+        }
     }
+    Ok(())
 }

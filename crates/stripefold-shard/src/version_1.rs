@@ -9,10 +9,10 @@ use stripefold_protocol::version_1::{
 use stripefold_protocol::{CacheId, InodeId, decode, define_frozen_types, encode};
 use stripefold_raft::{GroupStore, Upgrade};
 
-use super::ShardState;
-use super::keys::{Prefix, build_inode_key};
-use super::splits::merge_summary;
-use super::stripes::decode_stripe_count;
+use crate::ShardState;
+use crate::data::stripes::decode_stripe_count;
+use crate::namespace::splits::merge_summary;
+use crate::records::keys::{Prefix, build_inode_key};
 
 /// The first byte of a log entry that holds a command of format 1 instead of a write set.
 pub const COMMAND_VERSION: u8 = 1;
@@ -23,7 +23,7 @@ pub const UPGRADE: Upgrade =
 /// The prefix of format 1's locks, which ended with the mounts that held them.
 const LOCKS_PREFIX: u8 = 35;
 
-fn upgrade_command(mut entry: LogEntry) -> stripefold_protocol::Result<super::TimedCommand> {
+fn upgrade_command(mut entry: LogEntry) -> stripefold_protocol::Result<crate::TimedCommand> {
     if let Command::Mutate { request, .. } = &mut entry.command
         && let Operation::SetLock { .. } = request.operation
     {
@@ -37,7 +37,10 @@ type Conversion = fn(&[u8]) -> stripefold_protocol::Result<Vec<u8>>;
 /// Returns the conversions of the value of `key` from format 1 and to it. The values without any are
 /// integers and byte strings.
 fn find_conversions(key: &[u8]) -> Option<[Conversion; 2]> {
-    use super::{directories, extents, inodes, leases, sessions};
+    use crate::data::extents;
+    use crate::namespace::leases::read_leases;
+    use crate::namespace::{directories, inodes};
+    use crate::sessions;
     const fn convert<Old, New>() -> [Conversion; 2]
     where
         Old: Serialize + DeserializeOwned,
@@ -46,21 +49,21 @@ fn find_conversions(key: &[u8]) -> Option<[Conversion; 2]> {
         [upgrade_bytes::<Old, New>, upgrade_bytes::<New, Old>]
     }
     const CONVERSIONS: &[(Prefix, [Conversion; 2])] = &[
-        (Prefix::Header, convert::<Header, super::Header>()),
+        (Prefix::Header, convert::<Header, crate::Header>()),
         (Prefix::Inode, convert::<InodeRecord, inodes::InodeRecord>()),
         (Prefix::Partition, convert::<Partition, directories::Partition>()),
         (Prefix::Entry, convert::<EntryRecord, directories::EntryRecord>()),
         (Prefix::Extent, convert::<VersionedExtent, extents::VersionedExtent>()),
-        (Prefix::MutationResult, convert::<Progress, super::Progress>()),
+        (Prefix::MutationResult, convert::<Progress, crate::Progress>()),
         (Prefix::RetainedStripes, convert::<Stripe, stripefold_protocol::Stripe>()),
         (Prefix::DeletableStripes, convert::<Stripe, stripefold_protocol::Stripe>()),
-        (Prefix::HiddenExtents, convert::<ExtentRange, super::ExtentRange>()),
+        (Prefix::HiddenExtents, convert::<ExtentRange, crate::ExtentRange>()),
         (Prefix::Sessions, convert::<Session, sessions::Session>()),
-        (Prefix::Leases, convert::<Holder, leases::Holder>()),
+        (Prefix::Leases, convert::<Holder, read_leases::Holder>()),
         (Prefix::Revocations, convert::<u64, CacheId>()),
-        (Prefix::Transactions, convert::<Transaction, super::Transaction>()),
-        (Prefix::StepResults, convert::<Outcome, super::Outcome>()),
-        (Prefix::DirtyPartitions, convert::<PartitionSummary, super::PartitionSummary>()),
+        (Prefix::Transactions, convert::<Transaction, crate::Transaction>()),
+        (Prefix::StepResults, convert::<Outcome, crate::Outcome>()),
+        (Prefix::DirtyPartitions, convert::<PartitionSummary, crate::PartitionSummary>()),
     ];
     let (_, conversions) =
         CONVERSIONS.iter().find(|(prefix, _)| key.starts_with(&[*prefix as u8]))?;
@@ -69,7 +72,7 @@ fn find_conversions(key: &[u8]) -> Option<[Conversion; 2]> {
 
 fn upgrade_value(key: &[u8], value: &[u8]) -> stripefold_protocol::Result<Option<Vec<u8>>> {
     if key.first() == Some(&(Prefix::Stripe as u8)) {
-        return Ok(Some(super::stripes::encode_count(key, decode(value)?)));
+        return Ok(Some(crate::data::stripes::encode_count(key, decode(value)?)));
     }
     if key.first() == Some(&(Prefix::MutationResult as u8))
         && let Progress::Finished(_) = decode(value)?
@@ -77,7 +80,7 @@ fn upgrade_value(key: &[u8], value: &[u8]) -> stripefold_protocol::Result<Option
         // Its mount has ended, so the record only keeps a logged retry from taking effect again.
         let outcome = Outcome { result: Err(Error::SessionExpired), lease_keys: Vec::new() };
         let value = encode(&Progress::Finished(outcome));
-        return upgrade_bytes::<Progress, super::Progress>(&value).map(Some);
+        return upgrade_bytes::<Progress, crate::Progress>(&value).map(Some);
     }
     match find_conversions(key) {
         Some([upgrade, _]) => upgrade(value).map(Some),
@@ -104,7 +107,7 @@ fn restrict_to_format_1(key: &[u8], value: &[u8]) -> stripefold_protocol::Result
 impl ShardState {
     /// Another replica can have executed `command` before its upgrade, and converted the result. To
     /// reach the same state, this one keeps only what format 1 can store.
-    pub(super) fn replay_command(
+    pub(crate) fn replay_command(
         &mut self,
         index: u64,
         command: &[u8],
@@ -142,7 +145,7 @@ fn merge_summary_time(
 ) -> stripefold_protocol::Result<()> {
     let key = build_inode_key(directory);
     let Some(value) = store.get(&key)? else { return Ok(()) };
-    let mut record: super::inodes::InodeRecord = decode(&value)?;
+    let mut record: crate::namespace::inodes::InodeRecord = decode(&value)?;
     if merge_summary(&mut record.clone(), upgrade::<PartitionSummary, _>(&encode(summary))?) {
         let inode = &mut record.inode;
         inode.mtime.0 = summary.time.max(inode.mtime.min(inode.ctime).0 + 1);

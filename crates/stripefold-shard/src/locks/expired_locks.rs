@@ -6,8 +6,8 @@ use stripefold_protocol::metadata::{FileLock, LockClass};
 use stripefold_protocol::{ClientId, Errno, Error, InodeId, Result, SessionId};
 use stripefold_raft::GroupStore;
 
-use super::{Locks, SessionLocks};
-use crate::Applier;
+use crate::applier::Applier;
+use crate::locks::{Locks, SessionLocks};
 
 /// Beyond this count the rows of the sessions that have expired first are forgotten.
 const MAX_EXPIRED_GRANT_COUNT: usize = 65_536;
@@ -53,44 +53,42 @@ impl Locks {
     }
 }
 
-impl Applier<'_> {
-    pub(super) fn keep_expired_locks(
-        &mut self,
-        session: SessionId,
-        inode: InodeId,
-        locks: SessionLocks,
-    ) {
-        if let Some((client, owner)) = self.state.sessions.find_credentials(session) {
-            let row = ExpiredLocks { session, owner, expiry_index: self.index, locks };
-            self.state.locks.expired_grants.insert(self.store, (inode, client), row);
-        }
+pub(crate) fn keep_expired_locks(
+    applier: &mut Applier,
+    session: SessionId,
+    inode: InodeId,
+    locks: SessionLocks,
+) {
+    if let Some((client, owner)) = applier.state.sessions.find_credentials(session) {
+        let row = ExpiredLocks { session, owner, expiry_index: applier.index, locks };
+        applier.state.locks.expired_grants.insert(applier.store, (inode, client), row);
     }
+}
 
-    /// Removes and returns the row of the client of `session`.
-    pub(super) fn take_expired_locks(
-        &mut self,
-        session: SessionId,
-        inode: InodeId,
-    ) -> Result<SessionLocks> {
-        let state = &mut *self.state;
-        let (client, owner) = state.sessions.find_credentials(session).ok_or(Errno::Stale)?;
-        // The expiry of a session with many rows takes several entries.
-        if state.locks.list_lock_rows(inode).any(|(holder, row)| {
-            !row.grant.locks.is_empty()
-                && state.sessions.find_credentials(holder) == Some((client, owner))
-        }) {
-            return Err(Error::Busy);
-        }
-        let row = state.locks.expired_grants.get(&(inode, client)).filter(|row| row.owner == owner);
-        let ExpiredLocks { session: expired_session, locks, .. } = row.ok_or(Errno::Stale)?.clone();
-        state.locks.expired_grants.remove(self.store, (inode, client));
-        // Its claims have outlasted it if they overlap another session's grant.
-        self.state.locks.write_lock_row(
-            self.store,
-            inode,
-            expired_session,
-            SessionLocks::default(),
-        );
-        Ok(locks)
+/// Removes and returns the row of the client of `session`.
+pub(crate) fn take_expired_locks(
+    applier: &mut Applier,
+    session: SessionId,
+    inode: InodeId,
+) -> Result<SessionLocks> {
+    let state = &mut *applier.state;
+    let (client, owner) = state.sessions.find_credentials(session).ok_or(Errno::Stale)?;
+    // The expiry of a session with many rows takes several entries.
+    if state.locks.list_lock_rows(inode).any(|(holder, row)| {
+        !row.grant.locks.is_empty()
+            && state.sessions.find_credentials(holder) == Some((client, owner))
+    }) {
+        return Err(Error::Busy);
     }
+    let row = state.locks.expired_grants.get(&(inode, client)).filter(|row| row.owner == owner);
+    let ExpiredLocks { session: expired_session, locks, .. } = row.ok_or(Errno::Stale)?.clone();
+    state.locks.expired_grants.remove(applier.store, (inode, client));
+    // Its claims have outlasted it if they overlap another session's grant.
+    applier.state.locks.write_lock_row(
+        applier.store,
+        inode,
+        expired_session,
+        SessionLocks::default(),
+    );
+    Ok(locks)
 }

@@ -1,6 +1,6 @@
 //! The lock grants of sessions, and their claims on mapped ranges.
 
-mod expired_locks;
+pub(crate) mod expired_locks;
 
 use std::collections::BTreeMap;
 
@@ -9,13 +9,12 @@ use stripefold_protocol::clients::BlockerKind;
 use stripefold_protocol::metadata::{
     FileLock, LockClass, LockGrant, LockMode, MAX_GRANTED_LOCK_COUNT,
 };
-use stripefold_protocol::{Errno, InodeId, Result, SessionId};
-
-pub(crate) use self::expired_locks::ExpiredLocks;
-use crate::Applier;
-use crate::store::define_tables;
-use stripefold_protocol::ClientId;
+use stripefold_protocol::{ClientId, Errno, InodeId, Result, SessionId};
 use stripefold_raft::GroupStore;
+
+use self::expired_locks::ExpiredLocks;
+use crate::applier::Applier;
+use crate::records::store::define_tables;
 
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub struct SessionLocks {
@@ -163,86 +162,84 @@ fn add_lock(locks: &mut Vec<FileLock>, lock: FileLock) -> Result<()> {
     if locks.len() > MAX_GRANTED_LOCK_COUNT { Err(Errno::NoLocks.into()) } else { Ok(()) }
 }
 
-impl Applier<'_> {
-    pub(crate) fn change_locks(
-        &mut self,
-        session: SessionId,
-        inode: InodeId,
-        change: LockChange,
-    ) -> Result<LockGrant> {
-        self.state.get_session(session)?;
-        let absent_row = || SessionLocks {
-            grant: LockGrant { index: self.index, ..LockGrant::default() },
-            claims: Vec::new(),
-        };
-        let mut row =
-            self.state.locks.grants.get(&(inode, session)).cloned().unwrap_or_else(absent_row);
-        let mut result = Ok(());
-        match change {
-            LockChange::Grant { lock, can_widen } => {
-                row.grant.inode_version = self.get_reader().get_inode(inode)?.inode.version;
-                let is_free =
-                    |lock| self.state.locks.find_lock_conflict(session, inode, lock).is_none();
-                let whole_file = FileLock::for_range(lock.mode, 0, u64::MAX);
-                let should_widen = can_widen
-                    && lock.class == LockClass::Range
-                    && row.grant.locks.iter().any(|granted| granted.class == LockClass::Range)
-                    && is_free(whole_file)
-                    && self.state.locks.list_expired_conflicts(inode, whole_file).is_empty();
-                if !is_free(lock) {
-                    return Err(Errno::WouldBlock.into());
-                }
-                add_lock(&mut row.grant.locks, if should_widen { whole_file } else { lock })?;
-                row.grant.index = self.index;
-                self.state.locks.remove_expired_conflicts(self.store, inode, lock);
+pub(crate) fn change_locks(
+    applier: &mut Applier,
+    session: SessionId,
+    inode: InodeId,
+    change: LockChange,
+) -> Result<LockGrant> {
+    applier.state.get_session(session)?;
+    let absent_row = || SessionLocks {
+        grant: LockGrant { index: applier.index, ..LockGrant::default() },
+        claims: Vec::new(),
+    };
+    let mut row =
+        applier.state.locks.grants.get(&(inode, session)).cloned().unwrap_or_else(absent_row);
+    let mut result = Ok(());
+    match change {
+        LockChange::Grant { lock, can_widen } => {
+            row.grant.inode_version = applier.get_reader().get_inode(inode)?.inode.version;
+            let is_free =
+                |lock| applier.state.locks.find_lock_conflict(session, inode, lock).is_none();
+            let whole_file = FileLock::for_range(lock.mode, 0, u64::MAX);
+            let should_widen = can_widen
+                && lock.class == LockClass::Range
+                && row.grant.locks.iter().any(|granted| granted.class == LockClass::Range)
+                && is_free(whole_file)
+                && applier.state.locks.list_expired_conflicts(inode, whole_file).is_empty();
+            if !is_free(lock) {
+                return Err(Errno::WouldBlock.into());
             }
-            // The reply to an earlier attempt was lost.
-            LockChange::Reclaim if !row.grant.locks.is_empty() => return Ok(row.grant),
-            LockChange::Reclaim => {
-                row = self.take_expired_locks(session, inode)?;
-                row.grant.index = self.index;
-            }
-            LockChange::Return { index, .. } if index != row.grant.index => return Ok(row.grant),
-            LockChange::Return { kept, .. } => {
-                row.grant = LockGrant { index: self.index, locks: kept, ..row.grant };
-            }
-            LockChange::Claim { start, end } => {
-                let claim = FileLock::for_range(LockMode::Exclusive, start, end);
-                add_lock(&mut row.claims, claim)?;
-                self.state.locks.remove_expired_conflicts(self.store, inode, claim);
-                if self.state.locks.find_other_claim(session, inode, claim).is_some() {
-                    result = Err(Errno::Io.into());
-                }
+            add_lock(&mut row.grant.locks, if should_widen { whole_file } else { lock })?;
+            row.grant.index = applier.index;
+            applier.state.locks.remove_expired_conflicts(applier.store, inode, lock);
+        }
+        // The reply to an earlier attempt was lost.
+        LockChange::Reclaim if !row.grant.locks.is_empty() => return Ok(row.grant),
+        LockChange::Reclaim => {
+            row = expired_locks::take_expired_locks(applier, session, inode)?;
+            row.grant.index = applier.index;
+        }
+        LockChange::Return { index, .. } if index != row.grant.index => return Ok(row.grant),
+        LockChange::Return { kept, .. } => {
+            row.grant = LockGrant { index: applier.index, locks: kept, ..row.grant };
+        }
+        LockChange::Claim { start, end } => {
+            let claim = FileLock::for_range(LockMode::Exclusive, start, end);
+            add_lock(&mut row.claims, claim)?;
+            applier.state.locks.remove_expired_conflicts(applier.store, inode, claim);
+            if applier.state.locks.find_other_claim(session, inode, claim).is_some() {
+                result = Err(Errno::Io.into());
             }
         }
-        let grant = row.grant.clone();
-        self.state.locks.write_lock_row(self.store, inode, session, row);
-        self.state.locks.remove_ended_claims(self.store, inode);
-        result.map(|()| grant)
     }
+    let grant = row.grant.clone();
+    applier.state.locks.write_lock_row(applier.store, inode, session, row);
+    applier.state.locks.remove_ended_claims(applier.store, inode);
+    result.map(|()| grant)
+}
 
-    /// Stops when the entry is full. With `should_keep`, the session's client can reclaim the locks.
-    pub(crate) fn release_session_locks(&mut self, session: SessionId, should_keep: bool) {
-        let is_granted = |(_, holder): &(InodeId, SessionId), row: &SessionLocks| {
-            *holder == session && !row.grant.locks.is_empty()
-        };
-        for key in self.state.locks.grants.find_keys(is_granted) {
-            if self.is_entry_full() {
-                break;
-            }
-            let row = self.state.locks.grants[&key].clone();
-            let claims = row.claims.clone();
-            self.state.locks.write_lock_row(
-                self.store,
-                key.0,
-                session,
-                SessionLocks { claims, ..SessionLocks::default() },
-            );
-            self.state.locks.remove_ended_claims(self.store, key.0);
-            if should_keep {
-                self.keep_expired_locks(session, key.0, row);
-            }
+/// Stops when the entry is full. With `should_keep`, the session's client can reclaim the locks.
+pub(crate) fn release_session_locks(applier: &mut Applier, session: SessionId, should_keep: bool) {
+    let is_granted = |(_, holder): &(InodeId, SessionId), row: &SessionLocks| {
+        *holder == session && !row.grant.locks.is_empty()
+    };
+    for key in applier.state.locks.grants.find_keys(is_granted) {
+        if applier.is_entry_full() {
+            break;
         }
-        self.state.locks.limit_expired_locks(self.store);
+        let row = applier.state.locks.grants[&key].clone();
+        let claims = row.claims.clone();
+        applier.state.locks.write_lock_row(
+            applier.store,
+            key.0,
+            session,
+            SessionLocks { claims, ..SessionLocks::default() },
+        );
+        applier.state.locks.remove_ended_claims(applier.store, key.0);
+        if should_keep {
+            expired_locks::keep_expired_locks(applier, session, key.0, row);
+        }
     }
+    applier.state.locks.limit_expired_locks(applier.store);
 }

@@ -8,11 +8,11 @@ use stripefold_protocol::usage::TreeUsage;
 use stripefold_protocol::{InodeId, Result};
 use stripefold_scratch::ShardedMap;
 
-use super::Repair;
-use crate::inodes::InodeRecord;
-use crate::keys::build_inode_key;
-use crate::removal::build_mark_key;
-use crate::usage::{Account, build_name_count_key};
+use crate::namespace::hard_links::build_mark_key;
+use crate::namespace::inodes::InodeRecord;
+use crate::namespace::usage::{Account, build_name_count_key};
+use crate::records::keys::build_inode_key;
+use crate::repair::Repair;
 
 const MAX_BUFFERED_SUM_COUNT: usize = 1024;
 

@@ -3,16 +3,18 @@
 use std::ops::Range;
 
 use bytes::Bytes;
-use itertools::{EitherOrBoth, Itertools};
+use itertools::EitherOrBoth;
+use itertools::Itertools;
 use parking_lot::{Mutex, MutexGuard};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use stripefold_protocol::{Error, InodeId, Result, ShardId, decode, encode};
 use stripefold_scratch::{Scratch, ScratchMap, ShardedMap};
 
-use crate::inodes::InodeRecord;
-use crate::keys::{Prefix, build_inode_key, build_prefix_end};
-use crate::{GarbageQueue, Header};
+use crate::Header;
+use crate::namespace::inodes::InodeRecord;
+use crate::records::garbage_queues::GarbageQueue;
+use crate::records::keys::{Prefix, build_inode_key, build_prefix_end};
 
 const QUEUE_PREFIXES: &[Prefix] = &[
     Prefix::UnlinkedInodes,
@@ -23,6 +25,7 @@ const QUEUE_PREFIXES: &[Prefix] = &[
     Prefix::UnusedImages,
     Prefix::ReleasedHolds,
 ];
+
 const HEADER_KEY: &[u8] = &[Prefix::Header as u8];
 
 pub struct ShardCopy {

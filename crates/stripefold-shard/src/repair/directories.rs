@@ -6,18 +6,18 @@ use stripefold_protocol::metadata::{LeaseKey, Snapshot};
 use stripefold_protocol::{FileKind, InodeId, Result, ShardId, decode};
 use stripefold_scratch::ShardedMap;
 
-use super::Repair;
-use super::accounts::SummandWriter;
-use super::findings::Subject;
-use super::names::{Names, is_removed};
-use crate::attached_trees::build_change_key;
-use crate::attachments::Attachment;
-use crate::directories::{EntryRecord, Partition, PartitionStatus, is_directory};
-use crate::inodes::InodeRecord;
-use crate::keys::{Prefix, build_inode_key, build_key, build_partition_key, parse_key};
-use crate::materialization::{PendingLinks, build_source_key};
-use crate::usage::Account;
-use crate::{GarbageQueue, ImageSource, PartitionSummary};
+use crate::namespace::directories::{EntryRecord, Partition, PartitionStatus, is_directory};
+use crate::namespace::inodes::InodeRecord;
+use crate::namespace::leases::tree_leases::{Attachment, build_change_key};
+use crate::namespace::splits::PartitionSummary;
+use crate::namespace::usage::Account;
+use crate::records::garbage_queues::GarbageQueue;
+use crate::records::keys::{Prefix, build_inode_key, build_key, build_partition_key, parse_key};
+use crate::repair::Repair;
+use crate::repair::accounts::SummandWriter;
+use crate::repair::findings::Subject;
+use crate::repair::names::{Names, is_removed};
+use crate::trees::materialization::{ImageSource, PendingLinks, build_source_key};
 
 impl Repair {
     pub(super) fn repair_namespace(&self) -> Result<()> {

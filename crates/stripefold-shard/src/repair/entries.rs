@@ -6,14 +6,14 @@ use stripefold_protocol::metadata::NewInode;
 use stripefold_protocol::{Entry, FileKind, InodeId, Name, Result, ShardId, get_entry_shard};
 use stripefold_scratch::ShardedMap;
 
-use super::Repair;
-use super::names::{Location, NameRow, Names, is_removed};
-use crate::directories::{EntryRecord, Partition};
-use crate::inodes::InodeRecord;
-use crate::keys::{
+use crate::namespace::directories::{EntryRecord, Partition};
+use crate::namespace::inodes::InodeRecord;
+use crate::records::keys::{
     Prefix, build_entry_key, build_inode_key, build_key, build_partition_key, build_prefix_end,
     parse_key,
 };
+use crate::repair::Repair;
+use crate::repair::names::{Location, NameRow, Names, is_removed};
 
 /// The records of one name, in ascending order of their shards.
 type EntryRecords = [(ShardId, EntryRecord)];

@@ -4,9 +4,9 @@ use serde::{Deserialize, Serialize};
 use stripefold_protocol::{InodeId, Result};
 use stripefold_scratch::ScratchMap;
 
-use super::Repair;
-use super::names::Location;
-use crate::MAX_DIRECTORY_DEPTH;
+use crate::namespace::cycle_checks::MAX_DIRECTORY_DEPTH;
+use crate::repair::Repair;
+use crate::repair::names::Location;
 
 /// Findings are reported in the order of their subjects, and then of their locations.
 #[derive(Serialize, Deserialize)]

@@ -16,6 +16,7 @@ mod entries;
 mod findings;
 mod names;
 mod references;
+
 #[cfg(test)]
 mod tests;
 
@@ -26,13 +27,13 @@ use stripefold_protocol::{InodeId, Result, ShardId, decode, encode};
 use stripefold_scratch::{Scratch, ShardedMap};
 
 pub use self::copies::ShardCopy;
-use self::copies::{KeyVersions, ShardCopies};
-use self::findings::NameFindings;
-use self::names::Location;
-use crate::images::build_encoded_key;
-use crate::inodes::InodeRecord;
-use crate::keys::Prefix;
-use crate::usage::{Account, END_POSITION};
+use crate::namespace::inodes::InodeRecord;
+use crate::namespace::usage::Account;
+use crate::namespace::usage::backfill::END_POSITION;
+use crate::records::keys::{Prefix, build_encoded_key};
+use crate::repair::copies::{KeyVersions, ShardCopies};
+use crate::repair::findings::NameFindings;
+use crate::repair::names::Location;
 
 /// What belongs to sessions, to unfinished operations and to usage totals, which are computed again.
 const DISCARDED_PREFIXES: &[Prefix] = &[

@@ -7,13 +7,15 @@ use stripefold_protocol::{Entry, FileKind, InodeId, Name, Result};
 use stripefold_scratch::{Rows, ShardedMap};
 use xxhash_rust::xxh3::xxh3_64;
 
-use super::Repair;
-use super::findings::Subject;
-use crate::inodes::InodeRecord;
+use crate::namespace::inodes::InodeRecord;
+use crate::repair::Repair;
+use crate::repair::findings::Subject;
 
 pub type Location = (InodeId, Name);
+
 /// By inode and by the directory's id before its recreation. It includes the removed entries.
 type NameKey = (InodeId, InodeId, Location);
+
 pub type Names = ShardedMap<NameKey, NameRow>;
 
 #[derive(Serialize, Deserialize)]

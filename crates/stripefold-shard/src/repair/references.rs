@@ -10,15 +10,15 @@ use stripefold_protocol::{
 };
 use stripefold_scratch::{Rows, ScratchMap, ShardedMap};
 
-use super::Repair;
-use crate::attachments::Attachment;
-use crate::extents::VersionedExtent;
-use crate::images::{ImageState, build_encoded_key};
-use crate::inodes::InodeRecord;
-use crate::keys::{Prefix, build_stripe_key, parse_key};
-use crate::shared_extents::parse_copy_key;
-use crate::stripes::{decode_stripe_count, encode_count};
-use crate::{GarbageQueue, ImageResource};
+use crate::data::extents::VersionedExtent;
+use crate::data::stripes::{decode_stripe_count, encode_count};
+use crate::namespace::copies::parse_copy_key;
+use crate::namespace::inodes::InodeRecord;
+use crate::namespace::leases::tree_leases::Attachment;
+use crate::records::garbage_queues::{GarbageQueue, ImageResource};
+use crate::records::keys::{Prefix, build_encoded_key, build_stripe_key, parse_key};
+use crate::repair::Repair;
+use crate::trees::images::ImageState;
 
 /// A record that names a stripe. Holds are collected first, and garbage last.
 #[derive(Serialize, Deserialize)]
@@ -34,6 +34,7 @@ enum Reference {
 
 /// The second field of a key is from [`ReferenceWriter::append_reference`].
 type References = ShardedMap<(StripeId, u64), Reference>;
+
 /// The holders of the copies into each file from each shard.
 type CopyHolders = ShardedMap<(InodeId, ShardId, ImageId)>;
 

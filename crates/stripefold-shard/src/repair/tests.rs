@@ -6,8 +6,8 @@ use stripefold_scratch::ScratchMap;
 
 use super::*;
 use crate::Header;
-use crate::directories::EntryRecord;
-use crate::keys::{build_entry_key, build_inode_key};
+use crate::namespace::directories::EntryRecord;
+use crate::records::keys::{build_entry_key, build_inode_key};
 
 /// Two shards with inodes and entries, but without partitions and stripe counts.
 struct Fixture {

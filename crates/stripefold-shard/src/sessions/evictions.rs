@@ -2,10 +2,12 @@
 
 use stripefold_protocol::{ClientId, SessionId};
 
-use crate::{Applier, ShardState};
+use crate::applier::Applier;
+use crate::{ShardState, locks};
 
 /// The oldest eviction is forgotten beyond this count.
 const MAX_EVICTED_CLIENT_COUNT: usize = 16_384;
+
 impl ShardState {
     pub fn is_client_evicted(&self, session: SessionId) -> bool {
         let client = self.sessions.clients.get(&session);
@@ -22,29 +24,27 @@ impl ShardState {
     }
 }
 
-impl Applier<'_> {
-    pub(crate) fn evict_client(&mut self, client: ClientId) {
-        self.fence_client(client);
-        for id in self.state.list_client_sessions(client) {
-            self.release_session_locks(id, false);
-        }
+pub(crate) fn evict_client(applier: &mut Applier, client: ClientId) {
+    fence_client(applier, client);
+    for id in applier.state.list_client_sessions(client) {
+        locks::release_session_locks(applier, id, false);
     }
+}
 
-    /// The sessions keep their leases, because the client can use them until its term ends (I7).
-    pub(crate) fn fence_client(&mut self, client: ClientId) {
-        let evicted_clients = &mut self.state.sessions.evicted_clients;
-        evicted_clients.insert(self.store, client, self.index);
-        if evicted_clients.len() > MAX_EVICTED_CLIENT_COUNT
-            && let Some((&oldest, _)) = evicted_clients.iter().min_by_key(|(_, index)| **index)
-        {
-            evicted_clients.remove(self.store, oldest);
-        }
-        for id in self.state.list_client_sessions(client) {
-            if let Ok(mut session) = self.state.get_session(id) {
-                session.is_evicted = true;
-                self.state.sessions.records.insert(self.store, id, session);
-                self.events.notified_sessions.push(id);
-            }
+/// The sessions keep their leases, because the client can use them until its term ends (I7).
+pub(crate) fn fence_client(applier: &mut Applier, client: ClientId) {
+    let evicted_clients = &mut applier.state.sessions.evicted_clients;
+    evicted_clients.insert(applier.store, client, applier.index);
+    if evicted_clients.len() > MAX_EVICTED_CLIENT_COUNT
+        && let Some((&oldest, _)) = evicted_clients.iter().min_by_key(|(_, index)| **index)
+    {
+        evicted_clients.remove(applier.store, oldest);
+    }
+    for id in applier.state.list_client_sessions(client) {
+        if let Ok(mut session) = applier.state.get_session(id) {
+            session.is_evicted = true;
+            applier.state.sessions.records.insert(applier.store, id, session);
+            applier.events.notified_sessions.push(id);
         }
     }
 }

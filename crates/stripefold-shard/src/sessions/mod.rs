@@ -1,22 +1,32 @@
 //! Sessions and the results that make retries exactly-once (I6).
 
-mod evictions;
-mod replay;
+pub(crate) mod evictions;
+pub(crate) mod pins;
+pub(crate) mod replay;
 
 use std::ops::Bound;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use stripefold_protocol::clients::ClientIdentity;
-use stripefold_protocol::metadata::{MAX_SEQUENCE_WINDOW, Mutate};
-use stripefold_protocol::{ClientId, Errno, Error, Result, SessionId, SessionTimeouts, encode};
+use stripefold_protocol::metadata::{ApplyLog, LoggedChange, MAX_SEQUENCE_WINDOW, Mutate};
+use stripefold_protocol::{
+    ClientId, Errno, Error, FileKind, Result, SessionId, SessionTimeouts, encode,
+};
 use stripefold_raft::GroupStore;
 
-use crate::keys::build_result_key;
-use crate::store::define_tables;
-use crate::{Applier, Outcome, Progress, Reader, ShardState};
-
-pub(crate) use self::replay::ExpiredLog;
+use self::replay::ExpiredLog;
+use crate::applier::{Applier, separate_fatal_error};
+use crate::command::{Outcome, Progress, Reply};
+use crate::namespace::leases::{ownership, write_leases};
+use crate::operations::mutations::needs_space;
+use crate::operations::operation_logs::LogState;
+use crate::operations::{mutations, operation_logs};
+use crate::records::keys::build_result_key;
+use crate::records::reader::Reader;
+use crate::records::store::define_tables;
+use crate::trees::images;
+use crate::{ShardState, garbage, locks};
 
 #[derive(Clone, Copy, Default, Serialize, Deserialize)]
 pub struct Session {
@@ -32,7 +42,7 @@ pub struct Session {
     #[serde(default)]
     pub timeouts: SessionTimeouts,
     #[serde(default)]
-    pub(crate) log: crate::log::LogState,
+    pub(crate) log: LogState,
     /// The session accepts no request, and remains only until its lease term and its locks have ended.
     #[serde(default)]
     pub is_evicted: bool,
@@ -95,6 +105,19 @@ impl Sessions {
     pub(crate) fn update_record(&mut self, store: &mut GroupStore, id: SessionId, record: Session) {
         self.records.insert(store, id, record);
     }
+
+    /// Replaces the `Running` result of a transaction, unless its client no longer asks for it.
+    pub(crate) fn record_outcome(
+        &self,
+        store: &mut GroupStore,
+        id: SessionId,
+        sequence: u64,
+        outcome: Outcome,
+    ) {
+        if self.records.get(&id).is_some_and(|session| sequence >= session.completed_below) {
+            store.put(build_result_key(id, sequence), encode(&Progress::Finished(outcome)));
+        }
+    }
 }
 
 impl ShardState {
@@ -128,149 +151,184 @@ impl Reader<'_> {
     }
 }
 
-impl Applier<'_> {
-    pub(crate) fn open_session(
-        &mut self,
-        owner: u64,
-        timeouts: SessionTimeouts,
-        client: ClientIdentity,
-    ) -> Result<()> {
-        if self.state.sessions.evicted_clients.contains_key(&client.id) {
-            return Err(Error::Evicted);
-        }
-        let session = Session { owner, timeouts, ..Session::default() };
-        self.state.sessions.records.insert(self.store, SessionId(self.index), session);
-        self.state.sessions.clients.insert(self.store, SessionId(self.index), client);
-        Ok(())
+pub(crate) fn open_session(
+    applier: &mut Applier,
+    owner: u64,
+    timeouts: SessionTimeouts,
+    client: ClientIdentity,
+) -> Result<()> {
+    if applier.state.sessions.evicted_clients.contains_key(&client.id) {
+        return Err(Error::Evicted);
     }
+    let session = Session { owner, timeouts, ..Session::default() };
+    applier.state.sessions.records.insert(applier.store, SessionId(applier.index), session);
+    applier.state.sessions.clients.insert(applier.store, SessionId(applier.index), client);
+    Ok(())
+}
 
-    /// If one entry cannot remove all rows of the session, it stays as an evicted one, whose expiry
-    /// the leader repeats.
-    pub(crate) fn close_session(&mut self, id: SessionId, should_keep_locks: bool) -> Result<()> {
-        self.events.notified_sessions.push(id);
-        self.release_session_locks(id, should_keep_locks);
-        self.release_session_rows(id)?;
-        if self.is_entry_full() {
-            if let Ok(session) = self.state.get_session(id) {
-                self.state.sessions.records.insert(
-                    self.store,
-                    id,
-                    Session { is_evicted: true, ..session },
-                );
-            }
+/// If one entry cannot remove all rows of the session, it stays as an evicted one, whose expiry
+/// the leader repeats.
+pub(crate) fn close_session(
+    applier: &mut Applier,
+    id: SessionId,
+    should_keep_locks: bool,
+) -> Result<()> {
+    applier.events.notified_sessions.push(id);
+    locks::release_session_locks(applier, id, should_keep_locks);
+    release_session_rows(applier, id)?;
+    if applier.is_entry_full() {
+        if let Ok(session) = applier.state.get_session(id) {
+            applier.state.sessions.records.insert(
+                applier.store,
+                id,
+                Session { is_evicted: true, ..session },
+            );
+        }
+        return Ok(());
+    }
+    let Some(session) = applier.state.sessions.records.remove(applier.store, id) else {
+        return Ok(());
+    };
+    applier.state.sessions.clients.remove(applier.store, id);
+    applier.state.sessions.silences.remove(applier.store, id);
+    delete_results(applier, id, session, u64::MAX);
+    applier.state.stripe_sequences.forget_commits(applier.store, id, u64::MAX);
+    images::close_session_images(applier, id)
+}
+
+/// Stops when the entry is full.
+fn release_session_rows(applier: &mut Applier, id: SessionId) -> Result<()> {
+    for root in applier.state.ownership.list_session_trees(id) {
+        if applier.is_entry_full() {
             return Ok(());
         }
-        let Some(session) = self.state.sessions.records.remove(self.store, id) else {
+        ownership::end_ownership(applier, root);
+    }
+    for directory in applier.state.ownership.list_automatic_leases(id) {
+        if applier.is_entry_full() {
             return Ok(());
-        };
-        self.state.sessions.clients.remove(self.store, id);
-        self.state.sessions.silences.remove(self.store, id);
-        self.delete_results(id, session, u64::MAX);
-        self.state.stripe_sequences.forget_commits(self.store, id, u64::MAX);
-        self.close_session_images(id)
+        }
+        applier.state.ownership.remove_lease(applier.store, directory);
     }
+    for inode in applier.state.pins.list_inodes(id) {
+        if applier.is_entry_full() {
+            return Ok(());
+        }
+        garbage::unpin_inode(applier, inode, id)?;
+    }
+    while !applier.is_entry_full() && applier.state.leases.remove_session_row(applier.store, id) {}
+    Ok(())
+}
 
-    /// Stops when the entry is full.
-    fn release_session_rows(&mut self, id: SessionId) -> Result<()> {
-        for root in self.state.ownership.list_session_trees(id) {
-            if self.is_entry_full() {
-                return Ok(());
+pub(crate) fn record_silences(applier: &mut Applier, silences: Vec<(SessionId, Duration)>) {
+    for (id, silence) in silences {
+        if silence.is_zero() {
+            applier.state.sessions.silences.remove(applier.store, id);
+        } else if applier.state.sessions.records.contains_key(&id) {
+            applier.state.sessions.silences.insert(applier.store, id, silence);
+        }
+    }
+}
+
+pub(crate) fn set_lapsed(applier: &mut Applier, id: SessionId, is_lapsed: bool) -> Result<()> {
+    // An evicted session with locks outlasts its term.
+    let session =
+        applier.state.sessions.records.get(&id).filter(|session| is_lapsed || !session.is_evicted);
+    let session = Session { is_lapsed, ..*session.ok_or(Error::SessionExpired)? };
+    applier.state.sessions.records.insert(applier.store, id, session);
+    Ok(())
+}
+
+pub(crate) fn apply_mutation(
+    applier: &mut Applier,
+    owner: u64,
+    is_disk_full: bool,
+    request: Mutate,
+) -> Result<Progress> {
+    let (id, sequence) = (request.session.id, request.sequence);
+    let mut session = applier.state.authorize_session(id, owner)?;
+    let completed_below = session.completed_below.max(request.completed_below);
+    if sequence.checked_sub(completed_below).is_none_or(|distance| distance >= MAX_SEQUENCE_WINDOW)
+        || sequence == u64::MAX
+    {
+        return Err(Error::Invalid(format!(
+            "sequence {sequence} is outside the window that starts at {completed_below}"
+        )));
+    }
+    if sequence < session.next_sequence
+        && let Some(progress) = applier.get_reader().get_progress(id, sequence)?
+    {
+        return Ok(progress);
+    }
+    delete_results(applier, id, session, completed_below);
+    session.completed_below = completed_below;
+    session.next_sequence = session.next_sequence.max(sequence + 1);
+    session.stripe_watermark = session.stripe_watermark.max(request.stripe_watermark);
+    applier.state.stripe_sequences.forget_commits(applier.store, id, session.stripe_watermark);
+    applier.state.sessions.records.insert(applier.store, id, session);
+
+    applier.cache = request.cache;
+    // Since format 1, the leader also refuses operations whose materialization needs space.
+    let needs_space = !applier.is_format_1 || needs_space(&request.operation);
+    let progress = if is_disk_full && needs_space {
+        Progress::Finished(Outcome::from_effects(Err(Errno::NoSpace.into()), Vec::new()))
+    } else {
+        mutations::execute_operation(applier, id, sequence, request.operation)?
+    };
+    applier.store.put_new(build_result_key(id, sequence), encode(&progress));
+    Ok(progress)
+}
+
+fn delete_results(applier: &mut Applier, id: SessionId, session: Session, end_sequence: u64) {
+    for sequence in session.completed_below..end_sequence.min(session.next_sequence) {
+        applier.store.delete(build_result_key(id, sequence));
+    }
+}
+
+pub(crate) fn apply_log(
+    applier: &mut Applier,
+    owner: u64,
+    is_disk_full: bool,
+    request: ApplyLog,
+) -> Result<Reply> {
+    let id = request.session.id;
+    let mut session = applier.state.authorize_session(id, owner)?;
+    session.log.admit_request(&request)?;
+    if session.log.is_refused {
+        return Err(Errno::Stale.into());
+    }
+    let result = operation_logs::apply_new_operations(
+        applier,
+        &mut session.log,
+        &request,
+        |applier, index| {
+            let operation = &request.operations[index];
+            for directory in applier.get_reader().list_logged_directories(operation)? {
+                applier.cache = applier.get_reader().find_writer(directory, id, operation)?;
             }
-            self.end_ownership(root);
-        }
-        for directory in self.state.ownership.list_automatic_leases(id) {
-            if self.is_entry_full() {
-                return Ok(());
+            operation_logs::apply_logged_operation(applier, operation, operation.time)?;
+            match &operation.change {
+                LoggedChange::Create { directory, inode, .. }
+                    if inode.kind == FileKind::Directory =>
+                {
+                    let directories = [*directory, operation.inode];
+                    write_leases::grant_logged_directory(
+                        applier,
+                        id,
+                        directories,
+                        operation.grant_index,
+                    )
+                }
+                _ => Ok(()),
             }
-            self.state.ownership.remove_lease(self.store, directory);
-        }
-        for inode in self.state.pins.list_inodes(id) {
-            if self.is_entry_full() {
-                return Ok(());
-            }
-            self.unpin_inode(inode, id)?;
-        }
-        while !self.is_entry_full() && self.state.leases.remove_session_row(self.store, id) {}
-        Ok(())
-    }
-
-    pub(crate) fn record_silences(&mut self, silences: Vec<(SessionId, Duration)>) {
-        for (id, silence) in silences {
-            if silence.is_zero() {
-                self.state.sessions.silences.remove(self.store, id);
-            } else if self.state.sessions.records.contains_key(&id) {
-                self.state.sessions.silences.insert(self.store, id, silence);
-            }
-        }
-    }
-
-    pub(crate) fn set_lapsed(&mut self, id: SessionId, is_lapsed: bool) -> Result<()> {
-        // An evicted session with locks outlasts its term.
-        let session =
-            self.state.sessions.records.get(&id).filter(|session| is_lapsed || !session.is_evicted);
-        let session = Session { is_lapsed, ..*session.ok_or(Error::SessionExpired)? };
-        self.state.sessions.records.insert(self.store, id, session);
-        Ok(())
-    }
-
-    pub(crate) fn mutate(
-        &mut self,
-        owner: u64,
-        is_disk_full: bool,
-        request: Mutate,
-    ) -> Result<Progress> {
-        let (id, sequence) = (request.session.id, request.sequence);
-        let mut session = self.state.authorize_session(id, owner)?;
-        let completed_below = session.completed_below.max(request.completed_below);
-        if sequence
-            .checked_sub(completed_below)
-            .is_none_or(|distance| distance >= MAX_SEQUENCE_WINDOW)
-            || sequence == u64::MAX
-        {
-            return Err(Error::Invalid(format!(
-                "sequence {sequence} is outside the window that starts at {completed_below}"
-            )));
-        }
-        if sequence < session.next_sequence
-            && let Some(progress) = self.get_reader().get_progress(id, sequence)?
-        {
-            return Ok(progress);
-        }
-        self.delete_results(id, session, completed_below);
-        session.completed_below = completed_below;
-        session.next_sequence = session.next_sequence.max(sequence + 1);
-        session.stripe_watermark = session.stripe_watermark.max(request.stripe_watermark);
-        self.state.stripe_sequences.forget_commits(self.store, id, session.stripe_watermark);
-        self.state.sessions.records.insert(self.store, id, session);
-
-        self.cache = request.cache;
-        // Since format 1, the leader also refuses operations whose materialization needs space.
-        let needs_space = !self.is_format_1 || crate::mutations::needs_space(&request.operation);
-        let progress = if is_disk_full && needs_space {
-            Progress::Finished(Outcome::from_effects(Err(Errno::NoSpace.into()), Vec::new()))
-        } else {
-            self.execute_operation(id, sequence, request.operation)?
-        };
-        self.store.put_new(build_result_key(id, sequence), encode(&progress));
-        Ok(progress)
-    }
-
-    /// Replaces the `Running` result of a transaction, unless its client no longer asks for it.
-    pub(crate) fn record_outcome(&mut self, id: SessionId, sequence: u64, outcome: Outcome) {
-        if self
-            .state
-            .sessions
-            .records
-            .get(&id)
-            .is_some_and(|session| sequence >= session.completed_below)
-        {
-            self.store.put(build_result_key(id, sequence), encode(&Progress::Finished(outcome)));
-        }
-    }
-
-    fn delete_results(&mut self, id: SessionId, session: Session, end_sequence: u64) {
-        for sequence in session.completed_below..end_sequence.min(session.next_sequence) {
-            self.store.delete(build_result_key(id, sequence));
-        }
-    }
+        },
+    )?;
+    session.log.is_refused = result == Err(Errno::Stale.into());
+    applier.state.sessions.update_record(applier.store, id, session);
+    result?;
+    let ApplyLog { start, operations, report_start, mutation, .. } = request;
+    let mutation = mutation.map(|request| apply_mutation(applier, owner, is_disk_full, request));
+    let progress = mutation.map(separate_fatal_error).transpose()?;
+    let reported = operations.get(report_start.saturating_sub(start) as usize..);
+    Ok(Reply::Log(applier.get_reader().report_operations(reported.unwrap_or_default())?, progress))
 }

@@ -4,8 +4,13 @@ use serde::{Deserialize, Serialize};
 use stripefold_protocol::metadata::{LoggedOperation, Preconditions, ReplayLog};
 use stripefold_protocol::{ClientId, Errno, Error, InodeId, Result, SessionId, Timestamp};
 
-use crate::log::{LogState, list_existing_inodes};
-use crate::{Applier, Reader, Reply};
+use crate::applier::Applier;
+use crate::command::Reply;
+use crate::namespace::leases::write_leases;
+use crate::operations::operation_logs;
+use crate::operations::operation_logs::{LogState, list_existing_inodes};
+use crate::records::reader::Reader;
+use crate::sessions;
 
 /// Beyond this count the session that has expired first is forgotten.
 const MAX_EXPIRED_LOG_COUNT: usize = 16_384;
@@ -41,87 +46,90 @@ impl Reader<'_> {
     }
 }
 
-impl Applier<'_> {
-    pub(crate) fn expire_session(&mut self, id: SessionId) -> Result<()> {
-        let (record, logs) =
-            (self.get_reader().describe_live_log(id), &mut self.state.sessions.expired_logs);
-        record.inspect(|record| logs.insert(self.store, id, *record));
-        if logs.len() > MAX_EXPIRED_LOG_COUNT
-            && let Some((&oldest, _)) = logs.iter().min_by_key(|(_, record)| record.expiry_index)
-        {
-            logs.remove(self.store, oldest);
-        }
-        self.close_session(id, true)
+pub(crate) fn expire_session(applier: &mut Applier, id: SessionId) -> Result<()> {
+    let (record, logs) =
+        (applier.get_reader().describe_live_log(id), &mut applier.state.sessions.expired_logs);
+    record.inspect(|record| logs.insert(applier.store, id, *record));
+    if logs.len() > MAX_EXPIRED_LOG_COUNT
+        && let Some((&oldest, _)) = logs.iter().min_by_key(|(_, record)| record.expiry_index)
+    {
+        logs.remove(applier.store, oldest);
     }
+    sessions::close_session(applier, id, true)
+}
 
-    pub(crate) fn replay_log(&mut self, owner: u64, request: ReplayLog) -> Result<Reply> {
-        let ReplayLog { log: request, cache, preconditions } = request;
-        let id = request.session.id;
-        let mut record = (self.get_reader().describe_live_log(id))
-            .or_else(|| self.state.sessions.expired_logs.get(&id).copied())
-            .filter(|record| record.owner == owner && id.0 >= self.state.timeline_start)
-            .ok_or(Error::SessionExpired)?;
-        if self.state.sessions.evicted_clients.contains_key(&record.client) {
-            return Err(Error::Evicted);
-        }
-        record.log.admit_request(&request)?;
-        // A delayed `ApplyLog` would confirm these operations without waiting for their revocations.
-        record.log.is_refused = true;
-        self.is_replay = true;
-        let result = self.apply_new_operations(&mut record.log, &request, |applier, index| {
+pub(crate) fn replay_log(applier: &mut Applier, owner: u64, request: ReplayLog) -> Result<Reply> {
+    let ReplayLog { log: request, cache, preconditions } = request;
+    let id = request.session.id;
+    let mut record = (applier.get_reader().describe_live_log(id))
+        .or_else(|| applier.state.sessions.expired_logs.get(&id).copied())
+        .filter(|record| record.owner == owner && id.0 >= applier.state.timeline_start)
+        .ok_or(Error::SessionExpired)?;
+    if applier.state.sessions.evicted_clients.contains_key(&record.client) {
+        return Err(Error::Evicted);
+    }
+    record.log.admit_request(&request)?;
+    // A delayed `ApplyLog` would confirm these operations without waiting for their revocations.
+    record.log.is_refused = true;
+    applier.is_replay = true;
+    let result = operation_logs::apply_new_operations(
+        applier,
+        &mut record.log,
+        &request,
+        |applier, index| {
             applier.cache = cache;
-            applier.replay_operation(id, &request.operations[index], preconditions[index])
-        })?;
-        if result == Err(Errno::Stale.into()) {
-            // A delayed copy of the request must not succeed after the client has given up.
-            record.log.epoch = u64::MAX;
-        }
-        match self.state.sessions.records.get(&id).copied() {
-            Some(mut session) => {
-                session.log = record.log;
-                self.state.sessions.records.insert(self.store, id, session);
-            }
-            None => self.state.sessions.expired_logs.insert(self.store, id, record),
-        }
-        result?;
-        Ok(Reply::Log(self.get_reader().report_operations(&request.operations)?, None))
+            replay_operation(applier, id, &request.operations[index], preconditions[index])
+        },
+    )?;
+    if result == Err(Errno::Stale.into()) {
+        // A delayed copy of the request must not succeed after the client has given up.
+        record.log.epoch = u64::MAX;
     }
+    match applier.state.sessions.records.get(&id).copied() {
+        Some(mut session) => {
+            session.log = record.log;
+            applier.state.sessions.records.insert(applier.store, id, session);
+        }
+        None => applier.state.sessions.expired_logs.insert(applier.store, id, record),
+    }
+    result?;
+    Ok(Reply::Log(applier.get_reader().report_operations(&request.operations)?, None))
+}
 
-    fn replay_operation(
-        &mut self,
-        session: SessionId,
-        operation: &LoggedOperation,
-        preconditions: Preconditions,
-    ) -> Result<()> {
-        let reader = self.get_reader();
-        let mut unleased_directories = reader.list_logged_directories(operation)?;
-        unleased_directories.retain(|id| reader.find_writer(*id, session, operation).is_err());
-        if unleased_directories.is_empty() {
-            return self.apply_logged_operation(operation, operation.time);
-        }
-        for directory in unleased_directories {
-            self.state.captures.check_not_frozen(directory)?;
-            self.get_reader().check_no_fence(directory)?;
-            match self.check_no_exclusive_lease(directory, Some(self.cache)) {
-                // The silent owner either returns or loses its session.
-                Err(Error::Posix(Errno::Busy)) => return Err(Error::Conflict),
-                result => result?,
-            }
-        }
-        list_existing_inodes(operation)
-            .try_for_each(|id| self.state.captures.check_not_frozen(id))?;
-        for (id, ctime) in preconditions.into_iter().flatten() {
-            if self.get_reader().get_change_time(id)? > ctime {
-                return Err(Errno::Stale.into());
-            }
-        }
-        // A directory that another client has changed meanwhile must look changed again.
-        let mut entry_time = operation.time;
-        for (directory, _) in operation.list_names() {
-            if self.get_reader().get_change_time(directory)? > operation.time {
-                entry_time = self.time;
-            }
-        }
-        self.apply_logged_operation(operation, entry_time)
+fn replay_operation(
+    applier: &mut Applier,
+    session: SessionId,
+    operation: &LoggedOperation,
+    preconditions: Preconditions,
+) -> Result<()> {
+    let reader = applier.get_reader();
+    let mut unleased_directories = reader.list_logged_directories(operation)?;
+    unleased_directories.retain(|id| reader.find_writer(*id, session, operation).is_err());
+    if unleased_directories.is_empty() {
+        return operation_logs::apply_logged_operation(applier, operation, operation.time);
     }
+    for directory in unleased_directories {
+        applier.state.captures.check_not_frozen(directory)?;
+        applier.get_reader().check_no_fence(directory)?;
+        match write_leases::check_no_write_lease(applier, directory, Some(applier.cache)) {
+            // The silent owner either returns or loses its session.
+            Err(Error::Posix(Errno::Busy)) => return Err(Error::Conflict),
+            result => result?,
+        }
+    }
+    list_existing_inodes(operation)
+        .try_for_each(|id| applier.state.captures.check_not_frozen(id))?;
+    for (id, ctime) in preconditions.into_iter().flatten() {
+        if applier.get_reader().get_change_time(id)? > ctime {
+            return Err(Errno::Stale.into());
+        }
+    }
+    // A directory that another client has changed meanwhile must look changed again.
+    let mut entry_time = operation.time;
+    for (directory, _) in operation.list_names() {
+        if applier.get_reader().get_change_time(directory)? > operation.time {
+            entry_time = applier.time;
+        }
+    }
+    operation_logs::apply_logged_operation(applier, operation, entry_time)
 }

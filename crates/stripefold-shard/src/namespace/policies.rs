@@ -1,0 +1,193 @@
+//! The policies of the directories whose home is this shard. See docs/design/expiry.md.
+
+use std::collections::BTreeMap;
+
+use serde::{Deserialize, Serialize};
+use stripefold_protocol::metadata::{
+    ChangePolicy, FileTimes, InodeDescription, Policy, PolicyRule,
+};
+use stripefold_protocol::{
+    DirectoryFlag, EXECUTE_ACCESS, Errno, Error, FileKind, Inode, InodeId, READ_ACCESS, Result,
+    Timestamp, encode,
+};
+
+use crate::applier::Applier;
+use crate::namespace::inodes;
+use crate::namespace::leases::write_leases;
+use crate::records::keys::{Prefix, build_key};
+use crate::records::reader::Reader;
+use crate::records::store::define_tables;
+
+const MAX_POLICY_COUNT: usize = 4096;
+/// For each user other than root.
+const MAX_USER_POLICY_COUNT: usize = 256;
+
+#[derive(Clone, Serialize, Deserialize)]
+pub struct PolicyRecord {
+    pub policy: Policy,
+    /// The highest directory from which the setter could reach the policy's directory. A pass needs that path.
+    pub top_directory: InodeId,
+    /// The log index at which the policy was set.
+    pub index: u64,
+    pub clock: PolicyClock,
+}
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct PolicyClock {
+    /// Follows the cluster's time, but does not jump forward with it.
+    pub time: Timestamp,
+    /// The value of `time` at the end of the last pass.
+    pub pass_time: Option<Timestamp>,
+}
+
+define_tables! {
+    pub struct Policies {
+        records: Table<InodeId, PolicyRecord> = Policies,
+        /// One row with the log index at which a policy was last removed.
+        removal_index: Table<(), u64> = PolicyRemovalIndex,
+    }
+}
+
+impl Policies {
+    pub fn get_records(&self) -> &BTreeMap<InodeId, PolicyRecord> {
+        &self.records
+    }
+
+    /// `None` if the policy that was set at `index` has been replaced or removed.
+    pub fn find_record(&self, directory: InodeId, index: u64) -> Option<&PolicyRecord> {
+        self.records.get(&directory).filter(|record| record.index == index)
+    }
+}
+
+/// Its value is a time by which the attachment at `root` existed. Its inodes have those of the image.
+fn build_clone_time_key(root: InodeId) -> Vec<u8> {
+    build_key(Prefix::CloneTimes, &[root.0], &[])
+}
+
+impl Reader<'_> {
+    /// The root of the attachment that `id` is from, and its time unless no pass has recorded one.
+    pub fn find_clone_time(&self, id: InodeId) -> Result<Option<(InodeId, Option<Timestamp>)>> {
+        let Some((root, _)) = self.find_tree_record(id)? else { return Ok(None) };
+        Ok(Some((root, self.store.get_record(&build_clone_time_key(root))?)))
+    }
+
+    pub(crate) fn read_file_times(&self, inode: &Inode) -> Result<FileTimes> {
+        let clone = self.find_clone_time(inode.id)?;
+        let clone_time = clone.map(|(_, time)| time.unwrap_or(Timestamp(i128::MAX)));
+        Ok(FileTimes::from_inode(inode, clone_time))
+    }
+
+    pub fn describe_inode(&self, id: InodeId) -> Result<InodeDescription> {
+        let Some(inode) = self.read_inode(id)?.filter(|inode| inode.link_count > 0) else {
+            return Ok(InodeDescription::Ignored);
+        };
+        Ok(match inode.kind {
+            FileKind::Regular => InodeDescription::File {
+                uid: inode.uid,
+                bytes: inode.allocated_bytes,
+                times: self.read_file_times(&inode)?,
+                is_open: self.state.pins.is_pinned(id),
+            },
+            FileKind::Directory => InodeDescription::Directory {
+                parent: inode.parent,
+                rules: inode.get_access_rules(),
+                is_read_only: inode.is_read_only,
+            },
+            _ => InodeDescription::Ignored,
+        })
+    }
+}
+
+pub(crate) fn change_policy(
+    applier: &mut Applier,
+    ChangePolicy { directory, policy, read_index }: ChangePolicy,
+    top_directory: InodeId,
+) -> Result<()> {
+    let inode = applier.get_reader().get_inode(directory)?.inode;
+    if inode.kind != FileKind::Directory || inode.link_count == 0 {
+        return Err(Errno::NotDirectory.into());
+    }
+    inode.check_writable()?;
+    let (Policies { records, removal_index }, setter) =
+        (&mut applier.state.policies, &policy.setter);
+    let previous = records.get(&directory);
+    if !setter.is_owner(inode.uid) {
+        return Err(Errno::NotPermitted.into());
+    }
+    previous.map(|record| record.policy.check_replaceable(setter)).transpose()?;
+    let change_index = previous.map(|record| &record.index).or(removal_index.get(&()));
+    if change_index > Some(&read_index) {
+        return Err(Error::Conflict);
+    }
+    if policy.rules.is_empty() {
+        update_policy_flag(applier, directory, &policy)?;
+        remove_policy(applier, directory);
+        return Ok(());
+    }
+    policy.validate_rules()?;
+    setter.check_access(&inode.get_access_rules(), READ_ACCESS | EXECUTE_ACCESS)?;
+    let others = records.iter().filter(|(id, _)| **id != directory);
+    let own_count = others.clone().filter(|(_, other)| other.policy.setter.uid == setter.uid);
+    if others.count() >= MAX_POLICY_COUNT
+        || setter.uid != 0 && own_count.count() >= MAX_USER_POLICY_COUNT
+    {
+        return Err(Errno::QuotaExceeded.into());
+    }
+    update_policy_flag(applier, directory, &policy)?;
+    let clock = PolicyClock { time: applier.time, pass_time: None };
+    let record = PolicyRecord { policy, top_directory, index: applier.index, clock };
+    applier.state.policies.records.insert(applier.store, directory, record);
+    Ok(())
+}
+
+/// Clients read the flag under the lease of the directory's attributes, so no partition needs the policy.
+fn update_policy_flag(applier: &mut Applier, directory: InodeId, policy: &Policy) -> Result<()> {
+    let mut record = applier.get_reader().get_inode(directory)?;
+    let is_set = policy.rules.contains(&PolicyRule::OwnChildren);
+    if record.inode.has_flag(DirectoryFlag::OwnsChildren) != is_set {
+        write_leases::check_no_other_writer(applier, &record.inode)?;
+        record.inode.set_flag(DirectoryFlag::OwnsChildren, is_set);
+        inodes::update_inode(applier, record);
+    }
+    Ok(())
+}
+
+/// Also drops the policies of removed directories.
+pub(crate) fn record_policy_clocks(
+    applier: &mut Applier,
+    clocks: Vec<(InodeId, u64, PolicyClock)>,
+) -> Result<()> {
+    for (directory, index, clock) in clocks {
+        let Some(record) = applier.state.policies.find_record(directory, index).cloned() else {
+            continue;
+        };
+        if applier.get_reader().find_partition(directory)?.is_some() {
+            let record = PolicyRecord { clock, ..record };
+            applier.state.policies.records.insert(applier.store, directory, record);
+        } else {
+            remove_policy(applier, directory);
+        }
+    }
+    Ok(())
+}
+
+pub(crate) fn record_clone_times(applier: &mut Applier, roots: Vec<InodeId>) -> Result<()> {
+    for root in roots {
+        if applier.get_reader().find_clone_time(root)? == Some((root, None)) {
+            applier.store.put_new(build_clone_time_key(root), encode(&applier.time));
+        }
+    }
+    Ok(())
+}
+
+pub(crate) fn delete_clone_time(applier: &mut Applier, root: InodeId) -> Result<()> {
+    if applier.store.get(&build_clone_time_key(root))?.is_some() {
+        applier.store.delete(build_clone_time_key(root));
+    }
+    Ok(())
+}
+
+fn remove_policy(applier: &mut Applier, directory: InodeId) {
+    applier.state.policies.records.remove(applier.store, directory);
+    applier.state.policies.removal_index.insert(applier.store, (), applier.index);
+}

@@ -1,0 +1,184 @@
+//! Commands at the limits of a write set, of inode numbers and of the staged windows.
+
+use stripefold_protocol::metadata::{
+    FileChange, FileLock, LeaseKey, LockMode, MAX_BATCH_LENGTH, MAX_GRANTED_LOCK_COUNT, NewInode,
+    Operation, XattrCondition,
+};
+use stripefold_protocol::{
+    CacheId, ExtentData, FileKind, InodeId, MAX_NAME_LENGTH, SessionId, ShardId,
+};
+use stripefold_raft::MAX_COMMAND_LENGTH;
+
+use crate::data::staging::MAX_WINDOW_COUNT;
+use crate::namespace::splits::MAX_SPLIT_ENTRY_COUNT;
+use crate::tests::cluster::{OWNER, SESSIONS, TestCluster};
+use crate::{Command, Configuration, LockChange, PackCommit, Reply};
+
+const SHARD: ShardId = ShardId(0);
+
+#[test]
+fn directory_that_outgrew_a_split_on_one_shard_accepts_creates_after_more_are_added() {
+    for (entry_count, is_split) in [(MAX_SPLIT_ENTRY_COUNT, true), (50_000, false)] {
+        let mut cluster = TestCluster::new(2, 8192);
+        for index in 1..=entry_count {
+            if index == 1 || index == entry_count {
+                let shard_count = if index == 1 { 1 } else { 2 };
+                let configuration = Configuration { shard_count, directory_split_entries: 8192 };
+                cluster.apply(SHARD, Command::Configure(configuration));
+            }
+            cluster.create(InodeId::ROOT, &format!("{index:MAX_NAME_LENGTH$}"), FileKind::Regular);
+        }
+        assert_eq!(!cluster.get_inode(InodeId::ROOT).unwrap().partitions.is_empty(), is_split);
+    }
+}
+
+#[test]
+fn accepted_rollback_skips_the_lost_inode_numbers_although_the_clock_is_set_back() {
+    let reserve_numbers = |timeline| {
+        let mut cluster = TestCluster::new(1, 8192);
+        if timeline > 0 {
+            cluster.start_timeline(SHARD, timeline);
+        }
+        cluster.apply(SHARD, Command::SkipInodeNumbers);
+        match cluster.apply(SHARD, Command::ReserveInodeNumbers).reply {
+            Reply::InodeNumbers(numbers) => numbers,
+            reply => panic!("{reply:?}"),
+        }
+    };
+    let ranges = [0, 1, 2, 63, 64, 65, 66, 4000, 4001].map(reserve_numbers);
+    assert!(ranges.is_sorted_by(|lost, next| lost.end <= next.start), "{ranges:?}");
+}
+
+#[test]
+fn packer_finds_the_windows_that_were_staged_beyond_the_limit() {
+    let mut cluster = TestCluster::new(1, 8192);
+    let mut inodes = Vec::new();
+    for index in 0..MAX_WINDOW_COUNT + 10 {
+        let inode = cluster.create(InodeId::ROOT, &index.to_string(), FileKind::Regular);
+        let changes = vec![FileChange::Append { data: ExtentData::Inline(vec![7; 2000].into()) }];
+        cluster.apply(SHARD, Command::BeginPacking(crate::PackSource::StagedExtents));
+        let commit = Operation::Commit { inode, changes, attributes: Default::default() };
+        cluster.mutate(SHARD, 0, commit).unwrap();
+        inodes.push(inode);
+    }
+    for expected_inodes in inodes.chunks(MAX_WINDOW_COUNT).chain([&[][..]]) {
+        let windows = cluster.get_reader(SHARD).state.list_staged_windows();
+        assert_eq!(Vec::from_iter(windows.iter().map(|window| window.1)), expected_inodes);
+        let mut pack = PackCommit::default();
+        for (_, inode, window) in windows {
+            let changes = vec![FileChange::SetSize { size: 0 }];
+            let commit = Operation::Commit { inode, changes, attributes: Default::default() };
+            cluster.mutate(SHARD, 0, commit).unwrap();
+            pack.files.push(cluster.get_reader(SHARD).read_staged_window(inode, window).unwrap());
+        }
+        cluster.restart();
+        cluster.apply(SHARD, Command::CommitPack(pack));
+    }
+}
+
+/// Returns the number of log entries.
+fn expire_session(cluster: &mut TestCluster, session: SessionId) -> usize {
+    let mut entry_count = 0;
+    while cluster.get_reader(SHARD).state.sessions.contains(session) {
+        cluster.apply(SHARD, Command::ExpireSession { session });
+        assert!(cluster.get_reader(SHARD).state.get_session(session).is_err());
+        entry_count += 1;
+    }
+    entry_count
+}
+
+#[test]
+fn session_with_many_pins_expires_in_several_entries() {
+    let mut cluster = TestCluster::new(1, 8192);
+    for _ in 0..12 {
+        let inodes = Vec::from_iter((0..MAX_BATCH_LENGTH).map(|_| {
+            let inode = NewInode::new(FileKind::Regular, 0o600, 0, 0);
+            let operation = Operation::CreateUnlinked { directory: InodeId::ROOT, inode };
+            cluster.mutate(SHARD, 0, operation).unwrap().inodes[0].id
+        }));
+        cluster.mutate(SHARD, 0, Operation::SetPinned { inodes, is_pinned: true }).unwrap();
+    }
+    assert!(expire_session(&mut cluster, SESSIONS[0]) > 1);
+    cluster.collect_garbage();
+    assert_eq!(cluster.get_reader(SHARD).state.header.inode_count, 1);
+}
+
+#[test]
+fn locks_that_expire_in_several_entries_can_all_be_reclaimed() {
+    let mut cluster = TestCluster::new(1, 8192);
+    let create_lock = |index| {
+        FileLock::for_range(LockMode::Exclusive, u64::MAX - index as u64, u64::MAX - index as u64)
+    };
+    let locks = Vec::from_iter((0..MAX_GRANTED_LOCK_COUNT).rev().map(create_lock));
+    let change_locks = |cluster: &mut TestCluster, session, inode, change| match cluster
+        .apply(SHARD, Command::ChangeLocks { session, inode, change })
+        .reply
+    {
+        Reply::LockGrant(grant) => grant,
+        reply => panic!("{reply:?}"),
+    };
+    let inodes =
+        Vec::from_iter((0..(MAX_COMMAND_LENGTH / 20).div_ceil(locks.len())).map(|index| {
+            let inode = cluster.create(InodeId::ROOT, &index.to_string(), FileKind::Regular);
+            let lock = FileLock::for_range(LockMode::Exclusive, 0, u64::MAX);
+            let grant = LockChange::Grant { lock, can_widen: false };
+            let index = change_locks(&mut cluster, SESSIONS[0], inode, grant).index;
+            change_locks(
+                &mut cluster,
+                SESSIONS[0],
+                inode,
+                LockChange::Return { index, kept: locks.clone() },
+            );
+            inode
+        }));
+    assert!(expire_session(&mut cluster, SESSIONS[0]) > 1);
+    let (timeouts, client) = Default::default();
+    let session = SessionId(
+        cluster.apply(SHARD, Command::OpenSession { owner: OWNER, timeouts, client }).index,
+    );
+    cluster.restart();
+    for inode in inodes {
+        assert_eq!(change_locks(&mut cluster, session, inode, LockChange::Reclaim).locks, locks);
+    }
+}
+
+#[test]
+fn volatile_files_with_large_records_are_cleared_in_several_entries() {
+    let mut cluster = TestCluster::new(1, 8192);
+    let inodes = Vec::from_iter(
+        (0..MAX_BATCH_LENGTH)
+            .map(|index| cluster.create(InodeId::ROOT, &index.to_string(), FileKind::Regular)),
+    );
+    for &inode in &inodes {
+        // 500 named users, which the inode's record contains.
+        let entries = [(1, 0)].into_iter().chain((1..=500).map(|uid| (2, uid))).chain([
+            (4, 0),
+            (16, 0),
+            (32, 0),
+        ]);
+        let words =
+            [2].into_iter().chain(entries.flat_map(|(tag, id): (u32, u32)| [tag | 6 << 16, id]));
+        let (name, value) =
+            ("system.posix_acl_access".into(), Some(words.flat_map(u32::to_le_bytes).collect()));
+        let condition = XattrCondition::None;
+        cluster.mutate(SHARD, 0, Operation::SetXattr { inode, name, value, condition }).unwrap();
+        let keys = vec![LeaseKey::Contents(InodeId::ROOT)];
+        cluster
+            .apply(SHARD, Command::GrantLeases { session: SESSIONS[1], cache: CacheId(2), keys });
+        let changes = vec![FileChange::SetSize { size: 1 }];
+        cluster
+            .mutate(SHARD, 0, Operation::Commit { inode, changes, attributes: Default::default() })
+            .unwrap();
+        let revocations =
+            cluster.get_reader(SHARD).state.leases.list_session_revocations(SESSIONS[1]);
+        let revocations = revocations.map(|revocation| (SESSIONS[1], revocation)).collect();
+        cluster.apply(SHARD, Command::ForgetRevocations(revocations));
+    }
+    assert_eq!(cluster.get_reader(SHARD).state.volatile_inodes.list_inodes().count(), inodes.len());
+    while let rows @ [_, ..] =
+        &Vec::from_iter(cluster.get_reader(SHARD).state.volatile_inodes.list_inodes())[..]
+    {
+        cluster.apply(SHARD, Command::ClearVolatile(rows.to_vec()));
+    }
+    assert!(inodes.iter().all(|inode| !cluster.get_inode(*inode).unwrap().is_volatile));
+}

@@ -1,0 +1,322 @@
+//! Runs workflows inside the state machine.
+//!
+//! A workflow is a plain function that calls steps. Steps of this shard execute at once, so an
+//! operation that stays in one shard is a single log entry. At a step of another shard the function
+//! is suspended and the step goes into the transaction's outbox. The leader delivers it and logs
+//! the result, and the function runs again from its start with the recorded results.
+//!
+//! Steps never wait for each other: one that meets another transaction fails with `Conflict`, the
+//! workflow undoes its locks and the client retries. There is therefore no deadlock.
+
+use std::collections::BTreeMap;
+use std::mem::take;
+
+use serde::{Deserialize, Serialize};
+use stripefold_protocol::metadata::{Effects, LeaseKey};
+use stripefold_protocol::{CacheId, Errno, Error, Result, SessionId, ShardId, Timestamp};
+
+use crate::ShardState;
+use crate::applier::Applier;
+use crate::command::{Events, Outcome, Progress};
+use crate::records::reader::Reader;
+use crate::records::store::define_tables;
+use crate::workflows::steps::{Step, StepOutput, StepValue};
+use crate::workflows::{Workflow, steps, temporary_trees};
+
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Transaction {
+    /// The session and sequence of the mutation. A split has none.
+    origin: Option<(SessionId, u64)>,
+    pub cache: CacheId,
+    pub time: Timestamp,
+    workflow: Workflow,
+    /// The results of each round of steps. The last round lacks those of `outbox`.
+    rounds: Vec<Vec<Result<StepOutput>>>,
+    pub outbox: Vec<(ShardId, Step)>,
+    /// The local leases that the steps have changed.
+    pub lease_keys: Vec<LeaseKey>,
+    /// If set, a single outbox step that succeeds and leaves no link to drop decides the outcome.
+    /// These are the effects of the earlier steps and of the remaining local ones.
+    pub predicted_effects: Option<Effects>,
+}
+
+impl Transaction {
+    pub(crate) fn get_workflow(&self) -> &Workflow {
+        &self.workflow
+    }
+
+    pub fn is_split(&self) -> bool {
+        matches!(self.workflow, Workflow::Split { .. })
+    }
+
+    pub fn is_link_drop(&self) -> bool {
+        matches!(self.workflow, Workflow::DropLinks(_))
+    }
+
+    /// True if `step` is the first one of a rename that a reader of the target name can notice, or
+    /// decides its outcome.
+    pub fn is_rename_target_step(&self, step: &Step) -> bool {
+        matches!(
+            self.workflow,
+            Workflow::Rename { .. } | Workflow::RenameOverInode { .. } | Workflow::MoveFile(_)
+        ) && matches!(
+            step,
+            Step::LockEntry { .. }
+                | Step::ReplaceEntry { .. }
+                | Step::ReceiveEntry { .. }
+                | Step::TransferEntry { .. }
+                | Step::CheckState(..)
+        )
+    }
+
+    /// True if the outbox precedes the change of an inode that is not locked. Its steps may then count
+    /// as failed although they have succeeded.
+    pub fn is_preparing_commit(&self) -> bool {
+        matches!(
+            self.workflow,
+            Workflow::ShareExtents(_) | Workflow::SetSplitDirectoryAttributes { .. }
+        ) && self.get_round() == 1
+    }
+
+    pub fn get_round(&self) -> usize {
+        self.rounds.len()
+    }
+}
+
+define_tables! {
+    /// The transactions that this shard coordinates.
+    pub struct Transactions {
+        running: Table<u64, Transaction> = Transactions,
+    }
+}
+
+impl Transactions {
+    /// By number.
+    pub fn get_running(&self) -> &BTreeMap<u64, Transaction> {
+        &self.running
+    }
+}
+
+impl ShardState {
+    /// The numbers of the transactions whose session has ended or is evicted.
+    pub fn list_orphaned_transactions(&self) -> Vec<u64> {
+        self.transactions.running.find_keys(|_, transaction| {
+            transaction.origin.is_some_and(|(session, _)| self.get_session(session).is_err())
+        })
+    }
+
+    pub fn get_oldest_transaction_number(&self) -> u64 {
+        self.transactions
+            .running
+            .keys()
+            .next()
+            .copied()
+            .unwrap_or(self.header.next_transaction_number)
+    }
+}
+
+/// Why a workflow did not reach its end.
+pub enum Stop {
+    Suspended,
+    Failed(Error),
+    /// This replica's disk failed.
+    Fatal(Error),
+}
+
+pub type WorkflowResult<T = ()> = std::result::Result<T, Stop>;
+
+impl From<Errno> for Stop {
+    fn from(errno: Errno) -> Self {
+        Self::Failed(errno.into())
+    }
+}
+
+/// One run of a workflow.
+pub struct Execution<'a, 'b> {
+    applier: &'a mut Applier<'b>,
+    transaction: &'a mut Transaction,
+    next_round: usize,
+    /// The steps that release what the workflow holds if it fails now.
+    pub undo_steps: Vec<(ShardId, Step)>,
+}
+
+impl Execution<'_, '_> {
+    pub fn get_local_shard(&self) -> ShardId {
+        self.applier.state.id
+    }
+
+    pub fn get_events(&mut self) -> &mut Events {
+        &mut self.applier.events
+    }
+
+    pub fn is_format_1(&self) -> bool {
+        self.applier.is_format_1
+    }
+
+    pub fn run_step(&mut self, shard: ShardId, step: Step) -> WorkflowResult<StepValue> {
+        Ok(self.run_steps(vec![(shard, step)])?.pop().unwrap_or(StepValue::None))
+    }
+
+    pub fn run_steps(&mut self, steps: Vec<(ShardId, Step)>) -> WorkflowResult<Vec<StepValue>> {
+        self.run_round(|_| Ok(steps))
+    }
+
+    /// Runs steps concurrently, and fails after all have ended if one failed. `build_steps` is
+    /// called only once per transaction, so it may read state that changes later.
+    pub fn run_round(
+        &mut self,
+        build_steps: impl FnOnce(Reader<'_>) -> Result<Vec<(ShardId, Step)>>,
+    ) -> WorkflowResult<Vec<StepValue>> {
+        if self.next_round == self.transaction.rounds.len() {
+            let mut results = Vec::new();
+            for (shard, step) in build_steps(self.applier.get_reader()).map_err(Stop::Fatal)? {
+                // The leader walks a frozen tree, and waits for the revocations of a dropped link.
+                // Each step of an expiry batch gets its own log entry.
+                let needs_leader = matches!(step, Step::FreezeTrees { .. } | Step::Expiry(_))
+                    || self.transaction.is_link_drop();
+                if shard == self.get_local_shard() && !needs_leader {
+                    results.push(steps::execute_step(self.applier, step).map_err(Stop::Fatal)?);
+                } else {
+                    self.transaction.outbox.push((shard, step));
+                }
+            }
+            self.transaction.rounds.push(results);
+            if !self.transaction.outbox.is_empty() {
+                return Err(Stop::Suspended);
+            }
+        }
+        self.next_round += 1;
+        let get_value = |result: &Result<StepOutput>| match result {
+            Ok(output) => Ok(output.value.clone()),
+            Err(error) => Err(Stop::Failed(error.clone())),
+        };
+        self.transaction.rounds[self.next_round - 1].iter().map(get_value).collect()
+    }
+
+    /// Sets [`Transaction::predicted_effects`] for the next round.
+    pub fn predict_effects(&mut self, build_effects: impl FnOnce(u64, Timestamp) -> Effects) {
+        if self.next_round == self.transaction.rounds.len() {
+            let outputs = self.transaction.rounds.iter().flatten().flatten();
+            let remaining_effects = build_effects(self.applier.index, self.applier.entry_time);
+            let effects = outputs.map(|output| output.effects.clone()).chain([remaining_effects]);
+            self.transaction.predicted_effects = Some(merge_effects(effects));
+        }
+    }
+
+    fn run_workflow(&mut self) -> WorkflowResult {
+        match self.transaction.workflow.clone().run(self) {
+            Err(Stop::Failed(error)) => {
+                let (unfreeze_steps, undo_steps): (Vec<_>, _) = take(&mut self.undo_steps)
+                    .into_iter()
+                    .partition(|(_, step)| matches!(step, Step::UnfreezeTrees(_)));
+                // After the unlock of the tree's entry, they could lift the next removal's fences.
+                if !unfreeze_steps.is_empty() {
+                    self.run_steps(unfreeze_steps)?;
+                }
+                match self.run_steps(undo_steps) {
+                    Ok(_) | Err(Stop::Failed(_)) => Err(Stop::Failed(error)),
+                    Err(stop) => Err(stop),
+                }
+            }
+            result => result,
+        }
+    }
+}
+
+pub(crate) fn start_transaction(
+    applier: &mut Applier,
+    origin: Option<(SessionId, u64)>,
+    workflow: Workflow,
+) -> Result<Progress> {
+    // Other shards have recorded results under the numbers of an abandoned timeline.
+    let number = applier.state.header.next_transaction_number.max(applier.state.timeline_start);
+    applier.state.header.next_transaction_number = number + 1;
+    let transaction = Transaction {
+        origin,
+        cache: applier.cache,
+        time: applier.time,
+        workflow,
+        rounds: Vec::new(),
+        outbox: Vec::new(),
+        lease_keys: Vec::new(),
+        predicted_effects: None,
+    };
+    let progress = advance_transaction(applier, number, transaction)?;
+    if let Progress::Running(_) = progress {
+        applier.events.started_transactions.push(number);
+    }
+    Ok(progress)
+}
+
+pub(crate) fn resume_transaction(
+    applier: &mut Applier,
+    number: u64,
+    round: usize,
+    results: Vec<Result<StepOutput>>,
+) -> Result<()> {
+    // Two leaders can log the results of one round.
+    if applier
+        .state
+        .transactions
+        .running
+        .get(&number)
+        .is_none_or(|transaction| transaction.get_round() != round)
+    {
+        return Ok(());
+    }
+    let Some(mut transaction) = applier.state.transactions.running.remove(applier.store, number)
+    else {
+        return Ok(());
+    };
+    transaction.rounds[round - 1].extend(results);
+    transaction.outbox.clear();
+    if transaction.predicted_effects.take().is_some() {
+        // The rename may have returned, and the new name has dated the directory already.
+        applier.entry_time = Timestamp::default();
+    }
+    applier.cache = transaction.cache;
+    applier.lease_keys = take(&mut transaction.lease_keys);
+    let origin = transaction.origin;
+    if let Progress::Finished(outcome) = advance_transaction(applier, number, transaction)?
+        && let Some((session, sequence)) = origin
+    {
+        applier.state.sessions.record_outcome(applier.store, session, sequence, outcome);
+    }
+    Ok(())
+}
+
+fn advance_transaction(
+    applier: &mut Applier,
+    number: u64,
+    mut transaction: Transaction,
+) -> Result<Progress> {
+    let mut execution =
+        Execution { applier, transaction: &mut transaction, next_round: 0, undo_steps: Vec::new() };
+    let result = match execution.run_workflow() {
+        Ok(()) => Ok(merge_effects(
+            transaction.rounds.into_iter().flatten().flatten().map(|output| output.effects),
+        )),
+        Err(Stop::Failed(error)) => Err(error),
+        Err(Stop::Fatal(error)) => return Err(error),
+        Err(Stop::Suspended) => {
+            transaction.lease_keys = take(&mut applier.lease_keys);
+            applier.state.transactions.running.insert(applier.store, number, transaction);
+            return Ok(Progress::Running(number));
+        }
+    };
+    if let Ok(effects) = &result {
+        temporary_trees::update_temporary_trees(applier, transaction.workflow, effects);
+    }
+    Ok(Progress::Finished(Outcome::from_effects(result, take(&mut applier.lease_keys))))
+}
+
+/// Keeps only the last state of each inode, since two steps of one log entry have the same version.
+pub fn merge_effects(step_effects: impl IntoIterator<Item = Effects>) -> Effects {
+    let mut merged = Effects::default();
+    for effects in step_effects {
+        merged.inodes.retain(|old| effects.inodes.iter().all(|new| new.id != old.id));
+        merged.inodes.extend(effects.inodes);
+        merged.entries.extend(effects.entries);
+    }
+    merged
+}

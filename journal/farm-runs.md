@@ -51,3 +51,18 @@ Three alternating runs then gave 7.4 to 8.7 s. In the slowest, three metadata no
 **Question.** On one machine all tiers share the cores and one disk, and the closed loop did not gain from a quarter less CPU time. On separate machines,
 does 0.5.0 reach 60,000 creates/s and 1,000 jobs in 5 s, also while machines fail, and which tier limits each? The smallest cluster that
 answers it is the one on which the targets were set.
+
+Commit `c86ff1ef`, one cluster. **The hosts took 15 to 26% of the average metadata machine's CPU time, and up to 57% of one machine's**, even 10% of an idle one's.
+So each wake-up waited for the host, and these runs cannot be compared with the earlier ones. Every byte was right.
+
+| Round | Job, median; slowest | Clone; read; write; publish | Requests; log entries per job | CPU per job: metadata; clients |
+|---|---|---|---|---|
+| New mounts | 12.1; 20.7 s | 1.4; 3.1; 1.3; 3.9 s | 661; 262 | 0.16; 0.71 s |
+| The second | 8.5; 14.4 s | 0.4; 1.9; 1.5; 3.1 s | 520; 228 | 0.13; 0.57 s |
+| The third, after 600,000 creates | 11.4; 17.7 s | 0.9; 1.3; 1.8; 4.7 s | 512; 212 | 0.16; 0.65 s |
+| One metadata and two storage machines fall silent after 3 s | 9.9; 16.9 s | 1.1; 1.2; 1.4; 3.7 s | | |
+
+4,000 workers made 19,600 creates/s after their first 4 s, 6,000 renames/s from random names and 8,100 unlinks/s. No tier was saturated: the metadata, storage and client
+machines were 49, 57 and 43% busy. Each worker visits all shards, so the closed loop runs at the rate of the slowest leader: a `Mutate` took 76 and 114 ms on two nodes, and 13 to 39 ms on the others.
+At 8,000 creates/s in an open loop the median was 50 to 79 ms and the p99 210 to 790 ms. A metadata machine's power loss and another's silence did not stand out from that, with stalls of 1.1 and 1.0 s.
+The first 2 s in new directories had a median of 0.5 to 1.0 s.

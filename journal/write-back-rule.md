@@ -51,8 +51,24 @@ also refused a store to bytes that the mount's own `write` had replaced after th
 
 The ranges also replace most reads of old versions: the base of a page without a copy is the saved page with the page's own bytes in the written ranges, which its hash confirms.
 
-Values alone still decide for write-backs of other mounts, during an upgrade from 0.4.0, for pages that 0.4.0 has loaded, and for pages from before an own commit whose outcome is unknown.
-In the last two cases the mount cannot tell its own commits from others, and would drop the stores of a file's only user.
+The list is inexact during an upgrade from 0.4.0, for pages that 0.4.0 has loaded, and for pages from before an own commit whose outcome is unknown.
+
+| Option for those | Result |
+|---|---|
+| Compare values | Used at first. A rewritten byte with its old value was unprotected, and two records mixed |
+| Protect all that is listed, or the whole page without a list | Drops the stores of a file's only user, whose own commit can be listed. Without a list, a read would also omit stores that the shard then accepts |
+| **Protect that only in a page whose saved bytes differ from its copy** | Chosen. An own commit leaves them equal. A write that has changed no byte of the page can precede all its stores, so the result is a serial order |
+
+### Two mappings
+
+A write-back of another mount is compared by value, so records of two racing mappings can mix. `fuse_page_mkwrite` sends no request, and a write-back has whole
+pages. Storing `AAAACCCC` and `BBBBAAAA` over `AAAAAAAA` thus sends the same requests as storing `CCCC` and `BBBB` to the two halves, which must both be kept.
+
+| Option | Result |
+|---|---|
+| Refuse each page that two mounts have written back | Breaks disjoint stores |
+| One mount at a time has mappable pages | Not built. `mmap` sends no request either, so all `O_RDWR` readers of a file, such as SQLite's, would evict each other's pages |
+| **Merge the bytes** | Chosen. ext4 gives `BBBBCCCC` too if those stores interleave, which `racing_records_of_two_mappings_mix_only_as_on_a_local_disk` shows. Unlike there, an aligned word can tear, and stores race until one is saved |
 
 ## What failed
 

@@ -22,11 +22,24 @@ had no zeros, nor had readers that a real-time thread kept displacing. So the ra
 [loss of a direct read into a mapping](stat-discards-direct-read.md). `fuse_notify_store` cannot fill the padding, because it
 sets the size before it copies.
 
-**What remains.** The wait needs the reader in `/proc`, covers the last 64 threads and ends after 1 s. A write through the
+**What remains.** The wait needs the reader in `/proc`, covers the last 64 threads and fails after `request_timeout`. A write through the
 page cache does not wait, since it changes the cached page itself; a reader can hold an earlier copy of that.
-`known_issue_preempted_read_of_a_hidden_caller_returns_no_padding` shows the first limit in the kernel model. A fixed wait for
-hidden callers was not built: it would delay each append beside a reader, and a thread can be preempted for longer. Filling the
-padding through a helper's mapping fails too, since a [write-back zeroes it](write-back-zeroed-appended-bytes.md).
+`known_issue_preempted_read_of_a_hidden_caller_returns_no_padding` shows the first limit in the kernel model.
+
+**ext4 has the race too**, whenever a file grows past its page cache. On Linux 7.3 and two cores, 16 threads read the last bytes of a file to which
+another appended 512 bytes at a time. With `O_DIRECT` appends, 685 of 15.6 million reads had zeros in 10 s, and with cached ones none of 12.4 million in 5 s.
+Another mount's append is such a write.
+
+**No FUSE server with a page cache can exclude it**, by the source of Linux 6.12:
+
+1. Between `filemap_get_pages` and `i_size_read`, `filemap_read` holds only a reference to the page, and no request follows. `splice` sends none before it either.
+2. `invalidate_inode_pages2_range` ignores that reference. `mapping_evict_folio`, behind `POSIX_FADV_DONTNEED`, would show it, but only while the page is cached.
+3. `fuse_direct_io` drops the page before it sends the WRITE of an append. The server's requests are then the same whether or not a thread holds it.
+4. Nothing reaches a dropped page, and `fuse_notify_store` sets the size before it fills a cached one.
+
+So a server can only refuse all growth of a file that is open for reading, or use direct I/O for every descriptor, since any can pass to a hidden
+caller. A fixed wait would delay each append beside a reader, and a thread can be preempted for longer. Filling the padding through a helper's mapping fails too,
+since a [write-back zeroes it](write-back-zeroed-appended-bytes.md).
 
 **Cost.** The first growth after a read of the last page reads `/proc` for each reader, and waits about a scheduler tick for
 one that is running.

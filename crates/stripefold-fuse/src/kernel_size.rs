@@ -18,6 +18,7 @@ use crate::adapter::Adapter;
 use crate::dispatch::{Call, Caller};
 use crate::inode_lock::{LockHelper, LockHolder};
 use crate::slow_operations::Opcode;
+use crate::waiting_loads::WaitingLoads;
 
 /// All three sizes are equal unless a change is under way.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -68,8 +69,7 @@ pub struct SizeChanges {
     pub unlocked_size: Option<u64>,
     /// The end of the pending write under whose lock the size can be lowered, or 0.
     pub write_end: u64,
-    /// The pages of each READ that waits for the size.
-    pub waiting_loads: Vec<Range<u64>>,
+    pub waiting_loads: WaitingLoads,
     /// The offset of the last READ that has failed to let the holder of the inode lock pass.
     pub refused_offset: Option<u64>,
     /// The writable handles whose OPEN waits for the size.

@@ -52,6 +52,7 @@ mod split_appends;
 mod suspend;
 mod syncfs;
 mod unlocked_loads;
+mod waiting_loads;
 mod watchdog;
 mod wire;
 mod write_back_helpers;

@@ -15,6 +15,7 @@ use crate::adapter::Adapter;
 use crate::inode_lock::LockSharing;
 use crate::kernel_size::KernelSize;
 use crate::resizing::{LockState, STALL_TIMEOUT, SizeWait};
+use crate::waiting_loads::PageLoad;
 
 /// Why the kernel must not get the bytes of a READ yet.
 #[derive(Clone, Copy, PartialEq)]
@@ -25,6 +26,8 @@ enum SizeConflict {
     Grown(u64),
     /// They include an own write whose caller has yet to raise the size.
     Unapplied,
+    /// They lack a local change whose invalidation has skipped their pages.
+    Outdated,
 }
 
 /// `data` is for `pages`.
@@ -56,11 +59,6 @@ fn find_conflict(
     }
 }
 
-/// Call together with the decision to answer. From then on, a resize must drop `pages`.
-fn end_load_wait(kernel: &mut KernelSize, pages: &Range<u64>) {
-    kernel.changes.waiting_loads.retain(|other| other != pages);
-}
-
 impl Adapter {
     pub async fn load_pages(
         self: &Arc<Self>,
@@ -69,31 +67,30 @@ impl Adapter {
         pages: Range<u64>,
     ) -> Result<Bytes> {
         let length = (pages.end - pages.start) as usize;
-        let change_count = self.client.get_open_files().get_change_count(handle)?;
-        let data =
-            self.client.get_open_files().load_pages(thread_id, handle, pages.start, length).await?;
-        match self.find_load_conflict(inode, &pages, &data) {
+        let load =
+            PageLoad { pages, change_count: self.client.get_open_files().get_change_count(inode) };
+        let data = self
+            .client
+            .get_open_files()
+            .load_pages(thread_id, handle, load.pages.start, length)
+            .await?;
+        match self.find_load_conflict(inode, &load, &data) {
             None => Ok(data),
-            Some(_) => {
-                Box::pin(self.resolve_load(thread_id, (inode, handle), pages, (data, change_count)))
-                    .await
-            }
+            Some(_) => Box::pin(self.resolve_load(thread_id, (inode, handle), load, data)).await,
         }
     }
 
     fn find_load_conflict(
         &self,
         inode: InodeId,
-        pages: &Range<u64>,
+        load: &PageLoad,
         data: &[u8],
     ) -> Option<SizeConflict> {
         let is_mappable = self.client.get_open_files().is_mappable(inode);
         self.access_size(inode, |kernel| {
-            let conflict = find_conflict(kernel, pages, data, is_mappable);
-            if conflict.is_none() {
-                end_load_wait(kernel, pages);
-            }
-            conflict
+            find_conflict(kernel, &load.pages, data, is_mappable).or_else(|| {
+                (!kernel.changes.waiting_loads.finish_load(load)).then_some(SizeConflict::Outdated)
+            })
         })
     }
 
@@ -101,11 +98,14 @@ impl Adapter {
         self: &Arc<Self>,
         thread_id: u32,
         (inode, handle): (InodeId, FileHandle),
-        pages: Range<u64>,
-        (mut data, mut change_count): (Bytes, u64),
+        mut load: PageLoad,
+        mut data: Bytes,
     ) -> Result<Bytes> {
-        self.update_size(inode, |kernel| kernel.changes.waiting_loads.push(pages.clone()));
-        scopeguard::defer!(self.access_size(inode, |kernel| end_load_wait(kernel, &pages)));
+        let pages = load.pages.clone();
+        self.update_size(inode, |kernel| kernel.changes.waiting_loads.add_load(pages.clone()));
+        scopeguard::defer!(
+            self.access_size(inode, |kernel| kernel.changes.waiting_loads.remove_load(&pages))
+        );
         let (signal, mut wait) = (self.get_size_signal(inode), SizeWait::new(self, inode));
         let (length, mut state) = ((pages.end - pages.start) as usize, LockState::Progressing);
         loop {
@@ -117,12 +117,7 @@ impl Adapter {
                 !self.access_size(inode, is_unknown) || self.observe_size(inode).await.is_some();
             let change = signal.notified();
             let end = pages.start + data.len() as u64;
-            // A write does not drop the pages of a READ that waits.
-            let previous_count = std::mem::replace(
-                &mut change_count,
-                self.client.get_open_files().get_change_count(handle)?,
-            );
-            if change_count != previous_count
+            if self.access_size(inode, |kernel| kernel.changes.waiting_loads.is_outdated(&load))
                 || self
                     .client
                     .get_open_files()
@@ -131,6 +126,7 @@ impl Adapter {
                 || self.access_size(inode, |kernel| kernel.changes.hole.is_some())
                 || self.client.get_open_files().has_doubtful_bytes(inode, &pages)
             {
+                load.change_count = self.client.get_open_files().get_change_count(inode);
                 data = self
                     .client
                     .get_open_files()
@@ -141,7 +137,7 @@ impl Adapter {
             if data.len() < length {
                 self.client.get_open_files().record_padded_page(inode);
             }
-            let Some(conflict) = self.find_load_conflict(inode, &pages, &data) else {
+            let Some(conflict) = self.find_load_conflict(inode, &load, &data) else {
                 return Ok(data);
             };
             // The caller of a truncation applies a smaller size before it waits for a page.
@@ -158,12 +154,16 @@ impl Adapter {
             }
             let is_blocked = state != LockState::Progressing;
             match conflict {
+                SizeConflict::Outdated => continue,
                 SizeConflict::Unapplied if has_helpers => {
                     self.apply_own_growth(inode).await?;
                     continue;
                 }
                 SizeConflict::Unapplied => {
-                    let size = self.access_size(inode, |kernel| kernel.min_size);
+                    let size = self.access_size(inode, |kernel| {
+                        kernel.changes.waiting_loads.finish_load(&load).then_some(kernel.min_size)
+                    });
+                    let Some(size) = size else { continue };
                     self.client
                         .get_open_files()
                         .record_doubtful_range(inode, size.max(pages.start)..pages.end);
@@ -174,13 +174,13 @@ impl Adapter {
                         && has_helpers
                         && self.access_size(inode, |kernel| kernel.can_load_unlocked()) =>
                 {
-                    if self.load_unlocked(inode, &pages, &data) {
+                    if self.load_unlocked(inode, &load, &data) {
                         return Ok(data);
                     }
                     state = LockState::Progressing;
                 }
                 SizeConflict::Grown(offset) if is_blocked => {
-                    if let Some(data) = self.limit_load(inode, &pages, &data, offset) {
+                    if let Some(data) = self.limit_load(inode, &load, &data, offset) {
                         return Ok(data);
                     }
                 }
@@ -238,15 +238,15 @@ impl Adapter {
     }
 
     /// Returns true if the kernel may get `data` without the inode lock. Otherwise starts to raise its size.
-    fn load_unlocked(self: &Arc<Self>, inode: InodeId, pages: &Range<u64>, data: &Bytes) -> bool {
-        let end = pages.start + data.len() as u64;
+    fn load_unlocked(self: &Arc<Self>, inode: InodeId, load: &PageLoad, data: &Bytes) -> bool {
+        let (pages, end) = (&load.pages, load.pages.start + data.len() as u64);
         let is_ready = self.access_size(inode, |kernel| {
             let is_ready = kernel.can_load_unlocked()
                 && end <= kernel.min_size
-                && find_conflict(kernel, pages, data, false).is_none();
+                && find_conflict(kernel, pages, data, false).is_none()
+                && kernel.changes.waiting_loads.finish_load(load);
             if is_ready {
                 kernel.record_unlocked_load(pages.start, data);
-                end_load_wait(kernel, pages);
             }
             is_ready
         });
@@ -261,17 +261,17 @@ impl Adapter {
     fn limit_load(
         &self,
         inode: InodeId,
-        pages: &Range<u64>,
+        load: &PageLoad,
         data: &Bytes,
         offset: u64,
     ) -> Option<Bytes> {
+        let pages = &load.pages;
         let (offset, end) = self.access_size(inode, |kernel| {
             let end = kernel.max_size.clamp(pages.start, pages.start + data.len() as u64);
             let is_blocked =
                 kernel.changes.holder.is_none() || !kernel.changes.lowering_threads.is_empty();
-            is_blocked
-                .then(|| end_load_wait(kernel, pages))
-                .and(Some((offset.min(kernel.min_size), end)))
+            (is_blocked && kernel.changes.waiting_loads.finish_load(load))
+                .then_some((offset.min(kernel.min_size), end))
         })?;
         self.client.get_open_files().record_padded_page(inode);
         self.client
@@ -295,14 +295,18 @@ impl Adapter {
                 .is_empty()
                 .then_some((kernel.max_size, kernel.changes.version))
         })?;
+        let load = PageLoad {
+            pages: pages.clone(),
+            change_count: self.client.get_open_files().get_change_count(inode),
+        };
         let data =
             self.client.get_open_files().load_outdated_pages(handle, pages.clone(), size).await?;
         let length = (size.clamp(pages.start, pages.end) - pages.start) as usize;
         let safe_end = self.access_size(inode, |kernel| {
-            (kernel.changes.version == version && length <= data.len()).then(|| {
-                end_load_wait(kernel, pages);
-                kernel.min_size.min(kernel.padding_start).clamp(pages.start, end)
-            })
+            let is_valid = kernel.changes.version == version
+                && length <= data.len()
+                && kernel.changes.waiting_loads.finish_load(&load);
+            is_valid.then(|| kernel.min_size.min(kernel.padding_start).clamp(pages.start, end))
         })?;
         self.client.get_open_files().record_padded_page(inode);
         self.client.get_open_files().record_doubtful_range(inode, safe_end..pages.end);

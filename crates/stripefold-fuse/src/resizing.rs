@@ -547,12 +547,10 @@ impl Adapter {
             if offset < pages.end
                 && (!range.is_empty() || self.client.get_open_files().can_have_padded_page(inode))
             {
-                let has_load = |kernel: &mut KernelSize| {
-                    kernel.changes.waiting_loads.iter().any(|load| load.contains(&offset))
-                };
                 let invalidation =
                     self.drop_locked_page(inode, offset.max(range.start)..offset + page_size);
-                select(pin!(self.wait_until_size(inode, has_load)), pin!(invalidation)).await;
+                let skip = self.skip_waiting_load(inode, offset..offset + page_size);
+                select(pin!(skip), pin!(invalidation)).await;
             }
             Ok(())
         };
@@ -569,22 +567,33 @@ impl Adapter {
             if part.is_empty() {
                 continue;
             }
-            let mut load = None;
-            let wait_for_load = self.wait_until_size(inode, |kernel| {
-                let mut loads = kernel.changes.waiting_loads.iter();
-                load = loads.find(|load| load.start < part.end && part.start < load.end).cloned();
-                load.is_some()
-            });
+            let skip = self.skip_waiting_load(inode, part.clone());
             let invalidation = self.invalidator.drop_page_range(inode, part.clone());
-            match select(pin!(wait_for_load), pin!(invalidation)).await {
+            let load = match select(pin!(skip), pin!(invalidation)).await {
                 Either::Left((result, _)) => result?,
-                Either::Right((result, _)) => result?,
-            }
+                Either::Right((result, _)) => result.map(|()| None)?,
+            };
             parts.extend(
                 load.into_iter().flat_map(|load| [part.start..load.start, load.end..part.end]),
             );
         }
         Ok(())
+    }
+
+    /// Waits for a READ in `range` that waits for the size, and returns its pages.
+    async fn skip_waiting_load(
+        &self,
+        inode: InodeId,
+        range: Range<u64>,
+    ) -> Result<Option<Range<u64>>> {
+        let (change_count, mut pages) =
+            (self.client.get_open_files().get_change_count(inode), None);
+        let has_skipped = |kernel: &mut KernelSize| {
+            pages = kernel.changes.waiting_loads.skip_load(&range, change_count);
+            pages.is_some()
+        };
+        self.wait_until_size(inode, has_skipped).await?;
+        Ok(pages)
     }
 
     /// Drops the page of `range`, in which a pending cached write ends. The writer keeps that page locked if it

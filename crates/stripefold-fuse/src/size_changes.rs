@@ -240,9 +240,8 @@ impl Adapter {
             self.wait_until_size(inode, has_run).await?;
             // At a new size in the reply, the kernel drops all pages, even those that a direct read is
             // filling. But a truncation suspends the write-back of the padded page.
-            let is_loading = |kernel: &mut KernelSize| {
-                kernel.changes.waiting_loads.iter().any(|load| load.contains(&max_size))
-            };
+            let is_loading =
+                |kernel: &mut KernelSize| kernel.changes.waiting_loads.contains_offset(max_size);
             let is_loading = padding_start == max_size && self.access_size(inode, is_loading);
             let can_be_dirty = !is_loading
                 && self.client.get_open_files().has_mapped_pages(inode)

@@ -7,11 +7,12 @@ use stripefold_protocol::metadata::{ChangedRange, ListChangedRanges, RangeChange
 use stripefold_protocol::{Feature, Result};
 
 use super::file::File;
+use super::page_merge::{PAGE_LENGTH, PageState, apply_stores};
 
 #[derive(Default)]
 pub(super) struct ChangedRanges {
     ranges: Vec<ChangedRange>,
-    /// Only a comparison shows the changes since an earlier version.
+    /// For an earlier base, `ranges` can include own commits and bytes that no commit has changed.
     min_version: u64,
 }
 
@@ -47,14 +48,36 @@ impl ChangedRanges {
         let get_index = |offset: u64| (offset.clamp(range.start, range.end) - range.start) as usize;
         let writes = self
             .iterate_changes(base_version, range.clone())
-            .filter(|change| {
-                change.kind != RangeChange::WriteBack && base_version >= self.min_version
-            })
+            .filter(|change| change.kind != RangeChange::WriteBack)
             .map(|change| (&change.range, change.kind == RangeChange::Write));
         for (written, is_remote) in writes.chain(own_ranges.iter().map(|range| (range, false))) {
             is_written[get_index(written.start)..get_index(written.end)].fill(is_remote);
         }
         is_written
+    }
+
+    /// [`apply_stores`] for the write-back of `page` to `range`, whose base has `base_version`.
+    pub fn apply_stores(
+        &self,
+        saved: &mut [u8],
+        (range, page): (Range<u64>, &[u8]),
+        (base_version, base): (u64, &[u8]),
+        own_ranges: &[Range<u64>],
+    ) -> PageState {
+        let mut is_written = self.mark_written_bytes(base_version, range.clone(), own_ranges);
+        if base_version < self.min_version {
+            // A write that has changed no byte of a page can precede all stores to that page.
+            let mut start = 0;
+            while start < saved.len() {
+                let page_offset = (range.start as usize + start) % PAGE_LENGTH;
+                let end = saved.len().min(start + PAGE_LENGTH - page_offset);
+                if saved[start..end] == base[start..end] {
+                    is_written[start..end].fill(false);
+                }
+                start = end;
+            }
+        }
+        apply_stores(saved, page, base, &is_written)
     }
 }
 
@@ -67,7 +90,8 @@ impl File {
     ) -> Result<ChangedRanges> {
         let metadata = &self.context.metadata;
         if !metadata.get_cluster().get_map().supports(Feature::ChangedRanges) {
-            return Ok(ChangedRanges { ranges: Vec::new(), min_version: u64::MAX });
+            let change = ChangedRange { range, data_version: u64::MAX, kind: RangeChange::Write };
+            return Ok(ChangedRanges { ranges: vec![change], min_version: u64::MAX });
         }
         let cache = metadata.cache.get_cache_id();
         let request = ListChangedRanges { inode: self.id, cache, data_version, range };

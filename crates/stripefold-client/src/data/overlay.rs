@@ -9,7 +9,6 @@ use super::BaseContent;
 use super::batch::{Batch, Change};
 use super::changed_ranges::ChangedRanges;
 use super::file::FileState;
-use super::page_merge::apply_stores;
 
 /// The index of a batch in the queue, and that of a change in the batch.
 pub(super) type ChangePosition = (usize, usize);
@@ -17,7 +16,7 @@ pub(super) type ChangePosition = (usize, usize);
 enum Patch {
     Zeros,
     Data(Bytes),
-    /// See [`apply_stores`].
+    /// See [`ChangedRanges::apply_stores`].
     Stores {
         data: Bytes,
         base: Bytes,
@@ -205,8 +204,12 @@ impl ReadOverlay {
                 Patch::Zeros => target.fill(0),
                 Patch::Data(data) => target.copy_from_slice(&data[..target.len()]),
                 Patch::Stores { data, base, base_version } => {
-                    let is_written = changed.mark_written_bytes(base_version, patched, &own_ranges);
-                    apply_stores(target, &data, &base, &is_written);
+                    changed.apply_stores(
+                        target,
+                        (patched, &data),
+                        (base_version, &base),
+                        &own_ranges,
+                    );
                     continue;
                 }
             }

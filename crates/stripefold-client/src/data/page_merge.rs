@@ -244,9 +244,13 @@ impl File {
                         continue;
                     }
                     let mut saved = self.read_before(position, written.clone(), &changed).await?;
-                    let is_written =
-                        self.mark_written_bytes(position, &changed, base_version, written);
-                    let page_state = apply_stores(&mut saved, page, &base_bytes, &is_written);
+                    let own_ranges = self.list_own_ranges(position, &written);
+                    let page_state = changed.apply_stores(
+                        &mut saved,
+                        (written, page),
+                        (base_version, &base_bytes),
+                        &own_ranges,
+                    );
                     self.check_page_state(page_state, base);
                     if *page == base_bytes || saved.is_empty() {
                         continue;
@@ -262,16 +266,9 @@ impl File {
         Ok(())
     }
 
-    /// See [`ChangedRanges::mark_written_bytes`].
-    fn mark_written_bytes(
-        &self,
-        position: ChangePosition,
-        changed: &ChangedRanges,
-        base_version: u64,
-        range: Range<u64>,
-    ) -> Vec<bool> {
-        let overlay = self.state.lock().create_commit_overlay(&range, position);
-        changed.mark_written_bytes(base_version, range, &overlay.list_replaced_ranges())
+    /// The parts of `range` that the uncommitted changes before `position` replace.
+    fn list_own_ranges(&self, position: ChangePosition, range: &Range<u64>) -> Vec<Range<u64>> {
+        self.state.lock().create_commit_overlay(range, position).list_replaced_ranges()
     }
 
     fn check_page_state(&self, page_state: PageState, base: &WriteBase) {
@@ -309,7 +306,8 @@ impl File {
                 continue;
             }
             // The page still has the former value of each written byte, unless a store has replaced it.
-            let is_written = self.mark_written_bytes(position, changed, base_version, range);
+            let own_ranges = self.list_own_ranges(position, &range);
+            let is_written = changed.mark_written_bytes(base_version, range, &own_ranges);
             let bytes = page.iter_mut().zip(written_page).zip(is_written);
             bytes
                 .filter(|(_, is_written)| *is_written)

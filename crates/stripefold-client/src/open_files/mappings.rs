@@ -242,9 +242,9 @@ impl OpenFiles {
         inodes.iter().filter(|open| open.mappings.is_mappable()).map(|open| open.id).collect()
     }
 
-    /// Rises with each change of the file's data that this client accepts.
-    pub fn get_change_count(&self, handle: FileHandle) -> Result<u64> {
-        Ok(self.0.file_handles.get(handle.0)?.file.get_change_count())
+    /// Rises with each change of the open file's data that this client accepts.
+    pub fn get_change_count(&self, inode: InodeId) -> u64 {
+        self.0.files.reopen(inode).map_or(0, |file| file.get_change_count())
     }
 
     /// Like [`crate::Client::read`], for whole pages that the kernel caches.

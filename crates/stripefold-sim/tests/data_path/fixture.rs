@@ -65,6 +65,15 @@ pub fn run_test_on_cluster(
     configure: impl Fn(&mut ClusterOptions),
     test: impl AsyncFn(&Fixture),
 ) {
+    run_test_with_versions(seed_count, ProtocolVersions::default(), configure, test);
+}
+
+pub fn run_test_with_versions(
+    seed_count: u64,
+    versions: ProtocolVersions,
+    configure: impl Fn(&mut ClusterOptions),
+    test: impl AsyncFn(&Fixture),
+) {
     for seed in 0..seed_count {
         let mut options = ClusterOptions::default();
         options.settings.node_out_timeout = Duration::from_secs(3600);
@@ -72,7 +81,8 @@ pub fn run_test_on_cluster(
         let (counters, test) = (Counters::default(), &test);
         metrics::with_local_recorder(&counters.clone(), || {
             Simulation::new(seed).run(|world| async move {
-                let cluster = SimulatedCluster::start(&world, options).await;
+                let cluster =
+                    SimulatedCluster::start_with_versions(&world, options, versions).await;
                 let writer_machine = cluster.add_machine("writer");
                 let writer = cluster.start_mount(&writer_machine).await.unwrap().client;
                 let reader = cluster.add_mount("reader").await.client;

@@ -7,7 +7,7 @@ use futures::future::join;
 use stripefold_client::{Client, FileHandle, OpenOptions};
 use stripefold_protocol::metadata::{FileLock, LockMode};
 use stripefold_protocol::usage::Usage;
-use stripefold_protocol::{Errno, InodeId, NodeKind};
+use stripefold_protocol::{Errno, InodeId, NodeKind, ProtocolVersions};
 
 use crate::fixture::*;
 
@@ -205,6 +205,57 @@ async fn rewrite_first_record(fixture: &Fixture, inode: InodeId, expected: &mut 
     let handle = open_file(&fixture.reader, inode).await;
     fixture.reader.write(handle, 0, &expected[..8]).await.unwrap();
     close_file(&fixture.reader, handle).await.unwrap();
+}
+
+/// `pages` are the first two of `inode`, and were loaded before the call.
+async fn check_store_to_a_rewritten_byte(
+    fixture: &Fixture,
+    (inode, handle): (InodeId, FileHandle),
+    mut pages: Vec<u8>,
+) {
+    let (client, mut expected) = (&fixture.writer, pages.clone());
+    (pages[0], pages[5000], expected[5000]) = (!pages[0], !pages[5000], !pages[5000]);
+    rewrite_first_record(fixture, inode, &mut expected).await;
+    client.get_attributes(inode).await.unwrap();
+    client.get_open_files().write_back_pages(handle, 0, &pages).await.unwrap();
+    assert!(client.read(handle, 0, 8 * KIB).await.unwrap() == expected, "the records have mixed");
+    assert_eq!(client.fsync(handle).await, Err(Errno::Io.into()));
+    fixture.assert_content(inode, &expected).await;
+}
+
+#[test]
+fn store_to_a_rewritten_byte_is_refused_during_an_upgrade() {
+    run_test_with_versions(
+        2,
+        ProtocolVersions { newest: ProtocolVersions::OLDEST, ..Default::default() },
+        |_| {},
+        async |fixture| {
+            let (inode, _) = fixture.write_file(8 * KIB).await;
+            let handle = open_mappable_file(&fixture.writer, inode).await;
+            let pages =
+                fixture.writer.get_open_files().load_pages(0, handle, 0, 8 * KIB).await.unwrap();
+            check_store_to_a_rewritten_byte(fixture, (inode, handle), pages.to_vec()).await;
+        },
+    );
+}
+
+#[test]
+fn store_to_a_rewritten_byte_is_refused_after_a_commit_with_an_unknown_outcome() {
+    run_test(
+        2,
+        |_| {},
+        async |fixture| {
+            let (client, network) = (&fixture.writer, fixture.world.get_network());
+            let (inode, _) = fixture.write_file(8 * KIB).await;
+            let handle = open_mappable_file(client, inode).await;
+            let pages = client.get_open_files().load_pages(0, handle, 0, 8 * KIB).await.unwrap();
+            client.write(handle, 100, &pages[100..101]).await.unwrap();
+            network.isolate_machine(&fixture.writer_machine);
+            client.fsync(handle).await.unwrap_err();
+            network.heal_partitions();
+            check_store_to_a_rewritten_byte(fixture, (inode, handle), pages.to_vec()).await;
+        },
+    );
 }
 
 fn restart_metadata_nodes(fixture: &Fixture) {

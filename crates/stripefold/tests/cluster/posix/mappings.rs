@@ -48,6 +48,28 @@ fn sparse_copies_include_stores_that_were_not_written_back() {
     assert_eq!(hole_start, Ok(4 * PAGE_LENGTH as u64));
 }
 
+/// The first half of the first record and the second half of the second one repeat the file's bytes.
+#[test]
+fn racing_records_of_two_mappings_mix_only_as_on_a_local_disk() {
+    let interleave_stores = |directories: [&Path; 2]| {
+        let paths = directories.map(|directory| directory.join("records"));
+        save_file(&paths[0], b"AAAAAAAA").unwrap();
+        let files = paths.each_ref().map(open_read_write);
+        let mappings = files.each_ref().map(|file| SharedMapping::new(file, 8, true).unwrap());
+        mappings[0].store_bytes(0, b"AAAA");
+        mappings[1].store_bytes(0, b"BBBBAAAA");
+        mappings[0].store_bytes(4, b"CCCC");
+        let results = files.each_ref().map(|file| is_accepted(file.sync_all()));
+        (results == [true; 2]).then(|| fs::read_to_string(&paths[0]).unwrap())
+    };
+    let (cluster, directory) = (TestCluster::start(), tempfile::tempdir().unwrap());
+    let expected = interleave_stores([directory.path(); 2]).unwrap();
+    assert_eq!(expected, "BBBBCCCC");
+    let [a, b] = cluster.get_mounts();
+    let content = interleave_stores([&a, &b]);
+    assert!(content.as_ref().is_none_or(|content| *content == expected), "{content:?}");
+}
+
 #[test]
 fn write_back_of_a_mapped_page_keeps_concurrent_direct_changes() {
     let cluster = TestCluster::start();

@@ -6,7 +6,6 @@ The [manual](../docs/known-issues.md) lists the open bugs with their tests. This
 
 | Bug | Next attempt |
 |---|---|
-| A [lock wait](bugs/lock-wait-fails-during-repeated-failovers.md) fails during repeated failovers | Restart its deadline whenever the shard has answered |
 | Disjoint stores are refused after a failover or a `restart-mount` | Keep the changed ranges across leaders, and hand the data leases over with the mount |
 | `wait_for_page_lock` lets `/proc` decide that a notification has run, and `drop_locked_page` waits 100 ms, against I11 | No other evidence is [known](write-back-rule.md) |
 | A data lease can outlive its file's last handle | `install_grant` resets the mark that `evict_scope` has set for a pending request. Keep the mark |

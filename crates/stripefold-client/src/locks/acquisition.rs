@@ -267,8 +267,14 @@ impl InodeLocks {
             let mut request =
                 RequestLock { session: session.get_handle(), inode, lock, kind, ticket };
             let reply = loop {
+                let runtime = locks.metadata.get_runtime();
+                let poll_end = runtime.now() + LONG_POLL_DURATION;
                 match locks.call_shard(request.session, &request, LONG_POLL_DURATION).await {
                     Ok(LockReply::Offered { ticket }) => request.ticket = Some(ticket),
+                    // At its deadline a call returns the error of its last failover.
+                    Err(error) if error.is_transient() && runtime.now() >= poll_end => {
+                        break Err(Error::Timeout);
+                    }
                     reply => break reply,
                 }
             };

@@ -5,7 +5,9 @@ use std::time::Duration;
 
 use futures::channel::oneshot;
 use futures::poll;
-use stripefold_protocol::metadata::{FileLock, LockClass, LockMode, RenameMode};
+use stripefold_protocol::metadata::{
+    FileLock, LONG_POLL_DURATION, LockClass, LockMode, RenameMode,
+};
 use stripefold_protocol::{Errno, NodeKind, Result};
 use stripefold_sim::{OpenHandle, SimulatedNode, generate_content};
 
@@ -714,6 +716,33 @@ fn pause_of_a_waiter_does_not_fail_its_request() {
             scenario.sleep(LEASE_TERM).await;
             holder.close().await.unwrap();
             assert_eq!(request.await, Ok(()), "after a pause of {pause:?}");
+        });
+    }
+}
+
+#[test]
+fn repeated_failovers_do_not_fail_a_waiting_request() {
+    for margin in [15, 20, 25, 30].map(Duration::from_millis) {
+        run_default_scenario(async |scenario @ Scenario { cluster, a, b }| {
+            let (holder, waiter) = open_on_both(scenario).await;
+            set_lock(a, &holder, LockClass::Flock, LockMode::Exclusive).await.unwrap();
+            let restart_leaders = async {
+                // Each failover restarts the long poll, and the last one starts `margin` before the call's deadline.
+                let timeout =
+                    cluster.get_admin().get_settings().request_timeout + LONG_POLL_DURATION;
+                let half_period = (timeout - margin) / 10;
+                scenario.sleep(half_period).await;
+                for _ in 0..5 {
+                    scenario.sleep(half_period).await;
+                    let leader = cluster.find_leader(holder.inode.get_shard()).unwrap();
+                    leader.machine.kill();
+                    scenario.sleep(half_period).await;
+                    leader.start();
+                }
+                holder.close().await.unwrap();
+            };
+            let request = set_lock(b, &waiter, LockClass::Flock, LockMode::Exclusive);
+            assert_eq!(futures::join!(request, restart_leaders).0, Ok(()), "{margin:?}");
         });
     }
 }

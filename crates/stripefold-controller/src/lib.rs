@@ -12,4 +12,4 @@ pub mod recovery;
 mod state;
 mod version_1;
 
-pub use member::Member;
+pub use member::{BusyShards, Member};

@@ -9,8 +9,8 @@ use stripefold_protocol::controller::{
 };
 use stripefold_protocol::history::ReplicaSummary;
 use stripefold_protocol::{
-    Address, ClusterMap, Membership, Node, NodeId, NodeKind, RaftGroupId, Role, SharedSettings,
-    define_request,
+    Address, ClusterMap, Membership, Node, NodeId, NodeKind, RaftGroupId, Role, ShardId,
+    SharedSettings, define_request,
 };
 use stripefold_raft::GroupMembers;
 
@@ -100,7 +100,10 @@ define_request!(12, ProbeMetadata => (NodeId, Vec<LeaderReport>), Role::NODE);
 
 /// Returns the counters of the groups that the node serves. Needs `Feature::LeaderWork`.
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct GetLeaderWork;
+pub struct GetLeaderWork {
+    /// From the earlier counters. New trees avoid these shards.
+    pub busy_shards: Vec<ShardId>,
+}
 define_request!(6300, GetLeaderWork => Vec<LeaderWork>, Role::NODE);
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]

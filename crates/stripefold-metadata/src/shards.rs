@@ -40,6 +40,7 @@ impl Shards {
                 Guard::new(shards.clone(), member.get_cluster().clone()),
                 NodeClock::new(runtime.clone(), member.get_cluster_clock().clone()),
                 DiskSpaces::new(runtime.clone()),
+                member.get_busy_shards().clone(),
             )),
             member: member.clone(),
             leaders: RwLock::default(),

@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use stripefold_protocol::metadata::{Effects, LeaseKey};
-use stripefold_protocol::{CacheId, Error, InodeId, Result, Timestamp};
+use stripefold_protocol::{CacheId, Error, InodeId, Result, ShardId, Timestamp};
 use stripefold_raft::GroupStore;
 
 use crate::ShardState;
@@ -28,6 +28,7 @@ pub(crate) struct Applier<'a> {
     /// The command is from a log of format 1, whose exclusive leases covered only absent names.
     pub is_format_1: bool,
     pub has_early_moves: bool,
+    pub busy_shards: &'a [ShardId],
 
     /// The cache on whose behalf the entry changes data.
     pub cache: CacheId,
@@ -52,6 +53,7 @@ impl<'a> Applier<'a> {
             index,
             is_format_1: false,
             has_early_moves: false,
+            busy_shards: &[],
 
             cache: CacheId::default(),
             effects: Effects::default(),

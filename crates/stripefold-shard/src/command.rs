@@ -2,6 +2,7 @@
 
 use std::collections::BTreeSet;
 use std::ops::Range;
+use std::sync::Arc;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
@@ -9,7 +10,9 @@ use stripefold_protocol::clients::ClientIdentity;
 use stripefold_protocol::metadata::{
     ApplyLog, Effects, FileAccess, Grant, LeaseKey, LockGrant, Mutate, ReplayLog, Revocation,
 };
-use stripefold_protocol::{CacheId, Error, InodeId, Result, SessionId, SessionTimeouts, Timestamp};
+use stripefold_protocol::{
+    CacheId, Error, InodeId, Result, SessionId, SessionTimeouts, ShardId, Timestamp,
+};
 
 use crate::ShardState;
 use crate::data::backups::BackupChange;
@@ -36,6 +39,9 @@ pub struct TimedCommand {
     /// The cluster supports [`stripefold_protocol::Feature::EarlyMoves`].
     #[serde(skip)]
     pub has_early_moves: bool,
+    /// New trees avoid these.
+    #[serde(skip)]
+    pub busy_shards: Option<Arc<[ShardId]>>,
 }
 
 impl ShardState {

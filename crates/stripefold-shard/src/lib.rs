@@ -150,7 +150,7 @@ impl ShardState {
     fn execute_command(
         &mut self,
         index: u64,
-        TimedCommand { time, command, has_early_moves }: TimedCommand,
+        TimedCommand { time, command, has_early_moves, busy_shards }: TimedCommand,
         store: &mut GroupStore,
         is_format_1: bool,
     ) -> Result<Output> {
@@ -162,8 +162,13 @@ impl ShardState {
             });
         }
         self.header.clock = time.max(Timestamp(self.header.clock.0 + 1));
-        let mut applier =
-            Applier { is_format_1, has_early_moves, ..Applier::new(self, store, index) };
+        let busy_shards = busy_shards.as_deref().unwrap_or_default();
+        let mut applier = Applier {
+            is_format_1,
+            has_early_moves,
+            busy_shards,
+            ..Applier::new(self, store, index)
+        };
         let reply = separate_fatal_error(dispatch::dispatch_command(&mut applier, command))?
             .unwrap_or_else(Reply::Refused);
         workflows::splits::start_splits(&mut applier)?;

@@ -1,4 +1,4 @@
-//! Measures the load of each shard, and moves leaders away from a busy node.
+//! Measures the load of each shard, and takes load from busy nodes.
 
 use std::collections::BTreeMap;
 use std::convert::Infallible;
@@ -6,15 +6,19 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use stripefold_platform::{Instant, Worker};
-use stripefold_protocol::{ClusterMap, Feature, NodeId, NodeKind, RaftGroupId, Result};
+use stripefold_protocol::controller::Administer;
+use stripefold_protocol::{ClusterMap, Feature, NodeId, NodeKind, RaftGroupId, Result, ShardId};
 
 use super::Leader;
 use crate::messages::{GetLeaderWork, LeaderWork, PROBE_TIMEOUT};
-use crate::planning::leader_swaps::{ShardLoads, apply_swap, choose_swap};
+use crate::planning::administration::administer;
+use crate::planning::load_balance::{
+    ShardLoads, apply_swap, choose_shard_count, choose_swap, list_busy_shards,
+};
 use crate::planning::replicas::iterate_group_ids;
 use crate::state::ClusterState;
 
-/// A swap needs two such periods with the same leaders.
+/// Each decision needs two such periods with the same leaders.
 const LOAD_PERIOD: Duration = Duration::from_secs(5);
 /// The leader's CPU time for a log entry is about that of this many reads.
 const READS_PER_ENTRY: u64 = 4;
@@ -50,27 +54,34 @@ impl Sample {
 impl Leader {
     pub(super) async fn balance_load(&self) -> Infallible {
         let runtime = self.cluster.get_runtime();
-        let mut worker = Worker::new(runtime, "swap the leaders of two shards");
-        let (mut last_sample, mut last_loads) = (None, None);
+        let mut worker = Worker::new(runtime, "balance the load of the metadata nodes");
+        let (mut last_sample, mut last_loads, mut busy_shards) = (None, None, Vec::new());
         loop {
             runtime.sleep(LOAD_PERIOD).await;
-            let sample = self.sample_work().await;
+            let sample = self.sample_work(std::mem::take(&mut busy_shards)).await;
             let loads = (sample.as_ref().zip(last_sample.as_ref()))
                 .and_then(|(sample, earlier)| sample.compute_loads(earlier));
             if let (Some(sample), Some(loads), Some(last_loads)) = (&sample, &loads, &last_loads) {
-                worker.record_result(self.swap_leaders(sample, [loads, last_loads]).await);
+                let periods = [loads, last_loads];
+                worker.record_result(self.move_load(sample, periods).await);
+                let state = self.get_state();
+                if sample.has_preferred_leaders(&state.map) {
+                    busy_shards = list_busy_shards(&state.map, periods);
+                }
             }
+            metrics::gauge!("stripefold_controller_busy_shards").set(busy_shards.len() as f64);
             (last_sample, last_loads) = (sample, loads);
         }
     }
 
     /// Returns `None` during a failover or a transfer.
-    async fn sample_work(&self) -> Option<Sample> {
+    async fn sample_work(&self, busy_shards: Vec<ShardId>) -> Option<Sample> {
         let state =
             Some(self.get_state()).filter(|state| state.map.supports(Feature::LeaderWork))?;
         let time = self.cluster.get_runtime().now();
+        let request = &GetLeaderWork { busy_shards };
         let query_node = |node| async move {
-            let rows = self.cluster.call_node(node, &GetLeaderWork, PROBE_TIMEOUT).await;
+            let rows = self.cluster.call_node(node, request, PROBE_TIMEOUT).await;
             rows.into_iter().flatten().map(move |work| (work.group, (node, work)))
         };
         let nodes = state.iterate_nodes(NodeKind::Metadata).filter(|node| node.is_up);
@@ -79,15 +90,24 @@ impl Leader {
         Some(Sample { time, shards }).filter(|sample| sample.has_preferred_leaders(&state.map))
     }
 
-    async fn swap_leaders(&self, sample: &Sample, periods: [&ShardLoads; 2]) -> Result<()> {
-        let swap_in_draft = |draft: &mut ClusterState| {
-            let is_current = sample.has_preferred_leaders(&draft.map);
-            let swap = is_current.then(|| choose_swap(&draft.map, periods)).flatten();
-            Ok(swap.inspect(|swap| apply_swap(&mut draft.map, *swap)))
+    /// Adds shards for added nodes, or else swaps two leaders.
+    async fn move_load(&self, sample: &Sample, periods: [&ShardLoads; 2]) -> Result<()> {
+        let (settings, now) = (self.cluster.get_settings(), self.clock.read_time());
+        let edit_draft = |draft: &mut ClusterState| {
+            if !sample.has_preferred_leaders(&draft.map) {
+                return Ok(());
+            }
+            if let Some(shard_count) = choose_shard_count(&draft.map, settings, periods) {
+                let request = Administer::SetShardCount(shard_count);
+                administer(draft, settings, &request, now, ClusterState::is_up)?;
+                tracing::info!(shard_count, "adding shards to spread the load");
+            } else if let Some(swap @ [busy_group, other_group]) = choose_swap(&draft.map, periods)
+            {
+                apply_swap(&mut draft.map, swap);
+                tracing::info!(%busy_group, %other_group, "swapping two leaders to spread the load");
+            }
+            Ok(())
         };
-        if let Some([busy_group, other_group]) = self.edit_state(swap_in_draft).await? {
-            tracing::info!(%busy_group, %other_group, "swapped two leaders to spread the load");
-        }
-        Ok(())
+        self.edit_state(edit_draft).await
     }
 }

@@ -15,13 +15,13 @@ use stripefold_rpc::ClusterClient;
 
 use super::map_cache::{read_map, write_map};
 use crate::messages::{FoundingState, GetFoundingState, NodeDescription};
+use crate::planning::replicas::SHARDS_PER_NODE;
 use crate::planning::replicas::add_groups;
 
 pub const FOUNDING_VERSION: u64 = 1;
 const POLL_INTERVAL: Duration = Duration::from_millis(40);
 const POLL_TIMEOUT: Duration = Duration::from_secs(3);
 const LOG_INTERVAL: Duration = Duration::from_secs(10);
-const SHARDS_PER_NODE: usize = 2;
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum Progress {

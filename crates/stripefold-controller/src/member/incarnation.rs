@@ -140,7 +140,9 @@ impl<S: StateMachine> Incarnation<S> {
             }
         });
         let incarnation = self.clone();
-        router.route(move |_, _: GetLeaderWork| {
+        router.route(move |_, GetLeaderWork { busy_shards }| {
+            let member = &incarnation.member;
+            member.busy_shards.set_shards(busy_shards, member.platform.runtime.now());
             let replicas = incarnation.replicas.lock();
             let rows = replicas.values().filter_map(|local| local.replica.count_leader_work());
             std::future::ready(Ok(rows.collect()))

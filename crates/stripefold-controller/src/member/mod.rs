@@ -1,5 +1,6 @@
 //! The part of a metadata node that does not depend on the shard logic.
 
+mod busy_shards;
 mod discovery;
 pub(crate) mod founding;
 mod identity;
@@ -25,6 +26,7 @@ use stripefold_raft::{Group, StateMachine};
 use stripefold_rpc::{ClusterClient, ClusterClock, Router};
 use tokio::sync::{mpsc, watch};
 
+pub use self::busy_shards::BusyShards;
 use self::founding::Founding;
 use self::incarnation::Incarnation;
 pub(crate) use self::map_cache::wait_for_newer_map;
@@ -56,6 +58,7 @@ struct MemberState<S> {
     /// Why the node has no incarnation.
     damage: Mutex<Option<Error>>,
     shards: watch::Sender<BTreeMap<ShardId, Group<S>>>,
+    busy_shards: Arc<BusyShards>,
 }
 
 impl<S> Clone for Member<S> {
@@ -98,6 +101,7 @@ impl<S: StateMachine> Member<S> {
             resolutions,
             damage: Mutex::default(),
             shards: watch::Sender::default(),
+            busy_shards: Arc::default(),
             config: node,
             platform,
             cluster,
@@ -124,6 +128,10 @@ impl<S: StateMachine> Member<S> {
 
     pub fn watch_shards(&self) -> watch::Receiver<BTreeMap<ShardId, Group<S>>> {
         self.0.shards.subscribe()
+    }
+
+    pub fn get_busy_shards(&self) -> &Arc<BusyShards> {
+        &self.0.busy_shards
     }
 
     /// Changes when the node sets aside a rolled-back or corrupt disk.

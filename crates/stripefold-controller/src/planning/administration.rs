@@ -13,7 +13,7 @@ use super::replicas::{add_groups, count_required_nodes, iterate_group_ids};
 use crate::messages::LeaderReport;
 use crate::state::ClusterState;
 
-const MAX_SHARD_COUNT: u16 = 1024;
+pub const MAX_SHARD_COUNT: u16 = 1024;
 const MAX_REVOKED_CERTIFICATE_COUNT: usize = 10_000;
 const MAX_MAINTENANCE_DURATION: Duration = Duration::from_secs(24 * 3600);
 

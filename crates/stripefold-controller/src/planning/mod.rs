@@ -3,7 +3,7 @@
 pub mod administration;
 pub mod cohorts;
 mod layout;
-pub mod leader_swaps;
+pub mod load_balance;
 pub mod moves;
 pub mod nodes;
 pub mod obstacles;

@@ -13,6 +13,7 @@ use stripefold_protocol::{
 
 use crate::messages::LeaderReport;
 
+pub const SHARDS_PER_NODE: usize = 2;
 pub const SMALL_REPLICA_COUNT: usize = 3;
 const LARGE_REPLICA_COUNT: usize = 5;
 /// Snapshots that are sent at a time for drains and balance. Replacements have no limit.

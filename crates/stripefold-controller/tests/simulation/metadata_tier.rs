@@ -412,3 +412,25 @@ fn two_busy_shards_of_one_node_get_different_leaders_and_keep_them() {
         cluster.check_and_raise_shards(0).await;
     });
 }
+
+#[test]
+fn added_nodes_get_shards_of_their_own_once_a_node_is_busy() {
+    run_scenario(3, 6, async |mut cluster| {
+        (0..4).for_each(|_| cluster.add_metadata());
+        let run_load = async |second_count, read_count| {
+            for _ in 0..second_count {
+                cluster.read_shard(ShardId(0), read_count).await;
+                cluster.world.sleep(SECOND).await;
+            }
+            cluster.fetch_map().await.shard_count
+        };
+        assert_eq!(run_load(60, 1000).await, 6);
+        assert_eq!(run_load(30, 12_000).await, 14);
+        assert_eq!(run_load(30, 12_000).await, 14);
+        let map = cluster.fetch_map().await;
+        let mut leaders = Vec::from_iter(map.raft_groups[1..].iter().map(|replicas| replicas[0]));
+        leaders.sort();
+        assert!(leaders.chunk_by(PartialEq::eq).map(<[_]>::len).eq([2; 7]), "{leaders:?}");
+        cluster.check_and_raise_shards(0).await;
+    });
+}

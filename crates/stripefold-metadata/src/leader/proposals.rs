@@ -74,7 +74,8 @@ impl Leader {
     ) -> impl Future<Output = Result<Output>> + Send + use<> {
         let time = self.node.clock.choose_time_after(observed_time);
         let has_early_moves = self.cluster.get_map().supports(Feature::EarlyMoves);
-        let command = TimedCommand { time, command, has_early_moves };
+        let busy_shards = self.node.busy_shards.find_shards(self.runtime.now());
+        let command = TimedCommand { time, command, has_early_moves, busy_shards };
         let proposal = self.is_current().then(|| self.executor.execute(command, urgency));
         let leader = self.clone();
         let completion = async move {

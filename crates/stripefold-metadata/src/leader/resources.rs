@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+use stripefold_controller::BusyShards;
 use stripefold_rpc::ClusterClient;
 use stripefold_stripes::{ImageReader, PackStore};
 
@@ -20,6 +21,7 @@ pub struct NodeResources {
     pub(super) image_reader: Arc<ImageReader>,
     pub(super) staging_budget: Arc<StagingBudget>,
     pub(super) repack_budget: RepackBudget,
+    pub(super) busy_shards: Arc<BusyShards>,
 }
 
 impl NodeResources {
@@ -28,6 +30,7 @@ impl NodeResources {
         guard: Guard,
         clock: Arc<NodeClock>,
         disks: DiskSpaces,
+        busy_shards: Arc<BusyShards>,
     ) -> Self {
         let pack_store = Arc::new(PackStore::new(cluster.clone()));
         Self {
@@ -39,6 +42,7 @@ impl NodeResources {
             pack_store,
             staging_budget: Arc::default(),
             repack_budget: RepackBudget::default(),
+            busy_shards,
         }
     }
 }

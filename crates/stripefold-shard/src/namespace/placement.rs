@@ -26,7 +26,20 @@ pub(crate) fn choose_home_shard(applier: &Applier, directory: InodeId, name: &Na
 }
 
 pub(crate) fn select_shard(applier: &Applier, hash: u64) -> ShardId {
-    ShardId((hash % u64::from(applier.state.header.configuration.shard_count.max(1))) as u16)
+    select_idle_shard(hash, applier.state.header.configuration.shard_count, applier.busy_shards)
+}
+
+/// Only a `hash` that selects a busy shard gets another one, so the other clients keep theirs.
+fn select_idle_shard(hash: u64, shard_count: u16, busy_shards: &[ShardId]) -> ShardId {
+    let count = u64::from(shard_count.max(1));
+    let shard = ShardId((hash % count) as u16);
+    if !busy_shards.contains(&shard) {
+        return shard;
+    }
+    let idle_shards = (0..shard_count).map(ShardId).filter(|shard| !busy_shards.contains(shard));
+    let idle_shards = Vec::from_iter(idle_shards);
+    let index = (hash / count).checked_rem(idle_shards.len() as u64);
+    index.map_or(shard, |index| idle_shards[index as usize])
 }
 
 /// A step for a shard that does not exist would keep its transaction's locks forever. A shard
@@ -36,5 +49,26 @@ pub(crate) fn validate_shard(applier: &Applier, shard: ShardId) -> Result<()> {
         Ok(())
     } else {
         Err(Error::Conflict)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn trees_of_busy_shards_are_spread_over_all_others() {
+        let count_trees = |busy_shards: &[u16]| {
+            let (busy_shards, mut counts) =
+                (Vec::from_iter(busy_shards.iter().copied().map(ShardId)), [0; 4]);
+            (0..120).for_each(|hash| {
+                counts[usize::from(select_idle_shard(hash, 4, &busy_shards).0)] += 1
+            });
+            counts
+        };
+        assert_eq!(count_trees(&[]), [30; 4]);
+        assert_eq!(count_trees(&[1]), [40, 0, 40, 40]);
+        assert_eq!(count_trees(&[0, 3, 9]), [0, 60, 60, 0]);
+        assert_eq!(count_trees(&[0, 1, 2, 3]), [30; 4]);
     }
 }

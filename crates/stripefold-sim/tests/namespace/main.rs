@@ -4,6 +4,7 @@ mod access_times;
 mod attached_trees;
 mod automatic_trees;
 mod busy_directories;
+mod busy_shards;
 mod conditional_changes;
 mod directories;
 mod early_replies;

@@ -1,17 +1,24 @@
-//! Spreads the leaders of busy shards.
+//! Takes load from busy metadata nodes: by swaps of leaders, by keeping new trees away, and by new shards.
 //!
-//! Two nodes exchange one leadership each, so the numbers that `replicas` has balanced stay the same,
-//! and no data moves.
+//! In a swap two nodes exchange one leadership each, so the numbers that `replicas` has balanced stay
+//! the same, and no data moves.
 
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
 
-use stripefold_protocol::{ClusterMap, NodeId, RaftGroupId};
+use stripefold_protocol::{
+    ClusterMap, Membership, NodeId, NodeKind, RaftGroupId, Settings, ShardId,
+};
+
+use super::administration::MAX_SHARD_COUNT;
+use super::replicas::SHARDS_PER_NODE;
 
 /// A node with less load answers without queueing, so no transfer is worth its pause.
 const MIN_BUSY_LOAD: u64 = 2000;
 /// After a swap, both nodes have at most this share of the busier one's load.
 const MAX_REMAINING_PERCENT: u64 = 75;
+/// New trees avoid a node with this many times the mean load of the others. At most half can have that.
+const AVOIDED_LOAD_FACTOR: u64 = 2;
 
 /// The work of each shard's leader, in log entries per second.
 pub type ShardLoads = BTreeMap<RaftGroupId, u64>;
@@ -68,6 +75,42 @@ pub fn apply_swap(map: &mut ClusterMap, swap @ [busy, other]: Swap) {
     }
 }
 
+/// The shards of the nodes that had far more load than the others in each of `periods`.
+pub fn list_busy_shards(map: &ClusterMap, periods: [&ShardLoads; 2]) -> Vec<ShardId> {
+    let node_loads = periods.map(|loads| sum_node_loads(map, loads));
+    let is_busy = |loads: &BTreeMap<NodeId, u64>, node: NodeId| {
+        let other_loads = loads.iter().filter(|(id, _)| **id != node).map(|(_, load)| *load);
+        let mean = other_loads.fold(0, u64::saturating_add).checked_div(loads.len() as u64 - 1);
+        loads[&node] >= MIN_BUSY_LOAD
+            && mean.is_some_and(|mean| loads[&node] / AVOIDED_LOAD_FACTOR >= mean)
+    };
+    (periods[0].keys())
+        .filter(|group| node_loads.iter().all(|loads| is_busy(loads, get_leader(map, **group))))
+        .filter_map(|group| group.to_shard())
+        .collect()
+}
+
+/// Returns a greater shard count if a node is busy and nodes have been added. Shards are never
+/// removed, so none is added for an idle cluster, or while a node is being replaced.
+pub fn choose_shard_count(
+    map: &ClusterMap,
+    settings: &Settings,
+    periods: [&ShardLoads; 2],
+) -> Option<u16> {
+    let has_busy_node = |loads: &ShardLoads| {
+        sum_node_loads(map, loads).into_values().any(|load| load >= MIN_BUSY_LOAD)
+    };
+    let nodes = (map.nodes.values())
+        .filter(|node| node.kind == NodeKind::Metadata && node.membership != Membership::Removed);
+    let is_stable = nodes.clone().all(|node| node.is_up && node.membership == Membership::In);
+    let count = (SHARDS_PER_NODE * nodes.count()).min(MAX_SHARD_COUNT.into());
+    (settings.shard_count.is_none()
+        && is_stable
+        && count >= map.raft_groups.len()
+        && periods.into_iter().all(has_busy_node))
+    .then_some(count as u16)
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;
@@ -105,5 +148,18 @@ mod tests {
         assert!(choose_swap(&map, [&busy_loads; 2]).is_some());
         map.policy.slow_nodes.extend([NodeId(2), NodeId(3)]);
         assert_eq!(choose_swap(&map, [&busy_loads; 2]), None);
+    }
+
+    #[test]
+    fn shards_are_busy_if_their_node_has_twice_the_mean_load_of_the_others_in_both_periods() {
+        let map = create_map();
+        let hot_loads = create_loads([0, 0, 4000, 0, 1000, 1000, 900, 900]);
+        assert_eq!(list_busy_shards(&map, [&hot_loads; 2]), [ShardId(2), ShardId(3)]);
+        for loads in
+            [[0, 0, 1999, 0, 0, 0, 0, 0], [3000, 0, 4000, 0, 3000, 0, 3000, 0], [u64::MAX / 8; 8]]
+        {
+            assert_eq!(list_busy_shards(&map, [&hot_loads, &create_loads(loads)]), []);
+            assert_eq!(list_busy_shards(&map, [&create_loads(loads), &hot_loads]), []);
+        }
     }
 }

@@ -6,7 +6,7 @@ use stripefold_protocol::metadata::{
     Grant, LeaseKey, MAX_BATCH_LENGTH, MAX_LEASES_PER_SESSION, Revocation,
 };
 
-use super::{CacheRequest, ShardCache};
+use super::{CacheRequest, LeaseScope, ShardCache};
 
 /// After this many unleased reads of a partition without an own change, its lease is requested
 /// despite the backoff.
@@ -134,6 +134,7 @@ impl ShardCache {
     pub fn install_grant(&mut self, key: LeaseKey, grant: Option<Grant>, generation: Option<u64>) {
         let is_current = generation == Some(self.generation)
             && !grant.is_some_and(|grant| self.is_grant_in_doubt(key, grant));
+        let is_evicted = self.scopes.get(&key).is_some_and(LeaseScope::is_eviction_pending);
         let scope = self.ensure_scope(key);
         scope.is_requested = false;
         match grant {
@@ -148,6 +149,9 @@ impl ShardCache {
                 self.consider_listing_fetch(key);
             }
             Some(grant) => scope.abandoned_grant_index = Some(grant.index),
+        }
+        if is_evicted {
+            self.defer_eviction(key);
         }
     }
 
@@ -180,6 +184,7 @@ impl ShardCache {
             self.end_implication(key, index);
             if let Some(scope) = self.scopes.get_mut(&key) {
                 scope.revoked_index = scope.revoked_index.max(index);
+                let is_evicted = scope.is_eviction_pending();
                 if let Some(grant) = scope.grant.filter(|grant| grant.index < index) {
                     self.revoked_grants.push((revocation, grant.index, self.term_end));
                     self.abandon_lease(key);
@@ -187,6 +192,9 @@ impl ShardCache {
                 }
                 let scope = self.ensure_scope(key);
                 scope.abandoned_grant_index.take_if(|grant_index| *grant_index <= index);
+                if is_evicted {
+                    self.defer_eviction(key);
+                }
             }
             acknowledgements.push(revocation);
         }

@@ -4,7 +4,7 @@ use stripefold_platform::Instant;
 use stripefold_protocol::metadata::{LeaseKey, MAX_LEASES_PER_SESSION};
 use stripefold_protocol::timing::Tunable;
 
-use super::{ShardCache, UNIT_BYTES};
+use super::{LeaseScope, ShardCache, UNIT_BYTES};
 
 /// How long an unused lease and its items are kept.
 const LEASE_IDLE_TIMEOUT: Tunable = Tunable::from_secs(1800);
@@ -20,6 +20,12 @@ pub(crate) struct EvictionCandidate {
     pub key: LeaseKey,
     pub last_used: Instant,
     pub byte_count: usize,
+}
+
+impl LeaseScope {
+    pub(super) fn is_eviction_pending(&self) -> bool {
+        self.last_used == Instant::default()
+    }
 }
 
 impl ShardCache {
@@ -43,9 +49,7 @@ impl ShardCache {
         let is_in_use = key.is_write_lease() && self.log.overlay.has_directory(key.get_directory());
         let Some(scope) = self.scopes.get_mut(&key) else { return };
         if scope.is_requested || is_in_use {
-            scope.last_used = Instant::default();
-            self.next_sweep = Instant::default();
-            return;
+            return self.defer_eviction(key);
         }
         self.grant_count -= usize::from(scope.grant.is_some());
         let grant_index = scope.grant.map(|grant| grant.index).or(scope.abandoned_grant_index);
@@ -55,6 +59,11 @@ impl ShardCache {
             self.leases_to_release.push((key, grant_index));
             self.start_sending_leases();
         }
+    }
+
+    /// The next sweep evicts the scope of `key`, unless a call uses it first.
+    pub(super) fn defer_eviction(&mut self, key: LeaseKey) {
+        self.ensure_scope(key).last_used = Instant::default();
     }
 
     /// Periodic clean-up. It does nothing while the cache is unused and nothing is due.
@@ -78,7 +87,7 @@ impl ShardCache {
                 && matches!(key, LeaseKey::Contents(_))
                 && scope.charge.byte_count
                     > if is_in_use { MAX_UNLEASED_BYTES } else { UNIT_BYTES };
-            if scope.last_used == Instant::default() || expiry_time <= now {
+            if scope.is_eviction_pending() || expiry_time <= now {
                 unused_keys.push(key);
             } else if has_useless_items {
                 unleased_keys.push(key);

@@ -185,6 +185,27 @@ fn grant_in_flight_is_void_after_all_leases_were_dropped() {
 }
 
 #[test]
+fn lease_that_is_evicted_during_its_request_is_released_unless_a_call_uses_it() {
+    for (has_earlier_revocation, is_used) in [(false, false), (true, false), (false, true)] {
+        run_test(|cache, _| {
+            cache.take_lease_batch().unwrap();
+            cache.evict_scope(KEY);
+            if has_earlier_revocation {
+                cache.apply_revocations(SESSION, &[Revocation { index: 9, key: KEY }]);
+            }
+            if is_used {
+                cache.request_urgent_grant(KEY);
+            }
+            install_grant(cache, 10, 0);
+            cache.sweep();
+            let released = cache.take_lease_batch().map(|batch| batch.leases_to_release);
+            assert_eq!(released, (!is_used).then(|| vec![(KEY, 10)]));
+            assert_eq!(cache.has_lease(KEY), is_used);
+        });
+    }
+}
+
+#[test]
 fn volatile_or_unlinked_inode_is_not_answered() {
     let changed_inodes = [
         Inode { is_volatile: true, ..create_inode(12) },

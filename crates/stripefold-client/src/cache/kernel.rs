@@ -11,6 +11,15 @@ use super::{Partition, ShardCache};
 use crate::kernel::KernelLease;
 use crate::{LeaseId, Validity};
 
+/// Why a mount stops using its leases.
+#[derive(Clone, Copy)]
+pub enum SuspensionCause {
+    /// The clocks can miss the pause, so no term is known to last.
+    MachinePause,
+    /// No process can invalidate the kernel's names meanwhile. The leases of file data stay valid.
+    Restart,
+}
+
 impl ShardCache {
     /// Call it only while the lease of `key` is valid.
     pub(super) fn create_validity(&mut self, key: LeaseKey) -> Validity {
@@ -58,7 +67,11 @@ impl ShardCache {
         }
     }
 
-    pub fn end_term(&mut self) {
+    pub fn end_term(&mut self, cause: SuspensionCause) {
+        self.interrupted_term_end = match cause {
+            SuspensionCause::Restart => self.get_data_term_end(),
+            SuspensionCause::MachinePause => Instant::default(),
+        };
         self.term_end = Instant::default();
         self.end_file_leases();
         self.revoke_lapsed_kernel_leases();

@@ -91,9 +91,11 @@ impl ShardCache {
         self.scopes.get(&key).is_some_and(|scope| scope.grant.is_some())
     }
 
-    /// The log index of the grant of `key`, if that lease is valid.
+    /// The log index of the grant of `key`, a file's data, if that lease is valid.
     pub fn find_grant_index(&mut self, key: LeaseKey) -> Option<u64> {
-        Some(self.find_leased_scope(key)?.0.grant?.index)
+        let index = self.scopes.get(&key)?.grant?.index;
+        (self.find_leased_scope(key).is_some() || self.now < self.interrupted_term_end)
+            .then_some(index)
     }
 
     pub fn has_leases(&self) -> bool {
@@ -164,7 +166,7 @@ impl ShardCache {
         self.leases_to_release.clear();
         self.unacknowledged.clear();
         self.session = session;
-        self.term_end = term_end;
+        (self.term_end, self.interrupted_term_end) = (term_end, Instant::default());
     }
 
     /// Returns the revocations that are not being acknowledged yet.
@@ -186,7 +188,7 @@ impl ShardCache {
                 scope.revoked_index = scope.revoked_index.max(index);
                 let is_evicted = scope.is_eviction_pending();
                 if let Some(grant) = scope.grant.filter(|grant| grant.index < index) {
-                    self.revoked_grants.push((revocation, grant.index, self.term_end));
+                    self.revoked_grants.push((revocation, grant.index, self.get_data_term_end()));
                     self.abandon_lease(key);
                     self.drop_items(key);
                 }

@@ -103,6 +103,8 @@ pub(crate) struct ShardCache {
     now: Instant,
     session: Option<SessionId>,
     term_end: Instant,
+    /// The end of the term that a restart of the mount has interrupted. Data leases last until then.
+    interrupted_term_end: Instant,
     /// The file leases that were requested up to this time have ended.
     file_lease_cutoff: Instant,
     /// The last call that needed the term. `None` while the term is not being renewed.
@@ -195,6 +197,7 @@ impl ShardCache {
             now: Instant::default(),
             session: None,
             term_end: Instant::default(),
+            interrupted_term_end: Instant::default(),
             file_lease_cutoff: Instant::default(),
             term_use_time: None,
             min_write_grant_index: 0,

@@ -191,9 +191,11 @@ impl MetadataCache {
         self.access_shard(shard, ShardCache::require_term);
     }
 
-    pub fn suspend_leases(&self, duration: Duration) {
+    pub fn suspend_leases(&self, duration: Duration, cause: SuspensionCause) {
         *self.min_renewal_time.lock() = self.context.get_runtime().now() + duration;
-        self.iterate_shards().for_each(|shard| self.access_shard(shard, ShardCache::end_term));
+        for shard in self.iterate_shards() {
+            self.access_shard(shard, |cache| cache.end_term(cause));
+        }
     }
 
     /// The part of `term_end` that the cache may use. Call it within an access of the cache.

@@ -32,6 +32,11 @@ impl ShardCache {
         self.now < self.term_end
     }
 
+    /// Until this time, another client's commit waits for the leases of file data.
+    pub(super) fn get_data_term_end(&self) -> Instant {
+        self.term_end.max(self.interrupted_term_end)
+    }
+
     /// Ends the demand for a term that has been unused for `idle_timeout`.
     pub fn update_term_demand(&mut self, idle_timeout: Duration) -> TermDemand {
         if self.write_leases.is_maintained || !self.log.is_empty() || self.has_owned_trees() {

@@ -45,6 +45,7 @@ impl Metadata {
             } = batch;
             if let Some(id) = session.filter(|_| !leases.is_empty()) {
                 let request = ReleaseLeases { session: SessionHandle { shard, id }, leases };
+                self.sessions.wait_while_paused().await;
                 // A lease that stays recorded costs only a needless revocation.
                 drop(
                     self.context
@@ -144,6 +145,8 @@ impl Metadata {
     }
 
     async fn release_file_data(&self, id: InodeId) {
+        // The sessions of a previous process are restored before its open files.
+        drop(self.restoration.lock());
         if let Some(invalidate_pages) = self.page_cache.invalidation.get() {
             invalidate_pages(id).await;
         }
@@ -195,6 +198,7 @@ impl Metadata {
                 metadata
                     .cache
                     .access_shard(session.shard, |cache| cache.begin_acknowledgement(&revocations));
+                metadata.sessions.wait_while_paused().await;
                 let request = AcknowledgeRevocations { session, revocations };
                 let deadline = metadata.context.create_deadline();
                 // The next renewal reports an unacknowledged revocation again.

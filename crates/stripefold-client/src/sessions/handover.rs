@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+use rustc_hash::FxHashSet;
 use serde::{Deserialize, Serialize};
 use stripefold_platform::Instant;
 use stripefold_protocol::clients::FenceReason;
@@ -47,7 +48,7 @@ struct SavedShard {
     cache: SavedCache,
 }
 
-/// No mutation or session starts until this is dropped.
+/// No mutation or session starts, and no lease is returned, until this is dropped.
 pub(crate) struct MutationPause {
     sessions: Vec<Arc<Session>>,
     _opening_lock: OwnedRwLockWriteGuard<()>,
@@ -67,10 +68,16 @@ impl Sessions {
         Ok(MutationPause { sessions: sessions.collect(), _opening_lock })
     }
 
+    /// Call it between giving up a lease and telling the shard. A saved state can still have that lease.
+    pub async fn wait_while_paused(&self) {
+        drop(self.opening_lock.read().await);
+    }
+
     /// Even with `should_end_fence`, a fence lasts while a process relies on a lost lock.
     pub fn save_state(
         &self,
         page_cache: &PageCacheVersions,
+        mappable_files: &FxHashSet<InodeId>,
         should_end_fence: bool,
     ) -> SavedMetadata {
         let shards = self.cache.iterate_shards().map(|shard| {
@@ -78,7 +85,7 @@ impl Sessions {
                 id: shard,
                 seen_index: self.cache.get_seen_index(shard),
                 session: self.find_shard_session(shard).map(|session| session.save_state()),
-                cache: cache.save_state(),
+                cache: cache.save_state(mappable_files),
             })
         });
         let fence = self.find_fence();

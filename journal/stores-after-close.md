@@ -64,9 +64,13 @@ The kernel ignores the result of an unmount. So the process stays until the stor
 Before, a loss between `SIGTERM` and the last commit left the status at 0. `workspace run` ignored a failed commit unless writes were lost, so it
 could publish a job's results while its stores were only delayed.
 
+At first `SIGTERM` dropped the delayed stores, so that an outage could not block a shutdown. But the sender of that signal has its own limit, such as systemd's 90 s before
+`SIGKILL`, and a storage node often returns within it. So the first signal now waits like an unmount, and only a second one drops them.
+
 ## The uninterruptible wait remains
 
-Refusing page faults while stores are delayed does not bound the write-backs: a cached page becomes dirty again without a request. Each other
-option in the first table loses the stores or moves the limit. The test is `known_issue_write_back_beyond_the_buffer_ends_in_an_outage`.
+The kernel waits for a write-back in `folio_wait_writeback`, which no signal ends, and sends no INTERRUPT for it. So the mount can only answer the WRITE, after which
+the page is clean and can be freed. Before that it must have the bytes, and it cannot bound them: a cached page becomes dirty again without a request, so refusing page
+faults does not help. With bounded space, a FUSE server therefore either waits or loses stores that no call can report. It waits, and the operator can choose the loss with two signals. The test is `known_issue_write_back_beyond_the_buffer_ends_in_an_outage`.
 
-**Tests.** Those in `delayed_stores.rs`, `stores_after_the_last_close_outlast_an_outage`, `unmount_in_an_outage_…`, `job_fails_if_a_full_cluster_…` and `stores_after_the_last_close_are_saved_or_refused_needs_root`.
+**Tests.** Those in `delayed_stores.rs`, `stores_after_the_last_close_outlast_an_outage`, `unmount_and_one_signal_…`, `job_fails_if_a_full_cluster_…` and `stores_after_the_last_close_are_saved_or_refused_needs_root`.

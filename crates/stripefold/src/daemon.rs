@@ -138,18 +138,26 @@ impl DaemonOptions {
     }
 }
 
-/// Announces that the process serves requests, and returns on SIGTERM or SIGINT.
-pub async fn serve_until_signal() -> Result<()> {
+/// The result completes at the first SIGTERM or SIGINT after this call.
+pub fn listen_for_signal() -> Result<impl Future<Output = ()>> {
     let mut terminate = signal(SignalKind::terminate())?;
     let mut interrupt = signal(SignalKind::interrupt())?;
+    Ok(async move {
+        tokio::select! {
+            _ = terminate.recv() => {}
+            _ = interrupt.recv() => {}
+        }
+    })
+}
+
+/// Announces that the process serves requests, and returns on SIGTERM or SIGINT.
+pub async fn serve_until_signal() -> Result<()> {
+    let signal = listen_for_signal()?;
     tracing::info!(version = env!("CARGO_PKG_VERSION"), "serving");
     sd_notify::notify(false, &[sd_notify::NotifyState::Ready]).context("cannot notify systemd")?;
     // The parent process may have closed standard output.
     drop(writeln!(std::io::stdout(), "{READY_MESSAGE}"));
-    tokio::select! {
-        _ = terminate.recv() => {}
-        _ = interrupt.recv() => {}
-    }
+    signal.await;
     tracing::info!("stopping after a signal");
     Ok(())
 }

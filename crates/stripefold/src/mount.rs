@@ -1,5 +1,6 @@
 //! `stripefold mount`.
 
+use std::convert::Infallible;
 use std::num::NonZeroUsize;
 use std::os::fd::AsFd;
 use std::os::unix::ffi::OsStrExt;
@@ -9,12 +10,12 @@ use std::time::Duration;
 use anyhow::{Context, Result, bail, ensure};
 use bytesize::ByteSize;
 use stripefold_client::{Client, LookupReply};
-use stripefold_fuse::{MountOptions, Resumption};
+use stripefold_fuse::{Mount, MountOptions, Resumption};
 use stripefold_platform::Backoff;
 use stripefold_protocol::{FileKind, InodeId, Name, Role};
 
 use crate::config::ClusterOptions;
-use crate::daemon::{DaemonOptions, parse_busy_poll_duration, serve_until_signal};
+use crate::daemon::{DaemonOptions, listen_for_signal, parse_busy_poll_duration, serve_until_signal};
 use crate::disk_cache::open_disk_cache;
 use crate::mount_restart::{
     ACCEPTANCE_MESSAGE, InheritedMount, Invocation, RestartOptions, read_state,
@@ -209,16 +210,32 @@ impl MountArguments {
             let result = tokio::select! {
                 never = restarts => match never {},
                 result = end_session => result,
-                result = serve_until_signal() => {
-                    client.stop_delaying_stores();
-                    let write_back = mount.write_back_mappings().await;
-                    (result.and_then(|()| mount.unmount().context("cannot unmount")))
-                        .and(write_back.context("cannot save the mapped files"))
-                }
+                result = serve_until_signal() => result.and(stop_mount(&client, &mut mount).await),
             };
             // A loss comes first: the other steps also fail if an `umount` has just preceded the signal.
             client.shut_down().await.context("cannot save the open files").and(result)
         })
+    }
+}
+
+/// Unmounts, and waits for the stores that an outage or a full cluster delays. A further signal drops them.
+async fn stop_mount(client: &Client, mount: &mut Mount) -> Result<()> {
+    let signal = listen_for_signal()?;
+    tracing::info!("saving the open files; a second signal drops the stores that the cluster delays");
+    let drop_stores = async {
+        signal.await;
+        client.stop_delaying_stores();
+        std::future::pending::<Infallible>().await
+    };
+    let save_stores = async {
+        let write_back = mount.write_back_mappings().await.context("cannot save the mapped files");
+        let result = mount.unmount().context("cannot unmount");
+        client.wait_for_stores().await;
+        result.and(write_back)
+    };
+    tokio::select! {
+        never = drop_stores => match never {},
+        result = save_stores => result,
     }
 }
 

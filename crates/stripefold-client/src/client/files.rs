@@ -46,7 +46,7 @@ impl Client {
         self.0.open_files.verify_open(self.0.open_files.add_handle(file, options), link_time).await
     }
 
-    /// Call before the last write-back of the mappings. An outage then fails it instead of blocking it.
+    /// From now on, an outage or a full cluster drops the stores to closed mappings instead of delaying them.
     pub fn stop_delaying_stores(&self) {
         self.0.files.stop_delaying_stores();
     }

@@ -5,17 +5,18 @@ use std::os::unix::fs::{FileExt, PermissionsExt};
 use std::time::{Duration, Instant};
 
 use rustix::mount::UnmountFlags;
+use rustix::process::Signal;
 
 use super::shared_mapping::SharedMapping;
 use super::support::*;
-use crate::harness::{TestCluster, wait_until};
+use crate::harness::{ClusterBuilder, TestCluster, wait_until};
 use crate::operations::terminate_process;
 
-/// The two other nodes of [`start_small_cluster`] cannot store a stripe.
+/// The two other nodes of [`configure_small_cluster`] cannot store a stripe.
 const LOST_STORAGE_NODES: [&str; 2] = ["storage-0", "storage-1"];
 
-fn start_small_cluster() -> TestCluster {
-    TestCluster::configure().with_storage_nodes(4).with_setting("request_timeout=3s").start()
+fn configure_small_cluster() -> ClusterBuilder {
+    TestCluster::configure().with_storage_nodes(4).with_setting("request_timeout=3s")
 }
 
 #[test]
@@ -55,7 +56,7 @@ fn creates_in_one_directory_share_one_timeout_and_work_after_the_outage() {
 
 #[test]
 fn chmod_of_unsaved_data_fences_no_mount_in_a_storage_outage() {
-    let cluster = start_small_cluster();
+    let cluster = configure_small_cluster().start();
     let [a, b] = cluster.get_mounts();
     save_file(a.join("other"), generate_content(0, 200_000)).unwrap();
     run_script(&a, "echo old > file; chmod 644 file; ln file link");
@@ -78,7 +79,7 @@ fn chmod_of_unsaved_data_fences_no_mount_in_a_storage_outage() {
 #[test]
 fn stores_after_the_last_close_outlast_an_outage() {
     const LENGTH: usize = 1 << 20;
-    let cluster = start_small_cluster();
+    let cluster = configure_small_cluster().start();
     let [a, b] = cluster.get_mounts();
     for (index, nodes) in [LOST_STORAGE_NODES, ["metadata-0", "metadata-1"]].iter().enumerate() {
         let (name, content) = (index.to_string(), generate_content(index, LENGTH));
@@ -101,12 +102,13 @@ fn stores_after_the_last_close_outlast_an_outage() {
 }
 
 #[test]
-fn unmount_in_an_outage_waits_for_the_stores_and_a_signal_reports_their_loss_needs_root() {
+fn unmount_and_one_signal_wait_for_the_stores_and_a_second_reports_their_loss_needs_root() {
     const LENGTH: usize = 1 << 20;
     require_root();
-    let cluster = start_small_cluster();
-    let (mounts, content) = (cluster.get_mounts(), generate_content(0, LENGTH));
-    let mappings = [0, 1].map(|index| {
+    let cluster = configure_small_cluster().with_mounts(3).start();
+    let mounts = [0, 1, 2].map(|index| cluster.get_mountpoint(index));
+    let content = generate_content(0, LENGTH);
+    let mappings = [0, 1, 2].map(|index| {
         let file = open_read_write(mounts[index].join(index.to_string()));
         file.set_len(LENGTH as u64).unwrap();
         let mapping = SharedMapping::new(&file, LENGTH, true).unwrap();
@@ -116,18 +118,27 @@ fn unmount_in_an_outage_waits_for_the_stores_and_a_signal_reports_their_loss_nee
     LOST_STORAGE_NODES.iter().for_each(|name| cluster.kill_process(name));
     mappings.iter().for_each(|mapping| mapping.store_bytes(0, &content));
     std::thread::scope(|scope| {
-        for (mapping, mount) in mappings.into_iter().zip(&mounts) {
-            scope.spawn(move || {
-                drop(mapping);
-                rustix::mount::unmount(mount, UnmountFlags::DETACH).unwrap();
-            });
+        for mapping in mappings {
+            scope.spawn(move || drop(mapping));
         }
     });
+    for mount in &mounts[..2] {
+        rustix::mount::unmount(mount, UnmountFlags::DETACH).unwrap();
+    }
+    for name in ["mount-1", "mount-2"] {
+        cluster.signal_process(name, Signal::TERM);
+        wait_until("the signal arrives", || cluster.read_log(name).contains("a second signal"));
+    }
     terminate_process(&cluster, "mount-1");
     assert!(cluster.read_log("mount-1").contains("cannot save the open files"));
+    // Longer than the two timeouts within which a mount that does not wait would exit.
+    std::thread::sleep(Duration::from_secs(7));
     LOST_STORAGE_NODES.iter().for_each(|name| cluster.start_process(name));
-    wait_until("mount-0 exits", || cluster.get_process("mount-0").pid.is_none());
-    assert!(!cluster.read_log("mount-0").contains("cannot save"));
     cluster.start_process("mount-1");
-    assert!(fs::read(mounts[1].join("0")).unwrap() == content);
+    for index in [0, 2] {
+        let name = format!("mount-{index}");
+        wait_until("the mount exits", || cluster.get_process(&name).pid.is_none());
+        assert!(!cluster.read_log(&name).contains("cannot save"));
+        assert!(fs::read(mounts[1].join(index.to_string())).unwrap() == content);
+    }
 }

@@ -29,6 +29,7 @@ mod types;
 mod watches;
 
 pub use abandonment::finish_abandoned_call;
+pub use cache::SuspensionCause;
 pub use client::{
     Client, ImportRecord, MAX_IMPORT_PATH_LENGTH, Remover, RootAccess, SavedClient,
     TemporaryTreeHandle, TreeImport, Trees, UsageReport, wait_for_removals,

@@ -12,7 +12,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use fuser::*;
 use futures::FutureExt;
-use stripefold_client::{self as client, DirectoryHandle, RootAccess, SeekTarget};
+use stripefold_client::{self as client, DirectoryHandle, RootAccess, SeekTarget, SuspensionCause};
 use stripefold_coherence::Change;
 use stripefold_protocol::metadata::{
     AttributeChanges, FileLock, LockClass, LockMode, NewInode, RenameMode, XattrCondition,
@@ -704,7 +704,7 @@ impl Filesystem for RequestHandler {
         if name == SUSPEND_XATTR_NAME && request.uid() == Some(0) {
             return respond!(self.begin(Opcode::Getxattr, request, inode), reply, |adapter| {
                 if buffer_length > 0 {
-                    adapter.client.suspend_leases(MAX_SUSPEND_DELAY);
+                    adapter.client.suspend_leases(MAX_SUSPEND_DELAY, SuspensionCause::MachinePause);
                 }
                 Ok(XattrData { bytes: Bytes::new(), buffer_length })
             });

@@ -11,7 +11,7 @@ use anyhow::{Context, Result, ensure};
 use fuser::{INodeNo, InitFlags, KernelConfig, Session, Version};
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
-use stripefold_client::{Client, SavedClient};
+use stripefold_client::{Client, SavedClient, SuspensionCause};
 use stripefold_coherence::SavedCoherence;
 use stripefold_protocol::InodeId;
 
@@ -106,7 +106,7 @@ struct LeaseSuspension(Client);
 
 impl Drop for LeaseSuspension {
     fn drop(&mut self) {
-        self.0.suspend_leases(Duration::ZERO);
+        self.0.suspend_leases(Duration::ZERO, SuspensionCause::Restart);
     }
 }
 
@@ -132,7 +132,7 @@ impl Handover {
             if commands.is_only_restarting() {
                 client.commit_changes().await.context("cannot commit the open files")?;
                 let suspension = LeaseSuspension(client.clone());
-                client.suspend_leases(Duration::MAX);
+                client.suspend_leases(Duration::MAX, SuspensionCause::Restart);
                 match runtime.run_with_timeout(drain_timeout, self.close_gates()).await {
                     Ok(gates) if commands.is_only_restarting() => {
                         client.commit_changes().await.context("cannot commit the open files")?;

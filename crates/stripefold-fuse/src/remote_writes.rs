@@ -208,8 +208,8 @@ impl Adapter {
             .await
     }
 
-    /// Call before the first request. The kernel keeps its pages during a restart, but their leases end.
-    /// Calls, and with them the reply to `restart-mount`, wait for new ones.
+    /// Call before the first request. The kernel keeps its pages during a restart, but their leases can
+    /// have ended. Calls, and with them the reply to `restart-mount`, wait for new ones.
     pub fn adopt_open_files(self: &Arc<Self>) {
         for (inode, size) in self.client.get_open_files().list_restored_sizes() {
             self.access_size(inode, |kernel| {

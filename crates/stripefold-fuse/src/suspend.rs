@@ -9,6 +9,7 @@ use rustix::time::{
     ClockId, Itimerspec, TimerfdClockId, TimerfdFlags, TimerfdTimerFlags, Timespec, clock_gettime,
     timerfd_create, timerfd_settime,
 };
+use stripefold_client::SuspensionCause;
 use stripefold_protocol::timing::compute_max_unnoticed_suspend;
 
 use crate::adapter::Adapter;
@@ -46,7 +47,7 @@ pub fn watch_for_resume(adapter: &Weak<Adapter>) -> io::Result<()> {
         let previous_offset = std::mem::replace(&mut offset, read_wall_clock_offset());
         let lease_term = adapter.client.get_cluster().get_settings().get_effective_lease_term();
         if offset > previous_offset + compute_max_unnoticed_suspend(lease_term) {
-            adapter.client.suspend_leases(Duration::ZERO);
+            adapter.client.suspend_leases(Duration::ZERO, SuspensionCause::MachinePause);
         }
     }
 }

@@ -15,7 +15,9 @@ use stripefold_platform::Backoff;
 use stripefold_protocol::{FileKind, InodeId, Name, Role};
 
 use crate::config::ClusterOptions;
-use crate::daemon::{DaemonOptions, listen_for_signal, parse_busy_poll_duration, serve_until_signal};
+use crate::daemon::{
+    DaemonOptions, listen_for_signal, parse_busy_poll_duration, serve_until_signal,
+};
 use crate::disk_cache::open_disk_cache;
 use crate::mount_restart::{
     ACCEPTANCE_MESSAGE, InheritedMount, Invocation, RestartOptions, read_state,
@@ -221,7 +223,9 @@ impl MountArguments {
 /// Unmounts, and waits for the stores that an outage or a full cluster delays. A further signal drops them.
 async fn stop_mount(client: &Client, mount: &mut Mount) -> Result<()> {
     let signal = listen_for_signal()?;
-    tracing::info!("saving the open files; a second signal drops the stores that the cluster delays");
+    tracing::info!(
+        "saving the open files; a second signal drops the stores that the cluster delays"
+    );
     let drop_stores = async {
         signal.await;
         client.stop_delaying_stores();

@@ -2,8 +2,10 @@
 
 use std::collections::BTreeMap;
 
+use rustc_hash::FxHashSet;
 use serde::{Deserialize, Serialize};
-use stripefold_protocol::metadata::LeaseKey;
+use stripefold_platform::Instant;
+use stripefold_protocol::metadata::{Grant, LeaseKey, Revocation};
 use stripefold_protocol::{InodeId, SessionId};
 
 use super::ShardCache;

@@ -39,6 +39,7 @@ use self::directory_attributes::DirectoryState;
 pub(crate) use self::handover::SavedCache;
 use self::inodes::CachedInode;
 pub(crate) use self::inodes::Xattrs;
+pub use self::kernel::SuspensionCause;
 pub(crate) use self::leases::LeaseBatch;
 use self::log::LogQueue;
 pub(crate) use self::log::{DEFERRAL_PERIOD, LogMark, RequestMarks};

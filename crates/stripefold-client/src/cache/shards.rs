@@ -12,9 +12,9 @@ use stripefold_protocol::{CacheId, Inode, InodeId, Name, ShardId, get_entry_shar
 use tokio::sync::Notify;
 
 use super::{CacheContext, CacheRequest, EvictionCandidate, Partition, ShardCache};
-use crate::KernelCache;
 use crate::context::ClientContext;
 use crate::shard_table::ShardTable;
+use crate::{KernelCache, SuspensionCause};
 
 /// How long a call waits for a lease that would save it later work.
 pub(crate) const LEASE_WAIT_TIMEOUT: Tunable = Tunable::from_millis(100);

@@ -2,6 +2,7 @@
 
 use std::sync::atomic::Ordering::SeqCst;
 
+use rustc_hash::FxHashSet;
 use serde::{Deserialize, Serialize};
 use stripefold_protocol::clients::FenceReason;
 use stripefold_protocol::{Error, InodeId, Result};
@@ -58,7 +59,7 @@ impl Client {
         self.0.locks.return_gate.clone().write_owned().await
     }
 
-    /// Delays all mutations and new sessions until the result is dropped.
+    /// Delays all mutations, new sessions and returns of leases until the result is dropped.
     pub async fn pause_mutations(&self) -> Result<impl Send + use<>> {
         self.0.metadata.sessions.pause_mutations().await
     }
@@ -67,11 +68,12 @@ impl Client {
     /// returns and mutations stay paused until this process ends.
     pub fn save_state(&self, should_end_fence: bool) -> SavedClient {
         let (files, directories) = (&self.0.open_files, &self.0.directory_handles);
+        let mappable_files = FxHashSet::from_iter(files.list_mappable_files());
         // A lock waiter can still add a fence, a session and a capability, so these follow the locks.
         SavedClient {
             locks: self.0.locks.save_state(),
             files: files.save_handles(),
-            page_bases: files.save_page_bases(),
+            page_bases: files.save_page_bases(&mappable_files),
             directories: directories
                 .list_entries()
                 .iter()
@@ -85,11 +87,11 @@ impl Client {
             last_file_handle: files.get_last_handle(),
             last_directory_handle: directories.get_last_id(),
             last_failure: self.0.files.get_failure(),
-            metadata: self
-                .0
-                .metadata
-                .sessions
-                .save_state(&self.0.metadata.page_cache, should_end_fence),
+            metadata: self.0.metadata.sessions.save_state(
+                &self.0.metadata.page_cache,
+                &mappable_files,
+                should_end_fence,
+            ),
             capabilities: self
                 .get_cluster()
                 .get_rpc()

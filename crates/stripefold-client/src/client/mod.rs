@@ -174,9 +174,9 @@ impl Client {
     }
 
     /// Ends all leases, in the kernel too, and uses none before a renewal that is sent `duration` from
-    /// now. Call it before and after a pause of the machine, which its clocks can miss.
-    pub fn suspend_leases(&self, duration: Duration) {
-        self.0.metadata.cache.suspend_leases(duration);
+    /// now. Call it before and after the event that `cause` names.
+    pub fn suspend_leases(&self, duration: Duration, cause: crate::SuspensionCause) {
+        self.0.metadata.cache.suspend_leases(duration, cause);
     }
 
     /// The estimated memory of the cache that `metadata_cache_size` limits.

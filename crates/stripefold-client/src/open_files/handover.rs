@@ -6,7 +6,9 @@ use std::sync::atomic::Ordering::SeqCst;
 
 use rustc_hash::FxHashSet;
 use serde::{Deserialize, Serialize};
+use stripefold_protocol::InodeId;
 
+use super::revalidation::GrantVersions;
 use super::{OpenFiles, OpenHandle, SavedPageBases};
 use crate::data::SavedFile;
 use crate::{FileHandle, Permissions};
@@ -25,6 +27,8 @@ pub(crate) struct SavedHandle {
     has_readers: bool,
     #[serde(default)]
     doubtful_ranges: Vec<Range<u64>>,
+    #[serde(default)]
+    grant_versions: GrantVersions,
     /// Unused. Release 0.4.0 refuses a state without it.
     permissions: Permissions,
 }
@@ -39,6 +43,7 @@ impl OpenFiles {
             is_direct: handle.inode.mappings.direct_handles.lock().contains(&FileHandle(id)),
             padding_start: 0,
             doubtful_ranges: handle.inode.mappings.doubtful_ranges.lock().clone(),
+            grant_versions: handle.inode.revalidation.save_state(),
             has_readers: handle.inode.readers.has_readers(),
             unconfirmed_version: *handle.unconfirmed_version.lock(),
             permissions: Permissions::default(),
@@ -46,9 +51,8 @@ impl OpenFiles {
         self.0.file_handles.list_entries().into_iter().map(save_handle).collect()
     }
 
-    pub(crate) fn save_page_bases(&self) -> SavedPageBases {
-        let mappable_inodes = FxHashSet::from_iter(self.list_mappable_files());
-        self.0.page_bases.save_state(|id| mappable_inodes.contains(&id))
+    pub(crate) fn save_page_bases(&self, mappable_files: &FxHashSet<InodeId>) -> SavedPageBases {
+        self.0.page_bases.save_state(|id| mappable_files.contains(&id))
     }
 
     pub(crate) fn get_last_handle(&self) -> u64 {
@@ -86,6 +90,9 @@ impl OpenFiles {
         let page_version = self.0.metadata.page_cache.find_confirmed_version(inode.id);
         inode.mappings.min_page_version.fetch_min(page_version.unwrap_or(0), SeqCst);
         *inode.mappings.doubtful_ranges.lock() = saved.doubtful_ranges;
+        if saved.is_mappable {
+            inode.revalidation.restore_state(saved.grant_versions);
+        }
         if saved.has_readers {
             inode.readers.record_reader();
         }

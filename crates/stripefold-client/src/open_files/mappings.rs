@@ -437,6 +437,8 @@ impl OpenFiles {
         }
         let min_version = inode.mappings.min_page_version.load(SeqCst);
         let leased_version = self.get_leased_version(inode);
+        // A merge requests the lease.
+        self.schedule_lease_release(inode.id);
         let _ordering = inode.mappings.ordering.read().await;
         let (parts, is_doubtful) = inode.mappings.list_current_parts(offset..offset + length);
         if is_doubtful {

@@ -30,12 +30,14 @@ pub enum RevalidationCause {
     Timer,
 }
 
+/// The last confirmed grants, each with a data version that includes the commits before it.
+pub(super) type GrantVersions = VecDeque<(u64, u64)>;
+
 #[derive(Default)]
 struct DataLease {
     /// The index of the grant that was valid before the last query.
     confirmed_grant: Option<u64>,
-    /// The last confirmed grants, each with a data version that includes the commits before it.
-    grant_versions: VecDeque<(u64, u64)>,
+    grant_versions: GrantVersions,
     query_time: Instant,
     unchanged_query_count: u32,
     is_requested: bool,
@@ -65,6 +67,14 @@ impl Revalidation {
     pub fn new(inode: &Inode) -> Self {
         let (lease, reload_lock) = Default::default();
         Self { lease, reload_lock, kernel_mtime: inode.mtime.into() }
+    }
+
+    pub fn save_state(&self) -> GrantVersions {
+        self.lease.lock().grant_versions.clone()
+    }
+
+    pub fn restore_state(&self, grant_versions: GrantVersions) {
+        *self.lease.lock() = DataLease { grant_versions, is_requested: true, ..Default::default() };
     }
 }
 
@@ -109,8 +119,6 @@ impl OpenFiles {
             None => metadata.get_inode(id).await?,
         });
         let is_unchanged = file.get_data_version() == previous_version;
-        // After the last close, no call would release a new grant.
-        let is_open = self.0.open_inodes.find(id).is_some_and(|found| Arc::ptr_eq(&found, &open));
         let mut lease = open.revalidation.lease.lock();
         lease.confirm_grant(grant, file.get_data_version());
         lease.query_time = now;
@@ -119,9 +127,10 @@ impl OpenFiles {
             RevalidationCause::Read => lease.unchanged_query_count.saturating_add(1),
             RevalidationCause::Timer => MIN_UNCHANGED_QUERY_COUNT,
         };
-        if is_open && lease.unchanged_query_count >= MIN_UNCHANGED_QUERY_COUNT {
-            lease.is_requested = true;
+        if lease.unchanged_query_count >= MIN_UNCHANGED_QUERY_COUNT {
+            drop(lease);
             metadata.cache.access_shard(id.get_shard(), |cache| cache.request_grant(key));
+            self.schedule_lease_release(id);
         }
         Ok(())
     }
@@ -163,7 +172,7 @@ impl OpenFiles {
         if !self.can_lease_pages() {
             return Ok(());
         }
-        open.revalidation.lease.lock().is_requested = true;
+        scopeguard::defer!(self.schedule_lease_release(id));
         // Only a pin shows the shard that a file without a name was in the scope. Its check also waits for
         // a new name in the scope to reach that shard.
         let pin_file = || async {
@@ -212,15 +221,27 @@ impl OpenFiles {
                 .is_none()
     }
 
+    /// Call it for each request of the data lease of `id`, which can follow the file's last close.
+    pub(super) fn schedule_lease_release(&self, id: InodeId) {
+        while let Some(open) = self.0.open_inodes.find(id) {
+            open.revalidation.lease.lock().is_requested = true;
+            if self.0.open_inodes.find(id).is_some_and(|found| Arc::ptr_eq(&found, &open)) {
+                return;
+            }
+        }
+        self.evict_data_lease(id);
+    }
+
     /// Call it when the last handle of `inode` is freed.
     pub(super) fn release_data_lease(&self, inode: &OpenInode) {
         if inode.revalidation.lease.lock().is_requested {
-            let key = LeaseKey::Contents(inode.id);
-            self.0
-                .metadata
-                .cache
-                .access_shard(inode.id.get_shard(), |cache| cache.evict_scope(key));
+            self.evict_data_lease(inode.id);
         }
+    }
+
+    fn evict_data_lease(&self, id: InodeId) {
+        let key = LeaseKey::Contents(id);
+        self.0.metadata.cache.access_shard(id.get_shard(), |cache| cache.evict_scope(key));
     }
 
     /// The files of which the kernel can have pages, and that have been open for `min_duration`.

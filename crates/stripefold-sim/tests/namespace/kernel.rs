@@ -87,7 +87,9 @@ fn holder_that_is_cut_off_revokes_its_kernel_leases_before_the_shard_stops_waiti
 fn suspended_leases_are_not_used_before_a_later_renewal() {
     run_default_scenario(async |scenario| {
         let mut holder = Holder::start(scenario).await;
-        holder.client.suspend_leases(2 * LEASE_TERM);
+        holder
+            .client
+            .suspend_leases(2 * LEASE_TERM, stripefold_client::SuspensionCause::MachinePause);
         assert!(holder.is_revoked());
         for _ in 0..20 {
             assert!(lookup_locally(&holder.client, &holder.location).is_none());

@@ -84,7 +84,9 @@ fn wait_for_metadata_replicas(cluster: &TestCluster) {
     let mut last_problem_time = Instant::now();
     wait_until("each Raft group has all its replicas", || {
         let status = cluster.get_status();
-        if status.nodes.is_empty() || status.problems.iter().any(|text| text.contains("Raft groups")) {
+        if status.nodes.is_empty()
+            || status.problems.iter().any(|text| text.contains("Raft groups"))
+        {
             last_problem_time = Instant::now();
         }
         last_problem_time.elapsed() >= STABLE_PERIOD

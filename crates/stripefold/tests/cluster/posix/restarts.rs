@@ -48,6 +48,40 @@ fn store_after_a_restart_replaces_the_bytes_of_another_mount() {
 }
 
 #[test]
+fn store_beside_a_remote_write_during_a_restart_is_saved() {
+    let builder = TestCluster::configure().with_mounts(1).with_setting("lease_term=60s");
+    let cluster =
+        builder.with_setting("session_timeout=120s").with_setting("request_timeout=120s").start();
+    let mut mount = HelperMount::configure(&cluster, "rw");
+    run_command(&mut mount.command);
+    let [started, resumed] =
+        ["started", "resumed"].map(|name| cluster.get_state_directory().join(name));
+    let wait = format!("touch {started:?}; until [ -e {resumed:?} ]; do sleep 0.01; done");
+    install_script(
+        &mount,
+        &format!("case \"$*\" in *--resume=*) {wait};; esac; exec {EXECUTABLE} \"$@\""),
+    );
+    let remote_path = cluster.get_mountpoint(0).join("file");
+    save_file(&remote_path, [0; 3]).unwrap();
+    let file = open_read_write(mount.mountpoint.join("file"));
+    let mapping = SharedMapping::new(&file, 3, true).unwrap();
+    mapping.store_bytes(0, &[1]);
+    let remote_file = File::options().write(true).open(&remote_path).unwrap();
+    thread::scope(|scope| {
+        scope.spawn(|| restart_mount(&mount.mountpoint));
+        wait_until("the previous process has ended", || started.exists());
+        mapping.store_bytes(2, &[3]);
+        remote_file.write_all_at(&[2], 1).unwrap();
+        scope.spawn(|| remote_file.sync_all().unwrap());
+        // The commit is logged meanwhile, and waits for the lease.
+        thread::sleep(Duration::from_millis(300));
+        fs::write(&resumed, "").unwrap();
+    });
+    mapping.sync_pages().unwrap();
+    assert_eq!(fs::read(remote_path).unwrap(), [1, 2, 3]);
+}
+
+#[test]
 fn open_files_directories_and_mappings_survive() {
     let cluster = TestCluster::configure().with_setting("garbage_retention=2s").start();
     let [a, b] = cluster.get_mounts();

@@ -28,6 +28,7 @@ pub(crate) struct Applier<'a> {
     /// The command is from a log of format 1, whose exclusive leases covered only absent names.
     pub is_format_1: bool,
     pub has_early_moves: bool,
+    pub has_changed_ranges: bool,
     pub busy_shards: &'a [ShardId],
 
     /// The cache on whose behalf the entry changes data.
@@ -53,6 +54,7 @@ impl<'a> Applier<'a> {
             index,
             is_format_1: false,
             has_early_moves: false,
+            has_changed_ranges: false,
             busy_shards: &[],
 
             cache: CacheId::default(),

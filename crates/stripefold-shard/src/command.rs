@@ -39,6 +39,9 @@ pub struct TimedCommand {
     /// The cluster supports [`stripefold_protocol::Feature::EarlyMoves`].
     #[serde(skip)]
     pub has_early_moves: bool,
+    /// The cluster supports [`stripefold_protocol::Feature::ChangedRanges`].
+    #[serde(skip)]
+    pub has_changed_ranges: bool,
     /// New trees avoid these.
     #[serde(skip)]
     pub busy_shards: Option<Arc<[ShardId]>>,
@@ -165,8 +168,6 @@ pub enum Command {
     /// The roots of attachments.
     RecordCloneTimes(Vec<InodeId>),
     ExpireFiles(Box<ExpiryBatch>),
-    /// A command, because only the executor's state has the recent commits.
-    ListChangedRanges(stripefold_protocol::metadata::ListChangedRanges),
 }
 
 /// The settings that influence the state machine. They are logged so that replicas agree on them.
@@ -209,7 +210,6 @@ pub enum Reply {
     Progress(Progress),
     InodeNumbers(Range<u64>),
     LockGrant(LockGrant),
-    ChangedRanges(Vec<stripefold_protocol::metadata::ChangedRange>),
     /// The report of the operations, and the state of the mutation that follows them.
     Log(Effects, Option<Result<Progress>>),
 }

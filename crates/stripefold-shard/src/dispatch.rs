@@ -4,9 +4,7 @@ use stripefold_protocol::{InodeId, Result};
 
 use crate::applier::Applier;
 use crate::command::{Command, Configuration, Progress, Reply};
-use crate::data::{
-    backups, changed_ranges, commits, extent_generations, extent_moves, packs, stripes,
-};
+use crate::data::{backups, commits, extent_generations, extent_moves, packs, stripes};
 use crate::namespace::leases::{read_leases, write_leases};
 use crate::namespace::usage::{
     backfill, propagation, retention, snapshot_charges, snapshot_extents,
@@ -89,10 +87,6 @@ pub(crate) fn dispatch_command(applier: &mut Applier, command: Command) -> Resul
         Command::FinishDeletions(items) => garbage::finish_deletions(applier, items)?,
         Command::ReserveInodeNumbers => {
             return Ok(Reply::InodeNumbers(reserved_files::reserve_inode_numbers(applier)));
-        }
-        Command::ListChangedRanges(request) => {
-            return changed_ranges::list_changed_ranges(applier, &request)
-                .map(Reply::ChangedRanges);
         }
         Command::RecallExclusiveLease(directory) => {
             write_leases::recall_write_lease(applier, directory)

@@ -150,7 +150,7 @@ impl ShardState {
     fn execute_command(
         &mut self,
         index: u64,
-        TimedCommand { time, command, has_early_moves, busy_shards }: TimedCommand,
+        TimedCommand { time, command, has_early_moves, has_changed_ranges, busy_shards }: TimedCommand,
         store: &mut GroupStore,
         is_format_1: bool,
     ) -> Result<Output> {
@@ -166,6 +166,7 @@ impl ShardState {
         let mut applier = Applier {
             is_format_1,
             has_early_moves,
+            has_changed_ranges,
             busy_shards,
             ..Applier::new(self, store, index)
         };
@@ -207,7 +208,7 @@ impl ShardState {
             recovery,
             captures,
             absent_items: _,
-            recent_commits: _,
+            recent_commits,
         } = self;
         if key == [Prefix::Header as u8] {
             *header = decode(value.unwrap_or_default())?;
@@ -221,6 +222,7 @@ impl ShardState {
         steps.observe_change(key, value)?;
         dirty_partitions.observe_change(key, value)?;
         volatile_inodes.observe_change(key, value)?;
+        recent_commits.observe_change(key, value)?;
         stripes.observe_change(key, value)?;
         stripe_sequences.observe_change(key, value)?;
         staging.observe_change(key, value)?;
@@ -273,7 +275,7 @@ impl StateMachine for ShardState {
             recovery: RecoveryTables::load(store)?,
             captures: Captures::default(),
             absent_items: Default::default(),
-            recent_commits: Default::default(),
+            recent_commits: RecentCommits::load(store)?,
         })
     }
 

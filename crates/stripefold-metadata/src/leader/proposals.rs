@@ -73,9 +73,12 @@ impl Leader {
         urgency: Urgency<ShardState>,
     ) -> impl Future<Output = Result<Output>> + Send + use<> {
         let time = self.node.clock.choose_time_after(observed_time);
-        let has_early_moves = self.cluster.get_map().supports(Feature::EarlyMoves);
+        let map = self.cluster.get_map();
+        let [has_early_moves, has_changed_ranges] =
+            [Feature::EarlyMoves, Feature::ChangedRanges].map(|feature| map.supports(feature));
         let busy_shards = self.node.busy_shards.find_shards(self.runtime.now());
-        let command = TimedCommand { time, command, has_early_moves, busy_shards };
+        let command =
+            TimedCommand { time, command, has_early_moves, has_changed_ranges, busy_shards };
         let proposal = self.is_current().then(|| self.executor.execute(command, urgency));
         let leader = self.clone();
         let completion = async move {

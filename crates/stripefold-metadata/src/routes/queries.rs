@@ -122,9 +122,7 @@ pub fn add_query_routes(routes: &mut Routes<'_>) {
     routes.add(
         |request: &ListChangedRanges| request.inode.get_shard(),
         |leader, _, request| async move {
-            let output = leader.propose(Command::ListChangedRanges(request)).await?;
-            let Reply::ChangedRanges(value) = output.reply else { return Err(Error::Busy) };
-            Ok(Versioned { index: output.index, value })
+            leader.query_in_pool(move |reader| reader.list_changed_ranges(&request)).await
         },
     );
     routes.add(

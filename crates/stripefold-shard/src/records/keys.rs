@@ -29,6 +29,7 @@ pub enum Prefix {
     DirtyPartitions = 40,
     VolatileInodes = 41,
     RecentStripes = 42,
+    RecentChanges = 43,
     LockGrants = 50,
     ExpiredLocks = 51,
     SessionSilences = 52,

@@ -42,6 +42,7 @@ const DISCARDED_PREFIXES: &[Prefix] = &[
     Prefix::ExpiredLogs,
     Prefix::MutationResult,
     Prefix::RecentStripes,
+    Prefix::RecentChanges,
     Prefix::Leases,
     Prefix::Revocations,
     Prefix::Pins,

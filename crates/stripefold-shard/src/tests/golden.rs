@@ -57,6 +57,7 @@ stripefold_golden::define_golden_tests!(
     usage_batch: (ShardId, UsageBatch),
     owned_tree: (InodeId, ownership::Owner),
     automatic_lease: (InodeId, ownership::AutomaticLease),
+    recent_change: (u64, crate::data::changed_ranges::RecentChange),
     policy: (InodeId, PolicyRecord),
     temporary_tree: (InodeId, stripefold_protocol::metadata::TemporaryTree),
 );

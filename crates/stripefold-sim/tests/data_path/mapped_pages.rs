@@ -280,12 +280,10 @@ fn store_to_a_rewritten_byte_is_refused_even_if_the_leader_has_changed() {
                     .await
                     .unwrap()
                     .to_vec();
-                (page[0], page[8]) = (!page[0], !page[8]);
+                (page[0], page[8], expected[8]) = (!page[0], !page[8], !page[8]);
                 rewrite_first_record(fixture, inode, &mut expected).await;
                 if has_failover {
                     restart_metadata_nodes(fixture);
-                } else {
-                    expected[8] = page[8];
                 }
                 client.get_attributes(inode).await.unwrap();
                 client.get_open_files().write_back_pages(handle, 0, &page).await.unwrap();
@@ -297,32 +295,61 @@ fn store_to_a_rewritten_byte_is_refused_even_if_the_leader_has_changed() {
     );
 }
 
-/// The new leader lists whole extents as changed, so byte 8 counts as written by the other client.
+/// Stores to byte 8 beside another client's write, and runs `interrupt` before the write-back. Returns
+/// whether the store was saved, and checks that a loss is reported.
+async fn is_disjoint_store_saved(fixture: &Fixture, interrupt: impl AsyncFnOnce()) -> bool {
+    let (client, files) = (&fixture.writer, fixture.writer.get_open_files());
+    let (inode, mut expected) = fixture.write_file(4 * KIB).await;
+    let handle = open_mappable_file(client, inode).await;
+    let mut page = files.load_pages(0, handle, 0, 4 * KIB).await.unwrap().to_vec();
+    page[8] = !page[8];
+    rewrite_first_record(fixture, inode, &mut expected).await;
+    interrupt().await;
+    client.get_attributes(inode).await.unwrap();
+    files.write_back_pages(handle, 0, &page).await.unwrap();
+    let result = client.fsync(handle).await;
+    match &result {
+        Ok(()) => expected[8] = page[8],
+        Err(error) => assert_eq!(error.to_errno(), Errno::Io),
+    }
+    fixture.assert_content(inode, &expected).await;
+    result.is_ok()
+}
+
 #[test]
-#[should_panic(expected = "the store to byte 8 was dropped")]
-fn known_issue_disjoint_store_outlasts_a_failover() {
+fn disjoint_store_outlasts_a_failover() {
+    run_test(
+        2,
+        |_| {},
+        async |fixture| {
+            let restart_all_nodes = async || restart_metadata_nodes(fixture);
+            assert!(is_disjoint_store_saved(fixture, restart_all_nodes).await);
+            for node in fixture.cluster.get_nodes(NodeKind::Metadata) {
+                assert!(is_disjoint_store_saved(fixture, async || node.machine.kill()).await);
+                node.start();
+                fixture.cluster.wait_until_healthy(Duration::from_secs(60)).await;
+            }
+        },
+    );
+}
+
+/// The shard then lists whole extents as changed, so byte 8 counts as written by the other client.
+#[test]
+fn disjoint_store_is_refused_after_the_shard_has_forgotten_the_other_write() {
     run_test(
         1,
         |_| {},
         async |fixture| {
-            let client = &fixture.writer;
-            let (inode, mut expected) = fixture.write_file(4 * KIB).await;
-            let handle = open_mappable_file(client, inode).await;
-            let mut page =
-                client.get_open_files().load_pages(0, handle, 0, 4 * KIB).await.unwrap().to_vec();
-            page[8] = !page[8];
-            rewrite_first_record(fixture, inode, &mut expected).await;
-            restart_metadata_nodes(fixture);
-            client.get_attributes(inode).await.unwrap();
-            client.get_open_files().write_back_pages(handle, 0, &page).await.unwrap();
-            let result = client.fsync(handle).await;
-            if read_file(&fixture.reader, inode).await.unwrap() == expected {
-                assert_eq!(result, Err(Errno::Io.into()), "[durability] a loss is not reported");
-                panic!("the store to byte 8 was dropped");
-            }
-            expected[8] = page[8];
-            fixture.assert_content(inode, &expected).await;
-            result.unwrap();
+            let (inode, _) = fixture.write_file(MIB).await;
+            let (client, handle) = (&fixture.reader, open_file(&fixture.reader, inode).await);
+            let change_ranges = async |count: u64| {
+                for index in 0..count {
+                    client.write(handle, index % 64 * 2, &[1]).await.unwrap();
+                }
+                client.fsync(handle).await.unwrap();
+            };
+            assert!(is_disjoint_store_saved(fixture, async || change_ranges(30_000).await).await);
+            assert!(!is_disjoint_store_saved(fixture, async || change_ranges(33_000).await).await);
         },
     );
 }

@@ -6,9 +6,7 @@ The [manual](../docs/known-issues.md) lists the open bugs with their tests. This
 
 | Bug | Next attempt |
 |---|---|
-| Disjoint stores are refused after a failover or a `restart-mount` | Keep the changed ranges across leaders, and hand the data leases over with the mount |
 | `wait_for_page_lock` lets `/proc` decide that a notification has run, and `drop_locked_page` waits 100 ms, against I11 | No other evidence is [known](write-back-rule.md) |
-| A data lease can outlive its file's last handle | `install_grant` resets the mark that `evict_scope` has set for a pending request. Keep the mark |
 | A saturated storage node looks silent before its first response | `queue_of_over_a_second_…` shows it on 1 of 32 seed offsets |
 | Stores to a closed mapping [wait uninterruptibly](stores-after-close.md) beyond the write buffer, against promise 4 | A local spill file would only move the limit. Refusing page faults does not bound them |
 | A [cached read returns zeros](bugs/read-during-remote-truncation-returns-zeros.md) while another mount truncates and appends | Let the kernel model preempt a thread before it zeroes the page, and repeat the second attempt there |

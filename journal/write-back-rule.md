@@ -40,10 +40,12 @@ At first a byte was the other mount's if it differed from the page's copy. One t
 | Option | Result |
 |---|---|
 | Refuse every store to a changed page | Breaks stores of two mounts to different bytes of a page |
-| Versions of extents | Too coarse, since small files have one version and a write-back commits whole pages. They are the answer after a failover or an overflow |
-| A replicated table of ranges | Not built. It would survive a failover, but needs a format, and a further record in each commit of a shared file |
+| Versions of extents | Too coarse, since small files have one version and a write-back commits whole pages. They are the answer after an overflow |
 | Record only commits that revoke a data lease | Not built. The next commit finds the lease revoked, and the merge can follow both |
-| **The executor keeps the ranges of its last 65,536 changes in memory** | Chosen. Each change names the previous version, so a gap or a rolled-back commit shows. A merge costs one more log entry, and a file with one user nothing |
+| The executor keeps the ranges of its last 65,536 changes in memory | Used at first. A failover lost them, and with them disjoint stores that 0.4.0 had kept. A merge cost one more log entry |
+| Followers collect them from one key that each entry overwrites | Not built. A restart of all nodes would lose them |
+| Replicate them only for files with a data lease | Not built. A page that a cached write has filled gets its lease later, so the executor would need its own list too |
+| **A replicated table of the last 32,768 changes** | Chosen. Each change names the previous version, so a gap shows. It costs one row per changed range of an existing file, and nothing for a new file. A merge needs only a query |
 | A write-back commits only its stored ranges | Not built. A linker's output would get an extent for each run of nonzero bytes. Write-backs are listed as such, and compared by value |
 
 A reload of the page before its merge needs the ranges too, or its copy would have the dropped stores and the next write-back would save them. A first version
@@ -69,6 +71,18 @@ pages. Storing `AAAACCCC` and `BBBBAAAA` over `AAAAAAAA` thus sends the same req
 | Refuse each page that two mounts have written back | Breaks disjoint stores |
 | One mount at a time has mappable pages | Not built. `mmap` sends no request either, so all `O_RDWR` readers of a file, such as SQLite's, would evict each other's pages |
 | **Merge the bytes** | Chosen. ext4 gives `BBBBCCCC` too if those stores interleave, which `racing_records_of_two_mappings_mix_only_as_on_a_local_disk` shows. Unlike there, an aligned word can tear, and stores race until one is saved |
+
+## Leases during a restart
+
+`restart-mount` ends the term at once, since no process can invalidate the kernel's names meanwhile. The shard still waits for that term, but each write-back
+counted as unleased, so a disjoint store beside a remote commit failed.
+
+| Option | Result |
+|---|---|
+| Write back and drop all pages before the restart | Not built. A paused READ keeps its page locked, so the invalidation would wait for the restart |
+| **Keep the end of the interrupted term for data leases, and pass those grants to the next process** | Chosen. `CLOCK_BOOTTIME` is the same in both. Once the state can be saved, the old process acknowledges and releases no lease, or the new one would rely on a grant that has ended |
+
+A pause of the machine still ends all leases, because its clocks can miss it.
 
 ## What failed
 

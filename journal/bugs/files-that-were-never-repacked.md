@@ -6,4 +6,6 @@ About 2% of the simulator's seeds failed the `[overhead]` check. There were two 
 - A revalidation that ended after the file's last close requested a data lease, which stayed until its idle timeout. It now requests none for a closed file.
 
 **Wrong guesses.** A removed file that a kernel still pins shares the stripe: exempting those changed nothing. `install_grant` resets the mark of a pending
-eviction: in the traced seed no request was pending. That can still keep a lease. The request came from `lease_file_data`: a check there changed nothing.
+eviction: in the traced seed no request was pending. The request came from `lease_file_data`: a check there changed nothing.
+
+Both guesses were other ways to keep a lease, and are fixed too: a grant keeps the mark (`lease_that_is_evicted_during_its_request_…`), and each request checks afterwards whether its file is still open.

@@ -40,7 +40,7 @@ pub(crate) struct Plan {
     pub versions: ProtocolVersions,
     pub mount_count: usize,
     pub workloads: Vec<WorkloadKind>,
-    /// The workloads run in automatic trees, if the nodes start with a version that has them.
+    /// The workloads run in automatic trees, as soon as the active version has them.
     pub has_owned_trees: bool,
     /// For each mount and workload.
     pub worker_count: usize,

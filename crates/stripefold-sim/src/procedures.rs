@@ -14,6 +14,7 @@ use stripefold_sim_platform::DiskSnapshot;
 use crate::checks::{audit_fragments, check_references, list_tree};
 use crate::faults::REPAIR_TIMEOUT;
 use crate::plan::{Plan, wait_for_burst};
+use crate::workloads::set_ownership_policy;
 use crate::{FaultKind, SimulatedCluster, SimulatedMount, SimulatedNode, WorkloadKind};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum)]
@@ -23,6 +24,7 @@ pub enum Procedure {
     /// At the end, each metadata disk returns to a different time of the run.
     LostMajority,
     /// Starts with the previous protocol version, and restarts one node at a time with the current.
+    /// A seed with owned trees then sets that policy.
     Upgrade,
 }
 
@@ -57,9 +59,9 @@ impl Procedure {
     pub(crate) async fn run_under_load(
         self,
         cluster: &SimulatedCluster,
-        duration: Duration,
+        plan: &Plan,
     ) -> Option<SavedState> {
-        let world = cluster.get_world();
+        let (world, duration) = (cluster.get_world(), plan.duration);
         let wait_for_load = async || {
             world.sleep(world.generate_duration(Duration::ZERO..=duration)).await;
             wait_for_burst(world, 1, Duration::from_millis(10)).await;
@@ -86,6 +88,10 @@ impl Procedure {
             }
             Self::Upgrade => {
                 upgrade_nodes(cluster).await;
+                if plan.has_owned_trees {
+                    set_ownership_policies(cluster, &plan.workloads).await;
+                    world.sleep(duration / 2).await;
+                }
                 None
             }
         }
@@ -115,6 +121,16 @@ pub async fn upgrade_nodes(cluster: &SimulatedCluster) {
         Ok(())
     };
     cluster.wait_until_ok("upgrade", REPAIR_TIMEOUT, check_activation).await;
+}
+
+async fn set_ownership_policies(cluster: &SimulatedCluster, workloads: &[WorkloadKind]) {
+    let mount = cluster.add_mount("operator").await;
+    for kind in workloads {
+        let set_policy = || async { Ok(set_ownership_policy(*kind, &mount).await?) };
+        cluster.wait_until_ok("upgrade", REPAIR_TIMEOUT, set_policy).await;
+    }
+    mount.client.shut_down().await.expect("[availability] shutdown");
+    mount.machine.kill();
 }
 
 /// Restarts `nodes` on empty disks. They still know that the cluster was founded.

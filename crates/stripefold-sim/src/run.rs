@@ -5,7 +5,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use stripefold_protocol::timing::set_tuning_factors;
-use stripefold_protocol::{InodeId, NodeKind, ProtocolVersions, UserCredentials};
+use stripefold_protocol::{InodeId, NodeKind, UserCredentials};
 use stripefold_sim_platform::{Simulation, World};
 
 use crate::checks::{
@@ -83,7 +83,7 @@ async fn run_scenario(world: World, seed: u64, overrides: &Overrides) -> Report 
     let workers: Vec<_> = clients.iter().map(start_workers).collect();
     let monitor = runtime.spawn_scoped(monitor_cluster(cluster.clone(), injector.clone()));
     let stop_load = async {
-        let procedure = async { plan.procedure?.run_under_load(&cluster, plan.duration).await };
+        let procedure = async { plan.procedure?.run_under_load(&cluster, &plan).await };
         let (saved_state, ()) =
             futures::join!(procedure, world.sleep(plan.duration + Duration::from_secs(2)));
         load.is_stopping.store(true, Relaxed);
@@ -134,9 +134,8 @@ async fn run_scenario(world: World, seed: u64, overrides: &Overrides) -> Report 
 async fn prepare_load(cluster: &SimulatedCluster, plan: &Plan) -> Arc<Load> {
     let mount = cluster.add_mount("setup").await;
     let mut workloads = Vec::new();
-    let is_owned = plan.has_owned_trees && plan.versions == ProtocolVersions::default();
     for kind in &plan.workloads {
-        let workload = create_workload(*kind, &mount, is_owned).await;
+        let workload = create_workload(*kind, &mount, plan.has_owned_trees).await;
         workloads.push((*kind, workload.expect("[availability] setup")));
     }
     mount.client.shut_down().await.expect("[availability] shutdown");

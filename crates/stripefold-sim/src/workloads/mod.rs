@@ -24,13 +24,13 @@ use parking_lot::Mutex;
 use rand::{RngCore, SeedableRng};
 use stripefold_client::Client;
 use stripefold_platform::BoxFuture;
-use stripefold_protocol::{InodeId, Result, UserCredentials};
+use stripefold_protocol::{Feature, InodeId, Result, UserCredentials};
 use stripefold_sim_platform::World;
 
 use self::kernel::KernelWorkload;
 pub use self::kernel::{KernelJobs, KernelNames};
 pub use self::snapshots::read_snapshot;
-use crate::SimulatedMount;
+use crate::{SimulatedMount, create_location};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum)]
 pub enum WorkloadKind {
@@ -100,7 +100,8 @@ impl Workload for SyncedWorkload {
     }
 }
 
-/// If `is_owned`, the workload's directory is an automatic tree, or else each job in it.
+/// If `is_owned`, the workload's directory is an automatic tree, or else each job in it. Before an upgrade,
+/// neither is until [`set_ownership_policy`].
 pub(crate) async fn create_workload(
     kind: WorkloadKind,
     mount: &SimulatedMount,
@@ -113,7 +114,9 @@ pub(crate) async fn create_workload(
         return start_workload(kind, root, mount, false).await;
     }
     let root;
-    if matches!(kind, Exclusive | WriteBack | KernelJobs) {
+    if !mount.client.get_cluster().get_map().supports(Feature::Policies) {
+        root = mount.make_directory(InodeId::ROOT, name).await?;
+    } else if matches!(kind, Exclusive | WriteBack | KernelJobs) {
         root = mount.make_directory(InodeId::ROOT, name).await?;
         mount.own_children(root).await?;
     } else {
@@ -123,6 +126,15 @@ pub(crate) async fn create_workload(
     }
     let workload = start_workload(kind, root, mount, true).await?;
     Ok(if kind == Exclusive { workload } else { Arc::new(SyncedWorkload(workload)) })
+}
+
+/// Makes each new subdirectory of a running workload an automatic tree, as an operator does after an upgrade.
+pub(crate) async fn set_ownership_policy(kind: WorkloadKind, mount: &SimulatedMount) -> Result<()> {
+    if kind == WorkloadKind::OwnedTrees {
+        return Ok(());
+    }
+    let root = mount.lookup(&create_location(InodeId::ROOT, format!("{kind:?}"))).await?;
+    mount.own_children(root.expect("[close-to-open] the workload has a directory")).await
 }
 
 async fn start_workload(

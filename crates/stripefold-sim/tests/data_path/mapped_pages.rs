@@ -344,9 +344,11 @@ fn disjoint_store_is_refused_after_the_shard_has_forgotten_the_other_write() {
             let (client, handle) = (&fixture.reader, open_file(&fixture.reader, inode).await);
             let change_ranges = async |count: u64| {
                 for index in 0..count {
-                    client.write(handle, index % 64 * 2, &[1]).await.unwrap();
+                    client.write(handle, index % 1000 * 1000, &[1]).await.unwrap();
+                    if index % 1000 == 999 {
+                        client.fsync(handle).await.unwrap();
+                    }
                 }
-                client.fsync(handle).await.unwrap();
             };
             assert!(is_disjoint_store_saved(fixture, async || change_ranges(30_000).await).await);
             assert!(!is_disjoint_store_saved(fixture, async || change_ranges(33_000).await).await);

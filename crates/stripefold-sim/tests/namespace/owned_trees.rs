@@ -3,8 +3,8 @@
 use std::pin::pin;
 
 use stripefold_client::AllocateMode;
-use stripefold_protocol::Errno;
-use stripefold_protocol::metadata::{OwnershipChange, RenameMode};
+use stripefold_protocol::metadata::{OwnershipChange, RenameMode, SnapshotKey};
+use stripefold_protocol::{Errno, Name, UserCredentials};
 use stripefold_sim::OpenHandle;
 
 use crate::evictions::create_inspector;
@@ -91,6 +91,28 @@ fn silent_owner_keeps_its_names_until_it_returns() {
         scenario.b.get_attributes(tree).await.unwrap();
         heal_network(scenario).await;
         assert_eq!(calls.await.1, Ok(Some(file.inode)));
+        file.close().await.unwrap();
+    });
+}
+
+#[test]
+fn snapshot_and_clone_wait_for_a_silent_owner() {
+    run_default_scenario(async |scenario| {
+        let (tree, location) = own_tree(scenario).await;
+        let (trees, user) = (scenario.b.client.get_trees(), &UserCredentials::ROOT);
+        let source = scenario.b.client.find_directory_path(tree).await.unwrap();
+        let key = SnapshotKey { source, name: Name::new(b"snapshot").unwrap() };
+        let writer = trees.begin_image(tree.get_shard()).await.unwrap();
+        let file = create_while_cut_off(scenario, &location);
+        let mut calls = pin!(futures::future::try_join(
+            trees.prepare_snapshot(key, None, user, &drop),
+            trees.capture_tree(tree, user, &writer, &drop)
+        ));
+        assert_pending(scenario, &mut calls).await;
+        heal_network(scenario).await;
+        let snapshot = trees.publish_snapshot(calls.await.unwrap().0).await.unwrap();
+        let state = stripefold_sim::read_snapshot(&scenario.b, &snapshot).await.unwrap();
+        assert_eq!(Vec::from_iter(state.keys()), ["/directory", "/directory/lock"]);
         file.close().await.unwrap();
     });
 }

@@ -27,7 +27,8 @@ impl Trees<'_> {
         report_progress: &(dyn Fn(u64) + Sync),
     ) -> Result<ImageTree> {
         self.client.drain_inode_log(root).await?;
-        let tree = capture_tree(self.client, root, user, writer, report_progress).await?;
+        let capture = || capture_tree(self.client, root, user, writer, report_progress);
+        let tree = self.client.0.metadata.context.wait_for_silent_owner(capture).await?;
         self.check_directory_linked(root).await.map(|()| tree)
     }
 

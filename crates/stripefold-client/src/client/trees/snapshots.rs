@@ -24,7 +24,8 @@ impl Trees<'_> {
         report_progress: &(dyn Fn(u64) + Sync),
     ) -> Result<PreparedSnapshot<ImageWriter>> {
         self.client.0.metadata.log.sync_logs().await?;
-        let prepared = prepare_snapshot(self.client, key, content, user, report_progress).await?;
+        let prepare = || prepare_snapshot(self.client, key.clone(), content, user, report_progress);
+        let prepared = self.client.0.metadata.context.wait_for_silent_owner(prepare).await?;
         if let Some(content) = content {
             self.check_directory_linked(content).await?;
         }

@@ -4,8 +4,8 @@ use std::sync::Arc;
 
 use stripefold_protocol::clients::DirectoryLoad;
 use stripefold_protocol::metadata::*;
-use stripefold_protocol::{Entry, Error, Inode, InodeId, Peer, Result};
-use stripefold_shard::{Command, Exposure, Prefetch, Reader, Reply, collect_reads};
+use stripefold_protocol::{Entry, Inode, InodeId, Peer, Result};
+use stripefold_shard::{Exposure, Prefetch, Reader, collect_reads};
 
 use super::registry::{Routes, check_length};
 use crate::leader::{Leader, fall_back_to_image};

@@ -84,6 +84,21 @@ counted as unleased, so a disjoint store beside a remote commit failed.
 
 A pause of the machine still ends all leases, because its clocks can miss it.
 
+## Disjoint stores beside size changes
+
+In the kernel model, two mounts each stored to their own bytes of one page and called `fsync`, 320 times in all.
+
+| Between the store and the `fsync` | Failed calls |
+|---|---|
+| Both append through a second descriptor | 0 |
+| A third mount appends | 0 |
+| Both extend the file with `ftruncate` | 14 |
+| Both truncate it to varying sizes | 13 |
+
+Those failures follow the deadlock of two truncations, in which one mount acknowledges with its pages. The error is then needed. The other mount's extension from 100 to 120 bytes
+has returned, so a thread may store to byte 105. This kernel still has the size 100, and zeroes from there when its own truncation returns, which leaves no trace.
+Renewing the lease before the acknowledgement would spare the pages before the last one. It was not built, since it needs the first version of each changed range too.
+
 ## What failed
 
 - **Answering short READs before the reply to an append that ends beyond the file.** The READ's own commit usually discovers the truncation, after that

@@ -2,6 +2,7 @@
 
 mod compression;
 mod delayed_stores;
+mod disjoint_stores;
 mod disk_cache;
 mod failures;
 mod file_size;

@@ -241,7 +241,9 @@ impl DiskSpaces {
                 LoggedChange::Remove { .. } | LoggedChange::Rename { replaced: Some(_), .. } => {
                     *self.last_deletion_time.lock() = Some(self.runtime.now());
                 }
-                LoggedChange::SetAttributes(_) | LoggedChange::Rename { .. } => {}
+                LoggedChange::SetAttributes(_)
+                | LoggedChange::Rename { .. }
+                | LoggedChange::LeaseData => {}
             }
         }
     }

@@ -336,6 +336,7 @@ fn list_logged_accesses(operation: &LoggedOperation) -> Vec<Access> {
         LoggedChange::Link { directory, .. } => {
             [*directory, operation.inode].map(|id| Access::Inode(id, Permission::Write)).into()
         }
+        LoggedChange::LeaseData => Vec::new(),
         // A write lease needs `Own`, so the sticky bit does not apply.
         LoggedChange::Remove { .. } | LoggedChange::Rename { .. } => {
             let names = operation.list_names();

@@ -35,6 +35,8 @@ pub enum Feature {
     ConditionalChanges,
     /// Logged creates and renames of directories, logged links, and the logs of restricted clients.
     LoggedDirectories,
+    /// `LoggedChange::LeaseData`.
+    LoggedDataLeases,
     /// The workflow that renames a file into a partition of another shard with two serial commits.
     EarlyMoves,
 }

@@ -46,6 +46,17 @@ impl RequestMarks {
     }
 }
 
+/// The leases that the client uses before the shard has applied `operation`.
+fn list_assumed_keys(operation: &LoggedOperation) -> Vec<LeaseKey> {
+    match &operation.change {
+        LoggedChange::Create { inode, .. } if inode.kind == FileKind::Directory => {
+            list_directory_keys(operation.inode).into()
+        }
+        LoggedChange::LeaseData => vec![LeaseKey::Contents(operation.inode)],
+        _ => Vec::new(),
+    }
+}
+
 struct LogEntry {
     operation: LoggedOperation,
     append_time: Instant,
@@ -197,8 +208,11 @@ impl ShardCache {
         preconditions: Preconditions,
     ) {
         let (end, log) = (self.log.get_end() + 1, &mut self.log);
-        if !matches!(&operation.change, LoggedChange::Create { inode, .. } if inode.kind == FileKind::Regular)
-        {
+        let is_ordered = match &operation.change {
+            LoggedChange::Create { inode, .. } => inode.kind != FileKind::Regular,
+            change => !matches!(change, LoggedChange::LeaseData),
+        };
+        if is_ordered {
             (log.ordered_end, log.barrier_end) = (end, end);
         }
         log.session = self.session;
@@ -305,13 +319,8 @@ impl ShardCache {
             metrics::counter!("stripefold_client_log_replays_total").increment(1);
             (log.is_replaying, log.sent_end) = (true, log.start);
             // A replay grants no lease, so no other client's change would revoke these.
-            let directories = Vec::from_iter(log.entries.iter().filter_map(|entry| {
-                let LoggedChange::Create { inode, .. } = &entry.operation.change else {
-                    return None;
-                };
-                (inode.kind == FileKind::Directory).then_some(entry.operation.inode)
-            }));
-            for key in directories.into_iter().flat_map(list_directory_keys) {
+            let keys = log.entries.iter().flat_map(|entry| list_assumed_keys(&entry.operation));
+            for key in Vec::from_iter(keys) {
                 self.abandon_lease(key);
             }
             self.send_batch();

@@ -1,6 +1,7 @@
 //! Eviction, and the release of unused leases.
 
 use stripefold_platform::Instant;
+use stripefold_protocol::FileKind;
 use stripefold_protocol::metadata::{LeaseKey, MAX_LEASES_PER_SESSION};
 use stripefold_protocol::timing::Tunable;
 
@@ -46,7 +47,10 @@ impl ShardCache {
         }
         self.drop_items(key);
         self.revoke_kernel_lease(key);
-        let is_in_use = key.is_write_lease() && self.log.overlay.has_directory(key.get_directory());
+        // The release of a data lease must not overtake its logged grant.
+        let (overlay, id) = (&self.log.overlay, key.get_directory());
+        let is_in_use = key.is_write_lease() && overlay.has_directory(id)
+            || overlay.find_inode(id).is_some_and(|inode| inode.kind == FileKind::Regular);
         let Some(scope) = self.scopes.get_mut(&key) else { return };
         if scope.is_requested || is_in_use {
             return self.defer_eviction(key);
@@ -62,7 +66,7 @@ impl ShardCache {
     }
 
     /// The next sweep evicts the scope of `key`, unless a call uses it first.
-    pub(super) fn defer_eviction(&mut self, key: LeaseKey) {
+    pub fn defer_eviction(&mut self, key: LeaseKey) {
         self.ensure_scope(key).last_used = Instant::default();
     }
 

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use stripefold_protocol::metadata::{
-    AttributeChanges, LeaseKey, LoggedChange, LoggedOperation, NewInode, Owners, RenameMode,
+    AttributeChanges, Grant, LeaseKey, LoggedChange, LoggedOperation, NewInode, Owners, RenameMode,
 };
 use stripefold_protocol::{Entry, FileKind, Inode, InodeId, MAX_LINK_COUNT, Name, Timestamp};
 
@@ -71,7 +71,7 @@ impl ShardCache {
         }
         let mut parent = None;
         if inode.kind == FileKind::Directory {
-            self.has_room_for_directory_leases().then_some(())?;
+            self.has_room_for_leases(3).then_some(())?;
             parent = Some(self.find_changeable_inode(directory)?.0);
         }
         let id = InodeId::new(partition.shard, self.find_inode_number()?);
@@ -315,5 +315,21 @@ impl ShardCache {
             preconditions,
         );
         Some(inode)
+    }
+
+    /// Assumes the lease of the data of `id`, a file for which this client has never had one. Another client's
+    /// commit recalls the write lease first, so the shard records the grant before it. Returns the
+    /// grant's index and the exact inode.
+    pub fn log_data_lease(&mut self, id: InodeId, time: Timestamp) -> Option<(u64, Arc<Inode>)> {
+        let (key, (inode, directory)) = (LeaseKey::Contents(id), self.find_changeable_inode(id)?);
+        self.has_room_for_leases(1).then_some(())?;
+        let (grant_index, end) = self.begin_operation(&[directory], false)?;
+        let inode = Arc::new(inode);
+        self.log.overlay.set_inode(inode.clone(), end);
+        let grant = Grant { index: grant_index, ..Grant::default() };
+        self.install_grant(key, Some(grant), Some(self.generation));
+        let change = LoggedChange::LeaseData;
+        self.append_operation(LoggedOperation { grant_index, time, inode: id, change }, [None; 2]);
+        Some((grant_index, inode))
     }
 }

@@ -165,8 +165,8 @@ impl ShardCache {
         }
     }
 
-    pub(super) fn has_room_for_directory_leases(&self) -> bool {
-        self.grant_count + self.keys_to_acquire.len() + 3 <= MAX_LEASES_PER_SESSION
+    pub(super) fn has_room_for_leases(&self, count: usize) -> bool {
+        self.grant_count + self.keys_to_acquire.len() + count <= MAX_LEASES_PER_SESSION
     }
 
     /// Installs the leases that the shard grants when it creates the logged, empty `directory` under `parent_grant`.

@@ -41,6 +41,8 @@ struct DataLease {
     query_time: Instant,
     unchanged_query_count: u32,
     is_requested: bool,
+    /// The file was opened before its create was confirmed, so no release of an earlier grant is in flight.
+    is_first_open: bool,
 }
 
 impl DataLease {
@@ -65,8 +67,12 @@ pub(crate) struct Revalidation {
 
 impl Revalidation {
     pub fn new(inode: &Inode) -> Self {
-        let (lease, reload_lock) = Default::default();
-        Self { lease, reload_lock, kernel_mtime: inode.mtime.into() }
+        let lease = DataLease { is_first_open: inode.version == 0, ..DataLease::default() };
+        Self {
+            lease: lease.into(),
+            reload_lock: Default::default(),
+            kernel_mtime: inode.mtime.into(),
+        }
     }
 
     pub fn save_state(&self) -> GrantVersions {
@@ -102,6 +108,8 @@ impl OpenFiles {
         }
         let grant =
             metadata.cache.access_shard(id.get_shard(), |cache| cache.find_grant_index(key));
+        // The lease can be left from an earlier open, and its use has cancelled its release.
+        grant.inspect(|_| self.schedule_lease_release(id));
         let now = self.get_runtime().now();
         let is_covered = |lease: &DataLease| {
             grant.is_some()
@@ -173,6 +181,17 @@ impl OpenFiles {
             return Ok(());
         }
         scopeguard::defer!(self.schedule_lease_release(id));
+        {
+            let mut lease = open.revalidation.lease.lock();
+            if !std::mem::replace(&mut lease.is_requested, true)
+                && lease.is_first_open
+                && let Some((grant, inode)) = self.0.metadata.log.log_data_lease(id)
+            {
+                file.revalidate(inode);
+                lease.confirm_grant(Some(grant), file.get_data_version());
+                return Ok(());
+            }
+        }
         // Only a pin shows the shard that a file without a name was in the scope. Its check also waits for
         // a new name in the scope to reach that shard.
         let pin_file = || async {
@@ -239,9 +258,10 @@ impl OpenFiles {
         }
     }
 
+    /// The next sweep releases all such leases in one log entry.
     fn evict_data_lease(&self, id: InodeId) {
         let key = LeaseKey::Contents(id);
-        self.0.metadata.cache.access_shard(id.get_shard(), |cache| cache.evict_scope(key));
+        self.0.metadata.cache.access_shard(id.get_shard(), |cache| cache.defer_eviction(key));
     }
 
     /// The files of which the kernel can have pages, and that have been open for `min_duration`.

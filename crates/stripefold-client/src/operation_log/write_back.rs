@@ -181,6 +181,15 @@ impl OperationLog {
         self.log_change(id.get_shard(), directory, log).await
     }
 
+    /// See [`ShardCache::log_data_lease`].
+    pub fn log_data_lease(&self, id: InodeId) -> Option<(u64, Arc<Inode>)> {
+        let can_log = self.context.cluster.get_map().supports(Feature::LoggedDataLeases)
+            && self.cache.find_inode(id).is_some_and(|inode| self.is_inode_permitted(&inode));
+        let log =
+            |cache: &mut ShardCache| cache.log_data_lease(id, self.context.clock.choose_time());
+        can_log.then(|| self.cache.access_shard(id.get_shard(), log))?
+    }
+
     /// Runs `log`, and once more after waiting for room in the log or for the lease of `directory`.
     async fn log_change<T>(
         &self,

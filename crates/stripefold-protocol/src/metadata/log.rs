@@ -92,6 +92,9 @@ pub enum LoggedChange {
         directory: InodeId,
         name: Name,
     },
+    /// The session gets the lease of the file's data, with [`LoggedOperation::grant_index`] as its index. A replay
+    /// skips it. Needs [`crate::Feature::LoggedDataLeases`].
+    LeaseData,
 }
 
 impl LoggedOperation {
@@ -101,7 +104,7 @@ impl LoggedOperation {
             LoggedChange::Create { directory, name, .. }
             | LoggedChange::Link { directory, name }
             | LoggedChange::Remove { directory, name } => [Some((*directory, name)), None],
-            LoggedChange::SetAttributes(_) => [None, None],
+            LoggedChange::SetAttributes(_) | LoggedChange::LeaseData => [None, None],
             LoggedChange::Rename { source, target, .. } => {
                 [source, target].map(|(directory, name)| Some((*directory, name)))
             }
@@ -116,7 +119,8 @@ impl LoggedOperation {
             LoggedChange::Create { .. }
             | LoggedChange::Link { .. }
             | LoggedChange::Remove { .. }
-            | LoggedChange::SetAttributes(_) => None,
+            | LoggedChange::SetAttributes(_)
+            | LoggedChange::LeaseData => None,
         };
         replaced.into_iter().chain([self.inode])
     }

@@ -129,6 +129,7 @@ pub(crate) fn apply_logged_operation(
             inodes::raise_link_count(applier, applier.get_reader().get_linkable_inode(entry)?)?;
             directories::write_name(applier, state, Some(entry), false)
         }
+        LoggedChange::LeaseData => Ok(()),
     }
 }
 

@@ -9,7 +9,9 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use stripefold_protocol::clients::ClientIdentity;
-use stripefold_protocol::metadata::{ApplyLog, LoggedChange, MAX_SEQUENCE_WINDOW, Mutate};
+use stripefold_protocol::metadata::{
+    ApplyLog, LeaseKey, LoggedChange, MAX_SEQUENCE_WINDOW, Mutate,
+};
 use stripefold_protocol::{
     ClientId, Errno, Error, FileKind, Result, SessionId, SessionTimeouts, encode,
 };
@@ -18,7 +20,7 @@ use stripefold_raft::GroupStore;
 use self::replay::ExpiredLog;
 use crate::applier::{Applier, separate_fatal_error};
 use crate::command::{Outcome, Progress, Reply};
-use crate::namespace::leases::{ownership, write_leases};
+use crate::namespace::leases::{ownership, read_leases, write_leases};
 use crate::operations::mutations::needs_space;
 use crate::operations::operation_logs::LogState;
 use crate::operations::{mutations, operation_logs};
@@ -319,6 +321,12 @@ pub(crate) fn apply_log(
                         operation.grant_index,
                     )
                 }
+                LoggedChange::LeaseData => read_leases::insert_assumed_leases(
+                    applier,
+                    id,
+                    &[LeaseKey::Contents(operation.inode)],
+                    operation.grant_index,
+                ),
                 _ => Ok(()),
             }
         },

@@ -1,7 +1,7 @@
 //! Applies an operation log whose leases or session have ended, unless another client's change conflicts.
 
 use serde::{Deserialize, Serialize};
-use stripefold_protocol::metadata::{LoggedOperation, Preconditions, ReplayLog};
+use stripefold_protocol::metadata::{LoggedChange, LoggedOperation, Preconditions, ReplayLog};
 use stripefold_protocol::{ClientId, Errno, Error, InodeId, Result, SessionId, Timestamp};
 
 use crate::applier::Applier;
@@ -102,6 +102,9 @@ fn replay_operation(
     operation: &LoggedOperation,
     preconditions: Preconditions,
 ) -> Result<()> {
+    if matches!(operation.change, LoggedChange::LeaseData) {
+        return Ok(());
+    }
     let reader = applier.get_reader();
     let mut unleased_directories = reader.list_logged_directories(operation)?;
     unleased_directories.retain(|id| reader.find_writer(*id, session, operation).is_err());

@@ -13,7 +13,7 @@ use crate::*;
 pub const IDLE_DURATION: Duration = Duration::from_secs(7);
 
 /// Returns a directory with the policy, and a subdirectory of it that `a` has made.
-async fn start_job(Scenario { a, b, .. }: &Scenario) -> (InodeId, InodeId) {
+pub async fn start_job(Scenario { a, b, .. }: &Scenario) -> (InodeId, InodeId) {
     let jobs = b.make_directory(ROOT, "jobs").await.unwrap();
     a.get_attributes(jobs).await.unwrap();
     b.own_children(jobs).await.unwrap();
@@ -21,7 +21,11 @@ async fn start_job(Scenario { a, b, .. }: &Scenario) -> (InodeId, InodeId) {
 }
 
 /// Changes `directory` until `mount` would have its write lease, and tries a create without a message.
-async fn has_write_back(scenario: &Scenario, mount: &SimulatedMount, directory: InodeId) -> bool {
+pub async fn has_write_back(
+    scenario: &Scenario,
+    mount: &SimulatedMount,
+    directory: InodeId,
+) -> bool {
     let mut is_written_back = false;
     for _ in 0..3 {
         scenario.sleep(PROPAGATION_DELAY / 3).await;

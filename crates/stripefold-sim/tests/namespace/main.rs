@@ -22,6 +22,7 @@ mod late_revocations;
 mod leases;
 mod lock_grants;
 mod locks;
+mod logged_data_leases;
 mod logged_names;
 mod outages;
 mod overload;

@@ -350,7 +350,7 @@ pub(crate) fn grant_leases(
 pub(crate) fn insert_assumed_leases(
     applier: &mut Applier,
     session: SessionId,
-    keys: [LeaseKey; 3],
+    keys: &[LeaseKey],
     grant_index: u64,
 ) -> Result<()> {
     let leases = &mut applier.state.leases;
@@ -358,7 +358,7 @@ pub(crate) fn insert_assumed_leases(
     if lease_count >= 2 * MAX_LEASES_PER_SESSION {
         return Err(Errno::NoSpace.into());
     }
-    for key in keys {
+    for &key in keys {
         // A later grant must outlast the release of this one.
         if !leases.holders.contains_key(&(key, session)) {
             leases.insert_holder(applier.store, (key, session), applier.cache, grant_index);

@@ -123,7 +123,7 @@ pub(crate) fn grant_logged_directory(
     read_leases::insert_assumed_leases(
         applier,
         session,
-        keys.map(|build_key| build_key(directory)),
+        &keys.map(|build_key| build_key(directory)),
         grant_index,
     )?;
     applier.state.ownership.copy_lease(applier.store, parent, directory);

@@ -6,7 +6,8 @@ The [manual](../docs/known-issues.md) lists the open bugs with their tests. This
 
 | Bug | Next attempt |
 |---|---|
-| `wait_for_page_lock` lets `/proc` decide that a notification has run, and `drop_locked_page` waits 100 ms, against I11 | No other evidence is [known](write-back-rule.md) |
+| `drop_locked_page` [takes a sleeping invalidation](write-back-rule.md#timeouts-and-proc) for one that waits for the writer, against I11 | `FUSE_NOTIFY_RETRIEVE` shows whether the page is loaded, once fuser passes its reply on |
+| A READ fails beside a remote truncation and a local `ZERO_RANGE`, copy or extending `pwrite` | Keep holes and writes in the [append log](write-back-rule.md#reads-beside-appends-and-remote-truncations) too |
 | A saturated storage node looks silent before its first response | `queue_of_over_a_second_…` shows it on 1 of 32 seed offsets |
 | Stores to a closed mapping [wait uninterruptibly](stores-after-close.md) beyond the write buffer, against promise 4 | A local spill file would only move the limit. Refusing page faults does not bound them |
 | A [cached read returns zeros](bugs/read-during-remote-truncation-returns-zeros.md) while another mount truncates and appends | Let the kernel model preempt a thread before it zeroes the page, and repeat the second attempt there |
@@ -45,7 +46,7 @@ The [manual](../docs/known-issues.md) lists the open bugs with their tests. This
 |---|---|
 | The healthy test of the kernel model does not require a repeated change, which only 1 of 12 seeds has | [Two other tests](bugs/weakened-checks.md) require one |
 | Ten mutants were adapted to owned trees and to the write-back rule, and not run since. Three now need a fault longer than `session_timeout` | Run `scripts/check-mutants` |
-| The tests of appends beside remote truncations accept `EIO` from a read that has waited for 1 s, and `kernel-files` gives half of its steps to shared files | End that error; run both per step |
+| `kernel-files` gives half of its steps to shared files | Run both kinds per step |
 | No test checks the cleanup after `SIGTERM` with callers in another PID namespace | A test beside the one with `SIGKILL` |
 
 ## Without a known fix

@@ -133,9 +133,52 @@ clusters on three cores, 1 of 24 runs of `growing_file_keeps_every_byte_…` fai
 
 The first barrier for that queue waited for a reader thread that was sending an inline notification, and that for the READ. Five tests stalled.
 
-One reading of `/proc` remains: a notification counts as applied once its thread sleeps, if a write's reply sets the same size. No other evidence exists.
-`fuse_notify_store` has no effect once the size is reached, a store of 0 bytes sets no size, and a file of one page has no other page to lock.
-Waiting for its end deadlocks with a truncation whose suspended write-back keeps the page locked.
+A READ or a write-back also keeps its page while an own hole is being committed. That wait was not reported, so two mounts that mapped and zeroed one file stalled
+for `lease_term`. A `fallocate` also waited 20 s for the page of a READ that waited for its reply, and now skips that page. In runs of 25 s with random stores, copies, holes and
+truncations from two mounts, the longest call fell from 5.1 to 20 s to at most 2.8 s. The rest are READs that [fail](#what-remains).
+
+## Timeouts and `/proc`
+
+These are the durations that the adapter and the coherence crate have gained since 0.4.0.
+
+| Constant | On expiry |
+|---|---|
+| `BLOCKED_LOCK_TIMEOUT` | A READ takes a path that is right without the lock. It is now a `Tunable`, so the simulator varies it |
+| `STALL_TIMEOUT` | The call fails. A tenth and a third of it only lead to that path |
+| `LOCKED_PAGE_POLL_INTERVAL`, `DEADLOCK_POLL_INTERVAL`, `HELPER_POLL_INTERVAL`, `MIN_POLL_INTERVAL`, `MAX_POLL_INTERVAL`, `MAX_BLOCKING_DURATION` | The wait continues |
+| `ADOPTION_TIMEOUT`, `FIRST_HELPER_TIMEOUT` | Calls start before a preparation has ended that each of them repeats |
+| `MAX_REPETITION_DURATION`, `MAX_IDLE_PARKING_DURATION` | A thread ends or wakes |
+| `RECEIVE_TIMEOUT` | The command fails |
+| `MAX_TIMEOUT` in `wire.rs` | None: it limits an encoded value |
+
+**A notification of a size that a write's reply sets too** counted as applied once its thread slept. Only its end counts now. A truncation waits for that
+*before* its commit, when READs behind it can still be answered. Waiting after the commit had deadlocked with those. A page whose write-back the truncation
+suspends can still block the notification. The truncation then fails after `request_timeout`, without an effect.
+
+**The last page of a cached write** counted as locked by the writer after 100 ms, even if `/proc` showed nothing or the kernel's queue had not been read. The write now
+waits for both, and otherwise fails. A READ of that page that was still in flight could also clear the doubtful range with its old bytes, and now loads again.
+
+That still rests on `/proc`. The writer keeps the page locked if and only if it is not loaded, and a third thread that is preempted with its lock looks the same.
+
+| Proof that the page is not loaded | Why not |
+|---|---|
+| `FUSE_NOTIFY_RETRIEVE` | fuser 0.23 answers the kernel's reply with `ENOSYS`, and has no handler for it |
+| `mincore` in a helper | Its `munmap` runs `fuse_vma_close`, which waits for write-backs while it holds the mount's own `mmap_lock` |
+| None: fail the write | Each append through `O_RDWR` to a page that is not cached would fail |
+
+## Reads beside appends and remote truncations
+
+An appender that has its reply waits for the page of a READ, and then raises the size beyond the truncated file. That READ needs the file as the kernel knows it.
+The log of appends for that existed only while the kernel's size had equalled the file's, so reads failed after `STALL_TIMEOUT`.
+
+| Step, in a debug build at a load average near 100 | Failed reads beside a write-only appender |
+|---|---|
+| Before, in a release build | 1 of 78, and 3 more took over 1 s |
+| Each resize starts a log, and there is one per possible size | 10 of 202. The logs' versions lacked their extents |
+| A `read` fetches those first, and a long log drops its start instead of ending | 1 of 380. A GETATTR came between an append's acceptance and its reply, when both sizes were equal by chance |
+| That GETATTR is ordered with the append | 0 of 1,045, and 0 of 1,920 beside `O_RDWR` descriptors. None took over 1 s |
+
+A GETATTR discards the logs of older versions than it has revalidated, so no read gets a version from before its start.
 
 ## What remains
 
@@ -145,9 +188,8 @@ Waiting for its end deadlocks with a truncation whose suspended write-back keeps
 | `RWF_APPEND` of a hidden caller is a write at the kernel's size | `fuse_write_flags` sends only the descriptor's flags, and no total length. The request equals that of a `pwrite`, so only refusing those would refuse it |
 | A preempted `read` of a hidden caller can return padding | Nothing shows when it leaves `filemap_read`. Only direct I/O for all hidden callers would prevent it. `fuse_notify_store` cannot fill the padding first, since it sets the size before it copies. Eviction with `POSIX_FADV_DONTNEED` would show that no reader holds the page, but skips a mapped one for good |
 | A hidden `read` can be short if a starved `chmod` or `truncate` applies its size just then, and the kernel has taken other attributes since that reply | Its ctime then shows nothing, and its GETATTR equals that of `SEEK_END`, which holds the lock and must be answered. Stores to the new bytes fail |
-| A READ fails after 1.5 s if a write waits for its page, another mount has shortened the file, and the earlier version is gone | The writer raises the size as soon as it has passed the page, so a short page would show its padding. Nothing saved is lost |
-| On a mount that cannot open file handles, a `link` or `rename` in the root stalls for `request_timeout` beside a read that waits for the size, if no helper has run before | The first helper needs the root's lock to find its own directory. The next attempt is to look that up when the mount starts |
-| A running `read` can see the old bytes of a cached write's last page if that page is dirty and its write-back takes 100 ms | The sleeping invalidation looks like one that waits for the writer's lock, and only `FUSE_NOTIFY_RETRIEVE` would tell. Later reads drop the page, and stores to it fail |
+| A READ fails after 1.5 s if another mount has shortened the file, a local `ZERO_RANGE`, copy or extending write waits for its page, and the earlier version is gone | The kernel takes no smaller size during that call, so a short page would show its padding. Nothing saved is lost |
+| A running `read`, `sendfile` or a mapping can see the old bytes of a cached write's last page | [A sleeping invalidation](#timeouts-and-proc) is no proof. Later reads drop the page, and stores to it fail |
 | A reply from before the file's first open could zero a page later | Its thread would have to lose its CPU within `fuse_change_attributes` for a whole open, append and load. Known only by reading |
 
 SQLite's readers of a write-ahead log store to the `-shm` mapping and rely on seeing each other's stores, so the rule does not let two mounts share it.

@@ -9,6 +9,6 @@ and could fail with `EIO`. It came with the [helpers that lower the size](kernel
 **Fix.** The name is in a directory that only the kernel has, and that stays cached. A timeout was not built, because the
 READ would then be answered with padding.
 
-**What remains.** The first helper after the start, or after memory reclaim has evicted that directory, still needs the lock.
+The first helper still needed the lock to find that directory. So the mount looks it up when it starts, and again when memory reclaim has evicted it.
 
 **Test.** `read_of_a_shrunken_file_does_not_wait_for_its_rename_in_the_root`, which the tests of isolated mounts repeat.

@@ -224,14 +224,23 @@ impl Adapter {
                 .await
                 .map(|()| None);
         }
-        let range = request.get_range(data.len());
+        let range @ Range { end, .. } = request.get_range(data.len());
         if !request.is_direct() {
             Box::pin(self.check_cached_write(inode, offset, data)).await?;
         }
         // Pinned here, since each function would keep a copy of a future that it takes by value.
         let write = pin!(async {
             match request.is_append() {
-                true => self.client.get_open_files().append_at(handle, offset, data).await,
+                true => {
+                    self.client.get_open_files().append_at(handle, offset, data).await?;
+                    // No `read` may start while the file is shorter than the size that the reply sets.
+                    self.access_size(inode, |kernel| {
+                        if kernel.is_lock_holder(request.request_id) {
+                            kernel.changes.write_end = end;
+                        }
+                    });
+                    Ok(())
+                }
                 false if request.is_direct() => self.client.write(handle, offset, data).await,
                 false => {
                     self.client.get_open_files().write_through_pages(handle, offset, data).await
@@ -312,7 +321,7 @@ impl Adapter {
             let sharing =
                 if is_extension { LockSharing::Growth(None) } else { LockSharing::AnyResize };
             self.update_size(inode, |kernel| kernel.set_sharing(request_id, sharing));
-            self.invalidator.drop_page_range(inode, range.clone()).await?;
+            self.drop_loaded_pages(inode, range.clone()).await?;
         } else {
             allocation.await?;
         }

@@ -186,6 +186,9 @@ impl RequestHandler {
     fn forget_inodes(&self, inodes: impl IntoIterator<Item = (INodeNo, u64)>) {
         self.0.readers.run_handler(|| {
             for (inode, lookup_count) in inodes {
+                if inode == helper_directory::NODE {
+                    self.0.cache_helper_directory(|| ());
+                }
                 let id = self.0.invalidator.to_kernel_id(inode);
                 self.0.kernel_permissions.forget_inode(id, lookup_count);
                 self.0.coherence.forget_inode(id, lookup_count);

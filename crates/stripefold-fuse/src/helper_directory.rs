@@ -4,11 +4,13 @@
 //! while it waits for the request that the helper serves. This directory stays cached, and nobody changes it.
 
 use std::ffi::OsStr;
-use std::sync::LazyLock;
+use std::sync::{Arc, LazyLock};
 use std::time::Duration;
 
 use fuser::{FileAttr, INodeNo};
+use stripefold_coherence::{HelperAction, HelperCall, Notifications};
 
+use crate::adapter::Adapter;
 use crate::convert::build_empty_attributes;
 
 /// No inode has number 0.
@@ -25,4 +27,21 @@ pub fn get_name() -> &'static OsStr {
 pub fn build_attributes() -> FileAttr {
     let (uid, gid) = (rustix::process::geteuid().as_raw(), rustix::process::getegid().as_raw());
     FileAttr { perm: 0o100, nlink: 2, uid, gid, ..build_empty_attributes(NODE) }
+}
+
+impl Adapter {
+    /// Makes the kernel look the directory up if helpers need it, so that none has to during a request.
+    pub fn cache_helper_directory(&self, on_end: impl FnOnce() + Send + 'static) {
+        let call = HelperCall {
+            path: Some(Vec::new()),
+            is_temporary: true,
+            action: HelperAction::ReadSize(Arc::default()),
+            register_thread: Box::new(|_| Box::new(())),
+        };
+        let helper = self.invalidator.run_helper(self.invalidator.get_root(), call);
+        self.client.get_runtime().poll_then_spawn(async move {
+            drop(helper.await);
+            on_end();
+        });
+    }
 }

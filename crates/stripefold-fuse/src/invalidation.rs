@@ -147,18 +147,12 @@ impl Invalidator {
         self.send_notifications(Gate::PageInvalidations, notifications).await
     }
 
-    /// `size` must not be 0. Sets `thread_path` like [`Self::drop_observed_page`].
-    pub async fn raise_size(
-        &self,
-        inode: InodeId,
-        size: u64,
-        thread_path: Arc<OnceLock<String>>,
-    ) -> io::Result<()> {
+    /// `size` must not be 0.
+    pub async fn raise_size(&self, inode: InodeId, size: u64) -> io::Result<()> {
         // A byte would overwrite a concurrent write or store to that page.
         let last_byte = None;
         let notification = Notification::RaiseSize { node: INodeNo(inode.0), size, last_byte };
-        let notifications = vec![Notification::RecordThread(thread_path), notification];
-        self.send_notifications(Gate::PageInvalidations, notifications).await
+        self.send_notifications(Gate::PageInvalidations, vec![notification]).await
     }
 }
 

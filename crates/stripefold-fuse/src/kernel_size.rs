@@ -67,7 +67,7 @@ pub struct SizeChanges {
     pub lowering_threads: Vec<(u32, u64)>,
     /// The smallest size that a helper has set while a cached write can have held the inode lock.
     pub unlocked_size: Option<u64>,
-    /// The end of the pending write under whose lock the size can be lowered, or 0.
+    /// The end of the pending append, or write under whose lock the size can be lowered. Otherwise 0.
     pub write_end: u64,
     pub waiting_loads: WaitingLoads,
     /// The offset of the last READ that has failed to let the holder of the inode lock pass.
@@ -336,6 +336,7 @@ impl Call {
         let (has_size, can_lower) = adapter
             .access_size(inode.id, |kernel| (kernel.has_size(size), kernel.changes.can_lower));
         if is_helper && can_lower {
+            adapter.client.get_open_files().record_kernel_size(inode.id, size);
             // At a new mtime it would wait for the pages of READs, even without a smaller size.
             return adapter
                 .update_size(inode.id, |kernel| kernel.record_lowering_reply(thread_id, size))

@@ -24,6 +24,9 @@ use crate::root_binding::{
 use crate::suspend::watch_for_resume;
 use crate::watchdog::start_watchdog;
 
+/// A running helper makes `umount` fail, so the mount waits for its first one unless the cluster is slow.
+const FIRST_HELPER_TIMEOUT: std::time::Duration = std::time::Duration::from_secs(1);
+
 #[derive(Clone, Debug)]
 pub struct MountOptions {
     /// The source column of the mount table.
@@ -114,6 +117,9 @@ impl Mount {
         }
         self.handover.adapter.binding.get_or_init(|| binding.clone());
         self.handover.binding = Some(binding);
+        let (sender, receiver) = std::sync::mpsc::channel();
+        self.handover.adapter.cache_helper_directory(move || _ = sender.send(()));
+        let _ = receiver.recv_timeout(FIRST_HELPER_TIMEOUT);
     }
 
     /// Passes the stores to all mappings to the client.

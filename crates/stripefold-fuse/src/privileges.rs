@@ -88,8 +88,9 @@ impl Adapter {
         if changes.should_clear_setid {
             self.clear_inactive_setgid_bit(caller, inode).await?;
         }
-        if size.is_some() {
+        if let Some(size) = size {
             self.wait_for_unlocked_resize(inode).await?;
+            self.wait_for_notifications(inode, size).await?;
         }
         if size.is_some() && has_handle {
             self.remove_known_capability(inode).await?;

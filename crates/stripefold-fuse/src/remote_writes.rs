@@ -22,6 +22,8 @@ use crate::resizing::SizeGoal;
 
 const POLL_INTERVAL: Tunable = Tunable::from_millis(500);
 const MAX_CONCURRENT_POLLS: usize = 16;
+/// A further attempt follows if the file has changed during the previous one.
+const MAX_READ_PREPARATIONS: usize = 4;
 /// How often a revocation that waits for an own commit asks the shard whether that is a deadlock.
 const DEADLOCK_POLL_INTERVAL: Tunable = Tunable::from_millis(10);
 /// Limits the delay of calls after a restart while a shard is unavailable. No result depends on it: a
@@ -49,7 +51,22 @@ impl Adapter {
         if self.client.get_open_files().is_mappable(inode) {
             Box::pin(self.client.get_open_files().keep_current_version(inode)).await;
         }
-        // `SEEK_END` sends this request too, under the inode lock.
+        let open_files = self.client.get_open_files();
+        let min_version = open_files.get_data_version(handle)?;
+        let get_size =
+            || self.access_size(inode, |kernel| kernel.max_size.max(kernel.changes.write_end));
+        for attempt in 1..=MAX_READ_PREPARATIONS {
+            self.refresh_read_size(caller, inode).await?;
+            let can_retry = attempt < MAX_READ_PREPARATIONS;
+            if open_files.prepare_outdated_pages((inode, min_version), get_size, can_retry).await {
+                break;
+            }
+        }
+        self.client.get_read_attributes(handle)
+    }
+
+    async fn refresh_read_size(self: &Arc<Self>, caller: Caller, inode: InodeId) -> Result<()> {
+        // `SEEK_END` sends its GETATTR under the inode lock.
         let mut lock = None;
         let can_hold_lock = async {
             let call =
@@ -62,15 +79,10 @@ impl Adapter {
             call.is_none_or(|call| !call.is_plain_read())
         };
         self.refresh_file(inode, can_hold_lock).await?;
-        if let Some(lock) = lock {
-            lock.end_sharing().await?;
+        match lock {
+            Some(lock) => lock.end_sharing().await,
+            None => Ok(()),
         }
-        // The client's size can include a pending append, and equal the kernel's only by chance.
-        let size = self.access_size(inode, |kernel| {
-            kernel.changes.holder.is_none().then_some(kernel.max_size)
-        });
-        size.inspect(|size| self.client.get_open_files().record_read_size(inode, *size));
-        self.client.get_read_attributes(handle)
     }
 
     /// After a `read`, no other kind of read may return older data.

@@ -12,7 +12,7 @@ use futures::FutureExt;
 use futures::future::{Either, select};
 use stripefold_coherence::HelperAction;
 use stripefold_platform::Instant;
-use stripefold_protocol::timing::{MAX_NOTIFICATION_DELAY, Tunable};
+use stripefold_protocol::timing::Tunable;
 use stripefold_protocol::{Errno, Error, InodeId, Result};
 
 use crate::adapter::Adapter;
@@ -25,7 +25,9 @@ const MIN_POLL_INTERVAL: Tunable = Tunable::from_millis(1);
 const MAX_POLL_INTERVAL: Tunable = Tunable::from_millis(10);
 /// A holder of the inode lock that has sent no request for this long can be waiting for the request that
 /// needs the lock. That request then continues in a way that is right without it.
-const BLOCKED_LOCK_TIMEOUT: Duration = Duration::from_millis(20);
+const BLOCKED_LOCK_TIMEOUT: Tunable = Tunable::from_millis(20);
+/// How often an invalidation that has not ended is checked for a deadlock with a cached write.
+const LOCKED_PAGE_POLL_INTERVAL: Tunable = Tunable::from_millis(50);
 /// A request without such a way fails after a thread that it waits for has slept on a lock for this long.
 pub const STALL_TIMEOUT: Duration = Duration::from_millis(1500);
 const MAX_UNLOCKED_ATTEMPTS: usize = 4;
@@ -159,7 +161,7 @@ impl<'a> SizeWait<'a> {
         let start = self.blocked_since.filter(|_| has_same_holder);
         self.blocked_since =
             is_blocked.then(|| start.unwrap_or(adapter.client.get_runtime().now()));
-        self.get_blocked_duration() >= BLOCKED_LOCK_TIMEOUT
+        is_blocked && self.get_blocked_duration() >= BLOCKED_LOCK_TIMEOUT.get_value()
     }
 }
 
@@ -406,6 +408,7 @@ impl Adapter {
     /// Raises the kernel's size to `size`, unless it is larger.
     pub async fn raise_size(self: &Arc<Self>, resize: Resize, size: u64) -> Result<()> {
         let inode = resize.inode;
+        self.client.get_open_files().record_kernel_size(inode, size);
         let Some((padded_range, is_unique)) = self.update_size(inode, |kernel| {
             (kernel.padding_start < size).then(|| {
                 let previous = (kernel.padding_start..kernel.max_size, kernel.max_size < size);
@@ -477,11 +480,9 @@ impl Adapter {
                 }
             }
         };
-        let (end_notification, thread_path) =
-            (record_end.clone(), Arc::<OnceLock<String>>::default());
-        let sender_path = thread_path.clone();
+        let end_notification = record_end.clone();
         let notification = async move {
-            let result = adapter.invalidator.raise_size(inode, size, sender_path).await;
+            let result = adapter.invalidator.raise_size(inode, size).await;
             end_notification();
             result
         };
@@ -496,15 +497,9 @@ impl Adapter {
                 return Ok(result?);
             }
             if self.observe_size(inode).await >= Some(size) {
+                // Otherwise only its end shows that it cannot raise the size again.
                 if is_unique {
                     record_end();
-                } else {
-                    let adapter = self.clone();
-                    runtime.spawn(async move {
-                        if adapter.wait_for_page_lock(inode, size, &thread_path).await {
-                            record_end();
-                        }
-                    });
                 }
                 return Ok(());
             }
@@ -512,24 +507,13 @@ impl Adapter {
         Err(Error::Timeout)
     }
 
-    /// Returns true once the notification of `size` sleeps on the last page, and false once it has ended. It has
-    /// then set the size, and a truncation that waited any longer would keep that page locked.
-    async fn wait_for_page_lock(
-        &self,
-        inode: InodeId,
-        size: u64,
-        thread_path: &OnceLock<String>,
-    ) -> bool {
-        let mut was_blocked = false;
-        while self.access_size(inode, |kernel| kernel.changes.raised_sizes.contains(&size)) {
-            let is_blocked = thread_path.get().is_some_and(|path| self.processes.is_blocked(path));
-            if was_blocked && is_blocked {
-                return true;
-            }
-            was_blocked = is_blocked;
-            self.client.get_runtime().sleep(MAX_NOTIFICATION_DELAY / 2).await;
-        }
-        false
+    /// Returns when no notification can raise the kernel's size beyond `size`. One can wait for the page of a
+    /// READ, so a truncation calls this before the file shrinks.
+    pub async fn wait_for_notifications(&self, inode: InodeId, size: u64) -> Result<()> {
+        let have_ended = |kernel: &mut KernelSize| {
+            kernel.changes.raised_sizes.iter().all(|other| *other <= size)
+        };
+        self.wait_until_size(inode, have_ended).await
     }
 
     /// Returns when no page is padded from an offset in `range`, which includes its end, and when no
@@ -550,7 +534,8 @@ impl Adapter {
                 let invalidation =
                     self.drop_locked_page(inode, offset.max(range.start)..offset + page_size);
                 let skip = self.skip_waiting_load(inode, offset..offset + page_size);
-                select(pin!(skip), pin!(invalidation)).await;
+                let skip = skip.map(|result| result.map(drop));
+                select(pin!(skip), pin!(invalidation)).await.factor_first().0?;
             }
             Ok(())
         };
@@ -561,7 +546,7 @@ impl Adapter {
     }
 
     /// Drops `pages`, except those of the READs that wait for the size. Such a page has no bytes yet.
-    async fn drop_loaded_pages(&self, inode: InodeId, pages: Range<u64>) -> Result<()> {
+    pub async fn drop_loaded_pages(&self, inode: InodeId, pages: Range<u64>) -> Result<()> {
         let mut parts = vec![pages];
         while let Some(part) = parts.pop() {
             if part.is_empty() {
@@ -597,30 +582,33 @@ impl Adapter {
     }
 
     /// Drops the page of `range`, in which a pending cached write ends. The writer keeps that page locked if it
-    /// is not loaded, and only an invalidation that sleeps shows that. Its bytes then count as doubtful.
-    pub async fn drop_locked_page(&self, inode: InodeId, range: Range<u64>) {
+    /// is not loaded. Once the invalidation is seen to sleep for no write-back, the bytes count as doubtful
+    /// instead. Fails if neither happens within `request_timeout`.
+    pub async fn drop_locked_page(&self, inode: InodeId, range: Range<u64>) -> Result<()> {
         let (runtime, thread_path) =
             (self.client.get_runtime(), Arc::<OnceLock<String>>::default());
-        let mut invalidation =
-            pin!(self.invalidator.drop_observed_page(inode, range.start, thread_path.clone()));
-        let mut is_blocked = false;
-        while runtime.run_with_timeout(MAX_NOTIFICATION_DELAY / 2, &mut invalidation).await.is_err()
-        {
-            // It also sleeps during the write-back of a page that is loaded.
-            let requests = pin!(self.wait_for_unread_requests());
-            if let Either::Left(_) = select(&mut invalidation, requests).await {
-                return;
+        let invalidation =
+            self.invalidator.drop_observed_page(inode, range.start, thread_path.clone());
+        let wait_for_deadlock = async {
+            let mut was_blocked = false;
+            loop {
+                runtime.sleep(LOCKED_PAGE_POLL_INTERVAL.get_value()).await;
+                self.invalidator.get_device().wait_for_queued_requests().await;
+                let writes = self
+                    .pending_requests
+                    .list_requests(|request| matches!(request, (Opcode::Write, id) if id == inode));
+                let is_blocked = writes.len() <= 1
+                    && thread_path.get().is_some_and(|path| self.processes.is_blocked(path));
+                if std::mem::replace(&mut was_blocked, is_blocked) && is_blocked {
+                    self.client.get_open_files().record_doubtful_range(inode, range);
+                    return Ok(());
+                }
             }
-            let writes = self
-                .pending_requests
-                .list_requests(|request| matches!(request, (Opcode::Write, id) if id == inode));
-            let was_blocked = is_blocked;
-            is_blocked = writes.len() <= 1
-                && thread_path.get().is_some_and(|path| !self.processes.is_unblocked(path));
-            if was_blocked && is_blocked {
-                return self.client.get_open_files().record_doubtful_range(inode, range);
-            }
-        }
+        };
+        let (invalidation, wait_for_deadlock) = (pin!(invalidation), pin!(wait_for_deadlock));
+        let first = select(invalidation, wait_for_deadlock);
+        let result = runtime.run_with_timeout(self.get_request_timeout(), first).await;
+        Ok(result.map_err(|_| self.report_stall(inode))?.factor_first().0?)
     }
 
     /// Reads the size in the kernel's inode. `None` if the mount has no helpers.

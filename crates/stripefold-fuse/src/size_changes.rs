@@ -110,7 +110,7 @@ impl Adapter {
             self.invalidator.drop_page_range(inode, range.start..end.min(unlocked_end)).await?;
         }
         if unlocked_end < end {
-            self.drop_locked_page(inode, unlocked_end.max(range.start)..end).await;
+            self.drop_locked_page(inode, unlocked_end.max(range.start)..end).await?;
         }
         Ok(())
     }
@@ -234,10 +234,7 @@ impl Adapter {
                 Arc::make_mut(&mut reply.inode).size = size;
             }
             let size = reply.inode.size;
-            let has_run = |kernel: &mut KernelSize| {
-                kernel.changes.raised_sizes.iter().all(|other| *other <= size)
-            };
-            self.wait_until_size(inode, has_run).await?;
+            self.wait_for_notifications(inode, size).await?;
             // At a new size in the reply, the kernel drops all pages, even those that a direct read is
             // filling. But a truncation suspends the write-back of the padded page.
             let is_loading =

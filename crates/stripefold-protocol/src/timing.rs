@@ -11,8 +11,6 @@ use crate::{ClusterMap, Membership, NodeKind};
 const MAX_CLOCK_RATE_RATIO: f64 = 1.01;
 /// The kernel rounds a timeout up, and checks it, in ticks of at most 10 ms.
 pub const MAX_KERNEL_TIMEOUT_DELAY: Duration = Duration::from_millis(20);
-/// The invalidation of one page that takes longer is waiting for the page's lock, and not for a CPU.
-pub const MAX_NOTIFICATION_DELAY: Duration = Duration::from_millis(100);
 
 /// How long a leader waits until `duration` has passed on any client's clock.
 pub fn add_drift_margin(duration: Duration) -> Duration {

@@ -202,7 +202,9 @@ impl Client {
                 file.set_attributes(size, changes).await
             };
             match size.zip(self.0.open_files.find_inode(inode)) {
-                Some((_, open)) => open.mappings.run_truncation(self.get_runtime(), change).await?,
+                Some((_, open)) => {
+                    open.mappings.run_blocking_wait(self.get_runtime(), change).await?
+                }
                 None => change.await?,
             }
             let (inode, is_dirty) = file.get_overlaid_inode();

@@ -54,7 +54,8 @@ pub(super) struct FileState {
     pub outdated_versions: Option<OutdatedVersions>,
     /// Counts the changes of data that this client has accepted.
     pub change_count: u64,
-    pub append_log: Option<AppendLog>,
+    /// One for each size that the kernel can have, newest last.
+    pub append_logs: Vec<AppendLog>,
     pub streams: StreamDetector,
     pub should_cache_short_reads: bool,
     pub quotas: Option<super::quota::FileQuotas>,
@@ -104,7 +105,7 @@ impl File {
                 pages: ExtentCache::default(),
                 outdated_versions: None,
                 change_count: 0,
-                append_log: None,
+                append_logs: Vec::new(),
                 streams: StreamDetector::default(),
                 should_cache_short_reads: false,
                 quotas: None,

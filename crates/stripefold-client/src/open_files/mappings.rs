@@ -12,7 +12,7 @@ use futures::FutureExt;
 use parking_lot::Mutex;
 use stripefold_platform::{Instant, Runtime};
 use stripefold_protocol::{Error, Inode, InodeId, Result};
-use tokio::sync::RwLock;
+use tokio::sync::{RwLock, RwLockReadGuard};
 
 use super::page_bases::PageWrite;
 use super::{OpenFiles, OpenHandle, OpenInode};
@@ -42,7 +42,10 @@ pub(crate) struct Mappings {
     /// Bytes that the kernel's page can lack, or can zero, until that page is loaded again. Its
     /// write-back omits them and fails.
     pub doubtful_ranges: Mutex<Vec<Range<u64>>>,
-    truncation_start: Mutex<Option<Instant>>,
+    /// Counts the additions to `doubtful_ranges`, under its lock.
+    doubtful_count: AtomicU64,
+    /// The start of each wait in [`Self::run_blocking_wait`], oldest first.
+    blocking_starts: Mutex<Vec<Instant>>,
     /// Those since the last cached write whose pages the kernel can still have.
     recent_loads: Mutex<Vec<PageLoad>>,
     /// Each handle that allows a writable mapping, with the thread that has opened it.
@@ -98,7 +101,8 @@ impl Mappings {
             ordering: RwLock::default(),
             stale_ranges: Mutex::default(),
             doubtful_ranges: Mutex::default(),
-            truncation_start: Mutex::default(),
+            doubtful_count: AtomicU64::new(0),
+            blocking_starts: Mutex::default(),
             recent_loads: Mutex::default(),
             threads: Mutex::default(),
             direct_handles: Mutex::default(),
@@ -127,16 +131,36 @@ impl Mappings {
         }
     }
 
-    /// Returns true if a direct change overlaps `loaded`, whose bytes then have to be read again.
-    async fn record_load(&self, loaded: &Range<u64>) -> bool {
-        let _ordering = self.ordering.read().await;
-        remove_range(&mut self.stale_ranges.lock(), loaded)
+    /// A READ or a write-back keeps its page while it waits for the commit of a direct change.
+    async fn wait_for_direct_change(&self, runtime: &Runtime) -> RwLockReadGuard<'_, ()> {
+        match self.ordering.try_read() {
+            Ok(guard) => guard,
+            Err(_) => self.run_blocking_wait(runtime, self.ordering.read()).await,
+        }
     }
 
-    /// The kernel replaces all bytes of `pages`.
-    fn clear_doubtful_ranges(&self, pages: &Range<u64>) {
+    /// Returns false if `pages` have to be read again. `doubtful_count` is from before their read.
+    async fn finish_load(
+        &self,
+        runtime: &Runtime,
+        pages: &Range<u64>,
+        doubtful_count: u64,
+    ) -> bool {
+        let _ordering = self.wait_for_direct_change(runtime).await;
+        // A change that could not drop its page ends with a doubtful range.
+        !remove_range(&mut self.stale_ranges.lock(), pages)
+            && self.clear_doubtful_ranges(pages, Some(doubtful_count))
+    }
+
+    /// The kernel replaces all bytes of `pages`. Does nothing and returns false unless the count of doubtful
+    /// ranges is `expected_count`.
+    fn clear_doubtful_ranges(&self, pages: &Range<u64>, expected_count: Option<u64>) -> bool {
         let mut ranges = self.doubtful_ranges.lock();
+        if expected_count.is_some_and(|count| count != self.doubtful_count.load(SeqCst)) {
+            return false;
+        }
         *ranges = ranges.drain(..).flat_map(|range| subtract_range(range, pages)).collect();
+        true
     }
 
     /// The parts of `range`, a write-back, that are neither stale nor doubtful. Also returns whether one
@@ -151,15 +175,18 @@ impl Mappings {
         (parts, is_doubtful)
     }
 
-    /// Runs `truncation`, during which the kernel writes no page back.
-    pub async fn run_truncation<T>(
+    /// Runs `wait`, which can last until an own commit returns, and keeps the kernel from dropping pages.
+    pub async fn run_blocking_wait<T>(
         &self,
         runtime: &Runtime,
-        truncation: impl Future<Output = T>,
+        wait: impl Future<Output = T>,
     ) -> T {
-        *self.truncation_start.lock() = Some(runtime.now());
-        scopeguard::defer!(*self.truncation_start.lock() = None);
-        truncation.await
+        let start = runtime.now();
+        self.blocking_starts.lock().push(start);
+        scopeguard::defer!({
+            self.blocking_starts.lock().extract_if(.., |time| *time == start).next();
+        });
+        wait.await
     }
 }
 
@@ -267,10 +294,12 @@ impl OpenFiles {
             drop(Box::pin(self.lease_mapped_pages(handle.inode.id)).await);
         }
         let data_version = handle.file.get_data_version();
+        let mappings = &handle.inode.mappings;
         loop {
+            let doubtful_count = mappings.doubtful_count.load(SeqCst);
             let data = handle.file.read(offset, length).await?;
             // This ends, since a direct change of these pages waits for their load.
-            if !handle.inode.mappings.record_load(&range).await {
+            if mappings.finish_load(self.get_runtime(), &range, doubtful_count).await {
                 self.record_loaded_pages(&handle.inode, data_version, &range, &data);
                 return Ok(data);
             }
@@ -288,18 +317,21 @@ impl OpenFiles {
         let handle = self.get_handle(handle).ok()?;
         if let Some((data_version, data)) = handle.file.read_with_appends(&range, kernel_size).await
         {
+            handle.inode.mappings.clear_doubtful_ranges(&range, None);
             self.record_loaded_pages(&handle.inode, data_version, &range, &data);
             self.0.metadata.page_cache.discard_version(handle.inode.id);
             return Some(data);
         }
         let (data_version, outdated) =
             handle.file.read_before_shrink(&range, kernel_size.min(range.end)).await?;
+        let mappings = &handle.inode.mappings;
         loop {
+            let doubtful_count = mappings.doubtful_count.load(SeqCst);
             let read = handle.file.read(range.start, (range.end - range.start) as usize);
             if !outdated.starts_with(&read.await.ok()?) {
                 return None;
             }
-            if !handle.inode.mappings.record_load(&range).await {
+            if mappings.finish_load(self.get_runtime(), &range, doubtful_count).await {
                 self.record_loaded_pages(&handle.inode, data_version, &range, &outdated);
                 self.0.metadata.page_cache.discard_version(handle.inode.id);
                 return Some(outdated);
@@ -327,7 +359,6 @@ impl OpenFiles {
         if range.start + (data.len() as u64) < range.end {
             inode.readers.record_padded_page();
         }
-        inode.mappings.clear_doubtful_ranges(range);
         if inode.mappings.is_mappable() {
             self.0.page_bases.record_load(inode.id, data_version, range.start, data);
         }
@@ -338,6 +369,7 @@ impl OpenFiles {
     pub fn record_doubtful_range(&self, id: InodeId, range: Range<u64>) {
         let Some(inode) = self.0.open_inodes.find(id) else { return };
         let mut ranges = inode.mappings.doubtful_ranges.lock();
+        inode.mappings.doubtful_count.fetch_add(1, SeqCst);
         if !ranges.contains(&range) {
             ranges.push(range);
         }
@@ -370,7 +402,7 @@ impl OpenFiles {
         let (page_length, end) = (PAGE_LENGTH as u64, offset + data.len() as u64);
         let pages = offset.next_multiple_of(page_length)..end - end % page_length;
         if !pages.is_empty() {
-            open.inode.mappings.clear_doubtful_ranges(&pages);
+            open.inode.mappings.clear_doubtful_ranges(&pages, None);
         }
         self.0.page_bases.record_write(
             open.inode.id,
@@ -385,25 +417,54 @@ impl OpenFiles {
     pub async fn append_at(&self, handle: FileHandle, offset: u64, data: &[u8]) -> Result<()> {
         let open = self.get_writable_handle(handle)?;
         open.file.append(data).await?;
-        if open.inode.readers.has_readers() {
+        if open.inode.readers.can_have_readers() {
             open.file.log_append(offset, data);
         }
         Ok(())
     }
 
-    /// The kernel is about to read the open file `id`, and its size is `kernel_size`.
-    pub fn record_read_size(&self, id: InodeId, kernel_size: u64) {
+    /// The kernel is about to get `size` for the open file `id`.
+    pub fn record_kernel_size(&self, id: InodeId, size: u64) {
         if self.is_open_for_writing(id) {
-            self.0.files.reopen(id).inspect(|file| file.confirm_append_log(kernel_size));
+            self.0.files.reopen(id).inspect(|file| file.record_kernel_size(size));
         }
     }
 
+    /// The kernel is about to read the open file `id`, and must see `min_version`. Returns false if the caller
+    /// should refresh the kernel's size and repeat the call, so that [`Self::load_outdated_pages`] can succeed.
+    pub async fn prepare_outdated_pages(
+        &self,
+        (id, min_version): (InodeId, u64),
+        get_kernel_size: impl FnOnce() -> u64,
+        can_retry: bool,
+    ) -> bool {
+        let open = self.is_open_for_writing(id).then(|| self.0.open_inodes.find(id)).flatten();
+        let Some((open, file)) = open.zip(self.0.files.reopen(id)) else { return true };
+        // An append changes the file's size before the kernel's.
+        let ordering = match open.mappings.ordering.try_read() {
+            Err(_) if file.has_uncommitted_appends() => Some(open.mappings.ordering.read().await),
+            result => result.ok(),
+        };
+        let is_done = file.prepare_append_log(get_kernel_size(), min_version) || !can_retry;
+        drop(ordering);
+        match is_done {
+            true => file.discard_append_logs(min_version),
+            false => Box::pin(file.keep_last_extents()).await,
+        }
+        is_done
+    }
+
+    pub fn get_data_version(&self, handle: FileHandle) -> Result<u64> {
+        Ok(self.0.file_handles.get(handle.0)?.file.get_data_version())
+    }
+
     /// The start of the oldest wait for a commit of `inode` during which the kernel can be unable to drop
-    /// its pages. A truncation suspends write-back, and a READ behind appends locks its pages.
+    /// its pages. A truncation suspends write-back, and a READ or a write-back behind appends or a direct change locks its pages.
     pub fn find_blocking_commit_start(&self, inode: InodeId) -> Option<Instant> {
         let read_start = self.0.files.reopen(inode).and_then(|file| file.find_blocked_read_start());
-        let truncation_start = *self.0.open_inodes.find(inode)?.mappings.truncation_start.lock();
-        read_start.into_iter().chain(truncation_start).min()
+        let start =
+            self.0.open_inodes.find(inode)?.mappings.blocking_starts.lock().first().copied();
+        read_start.into_iter().chain(start).min()
     }
 
     /// Like [`crate::Client::write`], for the dirty pages of a mapping. Each open descriptor reports a failure
@@ -439,7 +500,7 @@ impl OpenFiles {
         let leased_version = self.get_leased_version(inode);
         // A merge requests the lease.
         self.schedule_lease_release(inode.id);
-        let _ordering = inode.mappings.ordering.read().await;
+        let _ordering = inode.mappings.wait_for_direct_change(self.get_runtime()).await;
         let (parts, is_doubtful) = inode.mappings.list_current_parts(offset..offset + length);
         if is_doubtful {
             handle.file.record_doubtful_store("the kernel can have zeroed a part of its page");

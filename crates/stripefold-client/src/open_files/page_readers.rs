@@ -40,6 +40,11 @@ impl PageReaders {
         self.has_readers.load(SeqCst)
     }
 
+    /// Also true between an open for reading and its first READ.
+    pub fn can_have_readers(&self) -> bool {
+        self.has_readers() || !self.threads.lock().is_empty()
+    }
+
     pub fn record_padded_page(&self) {
         self.padded_count.fetch_add(1, SeqCst);
     }

@@ -5,12 +5,13 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use fuser::INodeNo;
+use futures::FutureExt;
 use stripefold_coherence::{HelperCall, KernelId, NameInvalidation};
 use stripefold_fuse::{Device, Notification, NotificationCallback};
 use stripefold_platform::BoxFuture;
 
 use super::inodes::ALL_ATTRIBUTES;
-use super::{Defect, Kernel, KernelInode, Path};
+use super::{Defect, Kernel, KernelInode, Path, Thread};
 
 const NOTIFICATION_DELAY: Duration = Duration::from_micros(20);
 
@@ -29,11 +30,17 @@ impl Device for ModelDevice {
     fn send_notifications(&self, notifications: Vec<Notification>, callback: NotificationCallback) {
         let kernel = self.0.clone();
         self.0.runtime.spawn(async move {
+            let mut thread = None;
             for notification in notifications {
                 kernel.world.sleep(NOTIFICATION_DELAY).await;
                 tracing::debug!("{notification:x?}");
                 // A pause of the process does not stop a thread that is in the kernel.
-                let task = kernel.clone().apply_notification(notification);
+                if let Notification::RecordThread(path) = notification {
+                    let sender = thread.insert(Thread::create_helper(&kernel));
+                    let _ = path.set(format!("1/task/{}", sender.id));
+                    continue;
+                }
+                let task = kernel.clone().apply_notification(notification, thread.take());
                 if let Err(error) = kernel.world.get_runtime().spawn_scoped(task).await {
                     return callback(Err(error));
                 }
@@ -57,7 +64,12 @@ impl Kernel {
         self.caches.lock().inodes.get(&KernelId(node.0)).cloned()
     }
 
-    async fn apply_notification(self: Arc<Self>, notification: Notification) -> io::Result<()> {
+    /// `thread` is the sender, if the mount can look it up in `/proc`.
+    async fn apply_notification(
+        self: Arc<Self>,
+        notification: Notification,
+        thread: Option<Thread>,
+    ) -> io::Result<()> {
         match notification {
             // `fuse_reverse_inval_inode`.
             Notification::InvalidatePages { node, offset, length } => {
@@ -65,9 +77,15 @@ impl Kernel {
                 let Some(inode) = self.find_inode(node) else { return Ok(()) };
                 self.advance_version(&inode, ALL_ATTRIBUTES);
                 let end = if length > 0 { (offset + length) as usize } else { usize::MAX };
-                self.invalidate_pages(&inode, offset as usize..end).await;
+                let invalidation = self.invalidate_pages(&inode, offset as usize..end);
+                match thread {
+                    Some(thread) => drop(
+                        thread.run_system_call((libc::SYS_writev, 0), invalidation.map(Ok)).await,
+                    ),
+                    None => invalidation.await,
+                }
             }
-            Notification::RecordThread(path) => _ = path.set("unknown".to_owned()),
+            Notification::RecordThread(_) => {}
             // `fuse_notify_store`.
             Notification::RaiseSize { node, size, last_byte } => {
                 self.preempt_thread().await;

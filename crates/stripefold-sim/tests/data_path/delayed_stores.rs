@@ -122,6 +122,30 @@ fn stores_outlast_a_failed_append_and_save_none_of_it() {
 }
 
 #[test]
+#[should_panic(expected = "the saved stores have failed an fsync")]
+fn known_issue_failed_append_fails_no_fsync_after_the_stores_are_saved() {
+    run_test(
+        1,
+        |_| {},
+        async |fixture| {
+            let (client, (inode, handle)) =
+                (&fixture.writer, map_and_close_file(fixture, MIB).await);
+            let (data, appender) = (fixture.generate_data(MIB), open_file(client, inode).await);
+            client.append(appender, &data).await.unwrap();
+            Outage::Storage.begin_fault(fixture);
+            client.get_open_files().write_back_pages(handle, 0, &data).await.unwrap();
+            fixture.world.sleep(OUTAGE_DURATION).await;
+            Outage::Storage.end_fault(fixture);
+            fixture.world.sleep(fixture.cluster.get_settings().request_timeout).await;
+            drop(client.release(handle).await);
+            fixture.assert_content(inode, &data).await;
+            let result = client.fsync(open_file(client, inode).await).await;
+            result.expect("the saved stores have failed an fsync");
+        },
+    );
+}
+
+#[test]
 fn delayed_stores_do_not_undo_a_later_rewrite_of_another_client() {
     run_test(
         1,

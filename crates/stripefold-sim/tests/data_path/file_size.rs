@@ -4,7 +4,7 @@ use std::cell::Cell;
 use std::time::Duration;
 
 use stripefold_client::FileHandle;
-use stripefold_protocol::{Errno, InodeId};
+use stripefold_protocol::{Errno, InodeId, Result};
 use stripefold_sim::kernel::{KernelFile, KernelOptions, PAGE_SIZE, Path, Thread, Visibility};
 use stripefold_sim::{ClusterOptions, SimulatedCluster, SimulatedMount, create_location};
 use stripefold_sim_platform::Simulation;
@@ -188,8 +188,8 @@ fn known_issue_preempted_read_of_a_hidden_caller_returns_no_padding() {
     });
 }
 
-/// The kernel's size is 1,901 during the cached write at `offset`.
-fn check_write_beside_a_short_read(offset: usize, has_earlier_read: bool) {
+/// The kernel's size is 1,901 during the cached write at `offset`. Returns true if the read has succeeded.
+fn check_write_beside_a_short_read(offset: usize, has_earlier_read: bool) -> bool {
     Simulation::new(0).run(|world| async move {
         let cluster = SimulatedCluster::start(&world, ClusterOptions::default()).await;
         let other = cluster.add_mount("other").await;
@@ -220,7 +220,8 @@ fn check_write_beside_a_short_read(offset: usize, has_earlier_read: bool) {
         assert!(data.is_ok() || can_fail && data == Err(Errno::Io.into()), "{data:?}");
         let expected = [vec![1], vec![0; offset - 1], vec![1]].concat();
         assert_eq!(reader.read_range(&file, ALL_BYTES).await.unwrap(), expected);
-    });
+        data.is_ok()
+    })
 }
 
 #[test]
@@ -237,6 +238,12 @@ fn write_at_the_end_does_not_wait_for_a_second_read_that_another_mount_has_made_
 #[test]
 fn write_at_the_end_does_not_wait_for_a_first_read_that_another_mount_has_made_short() {
     check_write_beside_a_short_read(1901, false);
+}
+
+#[test]
+#[should_panic(expected = "the read has failed")]
+fn known_issue_first_read_beside_an_extending_write_outlasts_a_remote_truncation() {
+    assert!(check_write_beside_a_short_read(1901, false), "the read has failed");
 }
 
 #[test]
@@ -534,8 +541,12 @@ fn slow_truncation_fails_no_store_beside_a_remote_overwrite() {
     }
 }
 
-#[test]
-fn truncations_of_two_mounts_with_dirty_pages_do_not_wait_for_a_revocation_timeout() {
+/// Two mounts run `change` at once, each with a store in the first page of a file of `size` bytes.
+fn check_changes_with_dirty_pages(
+    size: usize,
+    change: impl AsyncFn(&Thread, &KernelFile) -> Result<()>,
+) {
+    let change = &change;
     Simulation::new(0).run(|world| async move {
         let cluster = SimulatedCluster::start(&world, ClusterOptions::default()).await;
         let cluster = cluster.with_kernel(Some(KernelOptions::HEALTHY));
@@ -545,7 +556,7 @@ fn truncations_of_two_mounts_with_dirty_pages_do_not_wait_for_a_revocation_timeo
             let (thread, root) = (Thread::new(mount.get_kernel()), &mount.get_kernel().root);
             let flags = libc::O_RDWR | libc::O_CREAT;
             let file = thread.open_file(&Path::new(root, "file"), flags).await.unwrap();
-            thread.truncate_file(&file, 100).await.unwrap();
+            thread.truncate_file(&file, size).await.unwrap();
             thread.sync_file(&file).await.unwrap();
             thread.map_file(&file).await;
             files.push((thread, file));
@@ -554,8 +565,9 @@ fn truncations_of_two_mounts_with_dirty_pages_do_not_wait_for_a_revocation_timeo
             assert!(thread.store_range(file, offset, &[1]).await.unwrap());
         }
         let start = world.get_runtime().now();
-        let truncations = files.iter().map(|(thread, file)| thread.truncate_file(file, 200));
-        futures::future::try_join_all(truncations).await.unwrap();
+        futures::future::try_join_all(files.iter().map(|(thread, file)| change(thread, file)))
+            .await
+            .unwrap();
         assert!(world.get_runtime().now() - start < Duration::from_millis(500), "deadlock");
         let mut saved_count = 0;
         for (offset, (thread, file)) in files.iter().enumerate() {
@@ -566,6 +578,58 @@ fn truncations_of_two_mounts_with_dirty_pages_do_not_wait_for_a_revocation_timeo
         }
         assert!(saved_count > 0, "both mounts have refused their store");
     });
+}
+
+#[test]
+fn truncations_of_two_mounts_with_dirty_pages_do_not_wait_for_a_revocation_timeout() {
+    check_changes_with_dirty_pages(100, async |thread, file| thread.truncate_file(file, 200).await);
+}
+
+#[test]
+fn holes_of_two_mounts_with_dirty_pages_do_not_wait_for_a_revocation_timeout() {
+    check_changes_with_dirty_pages(2 * PAGE_SIZE, async |thread, file| {
+        thread.allocate_range(file, PAGE_SIZE..PAGE_SIZE + 1, true).await
+    });
+}
+
+/// The appender has its reply, and waits for the page of the READ before it raises the kernel's size.
+#[test]
+fn read_that_blocks_an_append_after_a_remote_truncation_succeeds() {
+    for (extent_count, append_length) in [(1, 100), (20, 100), (1, 300_000), (20, 300_000)] {
+        Simulation::new(0).run(|world| async move {
+            let cluster = SimulatedCluster::start(&world, ClusterOptions::default()).await;
+            let other = cluster.add_mount("other").await;
+            let location = create_location(InodeId::ROOT, "file");
+            let inode = other.write_file(&location, &[1; 2000]).await.unwrap();
+            let handle = other.open_for_writing(inode).await.unwrap();
+            for index in 1..extent_count {
+                other.client.write(handle.handle, 100 * index, &[1]).await.unwrap();
+            }
+            other.client.fsync(handle.handle).await.unwrap();
+            let options = KernelOptions { is_direct_io_coherent: true, ..KernelOptions::HEALTHY };
+            let mount = cluster.with_kernel(Some(options)).add_mount("mount").await;
+            let [appender, reader] = [(); 2].map(|()| Thread::new(mount.get_kernel()));
+            let path = Path::new(&mount.get_kernel().root, "file");
+            let log = appender.open_file(&path, libc::O_WRONLY | libc::O_APPEND).await.unwrap();
+            let file = reader.open_file(&path, libc::O_RDONLY).await.unwrap();
+            // The `read` passes its GETATTR first, and then sends the READ of the last page.
+            reader.delay_next_reply(Duration::from_millis(300));
+            let append_and_truncate = async {
+                world.sleep(Duration::from_millis(100)).await;
+                for part in vec![2; append_length].chunks(30_000) {
+                    appender.write_range(&log, 0, part).await.unwrap();
+                }
+                other.client.set_attributes(inode, Some(10), Default::default()).await.unwrap();
+                appender.delay_next_reply(Duration::from_millis(300));
+                appender.write_range(&log, 0, &[3]).await.unwrap();
+            };
+            let end = 2000 + append_length;
+            let (data, ()) =
+                futures::join!(reader.read_range(&file, end - 1..end), append_and_truncate);
+            let data = data.unwrap();
+            assert!(data == [2] || data.is_empty(), "[wrong data] {data:?}");
+        });
+    }
 }
 
 /// The scenario of seed 466 in `journal/bugs/untraced-seeds.md`.

@@ -435,6 +435,32 @@ fn page_that_is_loaded_again_before_its_merge_without_a_copy_has_the_remote_writ
     );
 }
 
+/// The write cannot drop the page while the READ has it locked.
+#[test]
+fn slow_load_has_the_cached_write_that_has_made_its_page_doubtful() {
+    run_test(
+        1,
+        |_| {},
+        async |fixture| {
+            let (inode, mut expected) = fixture.write_file(MIB).await;
+            let (client, files) = (&fixture.reader, fixture.reader.get_open_files());
+            let handle = open_mappable_file(client, inode).await;
+            expected[0] = !expected[0];
+            fixture.storage_nodes.iter().for_each(|node| node.machine.pause());
+            let write_byte = async {
+                fixture.sleep_milliseconds(100).await;
+                let write = files.write_through_pages(handle, 0, &expected[..1]);
+                let change = files.change_cached_pages(2, handle, 0..1, write).await.unwrap();
+                files.record_doubtful_range(inode, 0..1);
+                drop(change);
+                fixture.storage_nodes.iter().for_each(|node| node.machine.resume());
+            };
+            let (page, ()) = join(files.load_pages(1, handle, 0, 4 * KIB), write_byte).await;
+            assert!(page.unwrap() == expected[..4 * KIB], "the page lacks the write");
+        },
+    );
+}
+
 #[test]
 fn uncommitted_write_back_adds_no_zeros_to_a_truncated_file() {
     run_test(

@@ -337,9 +337,7 @@ pub fn append_during_remote_truncations<T>(
             0 => (&appender).write_all(&[2; 100]).unwrap(),
             _ => {
                 let mut data = vec![1; 1 << 16];
-                // Only a deadlock with the appender fails it, if the version from before a truncation is gone.
-                let is_read = is_accepted(reader.read_at(&mut data, 0).map(drop));
-                assert!(is_read || start.elapsed().as_secs() >= 1, "the read has failed at once");
+                reader.read_at(&mut data, 0).unwrap();
                 assert!(!data.contains(&0), "the read has returned zeros");
             }
         }

@@ -595,10 +595,6 @@ fn read_of_a_shrunken_file_does_not_wait_for_its_rename_in_the_root() {
         }
         assert!(start.elapsed().as_secs() < 50, "a request has timed out");
     };
-    // The first helper still needs the lock of the root. A read by the truncating thread would start none.
-    writer.set_len(2).and_then(|()| writer.set_len(1)).unwrap();
-    std::thread::scope(|scope| scope.spawn(|| access_file(0, 0)).join().unwrap());
-    assert!(cluster.read_metric("mount-0", "stripefold_fuse_helper_calls_total") > 0.0);
     repeat_during(2, access_file, || {
         for round in 0..300 {
             writer.set_len(0).unwrap();

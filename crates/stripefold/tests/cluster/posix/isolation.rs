@@ -179,6 +179,12 @@ fn former_owner_loses_its_rights_as_a_hidden_caller_needs_root() {
 }
 
 #[test]
+#[should_panic(expected = "the first fchmod has failed")]
+fn known_issue_first_fchmod_of_a_hidden_caller_succeeds_after_a_remote_chown_needs_root() {
+    run_command(&mut build_isolated_command("pid-namespace", ":", &["::first_fchmod_of_root"]));
+}
+
+#[test]
 fn known_issue_sometimes_hidden_root_removes_a_changing_sticky_entry_needs_root() {
     let tests = ["user_namespace_removes_a_changing_sticky_entry"];
     let mut command = build_isolated_command("pid-namespace", ":", &tests);

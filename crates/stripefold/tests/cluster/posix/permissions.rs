@@ -250,6 +250,14 @@ fn former_owner_loses_its_rights_after_a_remote_chown_needs_root() {
 }
 
 #[test]
+fn first_fchmod_of_root_succeeds_after_a_remote_chown_needs_root() {
+    require_root();
+    let cluster = TestCluster::start();
+    let directory = open_before_remote_chown(&cluster, "mkdir", "directory", "1002");
+    directory.set_permissions(Permissions::from_mode(0o700)).expect("the first fchmod has failed");
+}
+
+#[test]
 fn chmod_after_a_remote_chgrp_sets_no_setgid_bit_of_another_group_needs_root() {
     require_root();
     let cluster = TestCluster::start();

@@ -87,8 +87,9 @@ fn gateway_serves_tls_with_a_restricted_certificate() {
         ]);
         run_command(command.args(options).arg(format!("https://{}/bucket/file", gateway.address)))
     };
-    for content in ["first", "second"] {
-        run_curl(&["--request", "PUT", "--data", content]);
+    for (content, version_option) in [("first", "--tlsv1.3"), ("second", "--tls-max=1.2")] {
+        let options = version_option.split('=').chain(["--request", "PUT", "--data", content]);
+        run_curl(&Vec::from_iter(options));
         assert_eq!(run_curl(&[]), content);
     }
     assert_eq!(fs::read(fixture.root.join("bucket/file")).unwrap(), b"second");

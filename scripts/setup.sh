@@ -48,6 +48,18 @@ install_crate() {
     command -v "${1%@*}" >/dev/null || cargo install --locked "$1"
 }
 
+# Installs the given NAME==VERSION requirements below target/, unless it has the same ones.
+install_python_packages() {
+    local directory=$PWD/target/python requirements
+    export PYTHONPATH=$directory/packages
+    requirements="$(python3 --version) $*"
+    [[ $(cat "$directory/requirements" 2>/dev/null) == "$requirements" ]] && return
+    rm -rf "$directory"
+    python3 -m venv "$directory/installer"
+    "$directory/installer/bin/pip" install --quiet --target "$PYTHONPATH" "$@"
+    echo "$requirements" >"$directory/requirements"
+}
+
 # Only unpacks the package, since installing it would start a Prometheus server.
 install_promtool() {
     local directory=$PWD/target/prometheus

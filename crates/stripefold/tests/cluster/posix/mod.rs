@@ -27,6 +27,7 @@ mod outages;
 mod owned_trees;
 mod permissions;
 mod policy_jobs;
+mod recipes;
 mod removed_inodes;
 mod restarts;
 mod shared_directories;

@@ -61,6 +61,12 @@ impl SecurityXattrs {
         Some(self.find_acl(SecurityXattr::AccessAcl)?.with_mode(mode))
     }
 
+    /// True if `getxattr` gives the same values for both, on inodes with `mode`.
+    pub fn has_equal_values(&self, other: &Self, mode: u16) -> bool {
+        (self.0.keys().chain(other.0.keys()))
+            .all(|xattr| self.get_value(*xattr, mode) == other.get_value(*xattr, mode))
+    }
+
     fn find_acl(&self, xattr: SecurityXattr) -> Option<Acl> {
         Acl::parse(self.0.get(&xattr)?).ok()
     }

@@ -1,7 +1,9 @@
 //! The index of one directory of an image. It does not depend on any attachment.
 
+use std::hash::BuildHasher;
 use std::ops::Range;
 
+use rustc_hash::FxBuildHasher;
 use stripefold_protocol::image::{ImageEntry, ImageId, ImageTarget, MAX_IMAGE_ENTRY_COUNT};
 use stripefold_protocol::{Error, FileKind, Name, Result};
 
@@ -12,7 +14,8 @@ pub struct DirectoryIndex {
     pub has_hard_links: bool,
     entries: Vec<IndexedEntry>,
     names: Vec<u8>,
-    indexes_by_name: Vec<u32>,
+    /// The hash of each name with its entry index, in the order of [`Self::get_sort_key`].
+    indexes_by_name: Vec<(u32, u32)>,
 }
 
 struct IndexedEntry {
@@ -21,6 +24,10 @@ struct IndexedEntry {
     /// The number of inodes up to this entry, with their descendants.
     inode_count: u32,
     kind: FileKind,
+}
+
+fn hash_name(name: &[u8]) -> u32 {
+    FxBuildHasher.hash_one(name) as u32
 }
 
 impl DirectoryIndex {
@@ -47,10 +54,21 @@ impl DirectoryIndex {
     }
 
     pub fn sort_names(mut self) -> Self {
-        let mut indexes = Vec::from_iter(0..self.entries.len() as u32);
-        indexes.sort_unstable_by_key(|index| self.get_name_bytes(*index as usize));
-        self.indexes_by_name = indexes;
+        let mut rows = Vec::from_iter(
+            (0..self.entries.len())
+                .map(|index| (hash_name(self.get_name_bytes(index)), index as u32)),
+        );
+        rows.sort_unstable_by_key(|(hash, _)| *hash);
+        for collisions in rows.chunk_by_mut(|left, right| left.0 == right.0) {
+            collisions.sort_unstable_by_key(|row| self.get_sort_key(row));
+        }
+        self.indexes_by_name = rows;
         self
+    }
+
+    /// Hashes are contiguous in memory, so they sort much faster than names.
+    fn get_sort_key(&self, &(hash, entry_index): &(u32, u32)) -> (u32, &[u8]) {
+        (hash, self.get_name_bytes(entry_index as usize))
     }
 
     pub fn count_entries(&self) -> usize {
@@ -91,9 +109,9 @@ impl DirectoryIndex {
     }
 
     pub fn find_name(&self, name: &Name) -> Option<usize> {
-        let get_name = |index: &u32| self.get_name_bytes(*index as usize);
-        let rank = self.indexes_by_name.binary_search_by_key(&name.as_bytes(), get_name).ok()?;
-        Some(self.indexes_by_name[rank] as usize)
+        let key = (hash_name(name.as_bytes()), name.as_bytes());
+        let rank = self.indexes_by_name.binary_search_by_key(&key, |row| self.get_sort_key(row));
+        Some(self.indexes_by_name[rank.ok()?].1 as usize)
     }
 
     /// The entry that has `offset`, or has a descendant with it.

@@ -4,8 +4,8 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use futures::FutureExt;
 use futures::future::try_join_all;
+use futures::{FutureExt, StreamExt, TryStreamExt, stream};
 use parking_lot::Mutex;
 use quick_cache::Weighter;
 use quick_cache::unsync::{Cache, DefaultLifecycle};
@@ -27,6 +27,7 @@ use crate::{DirectoryIndex, PackStore};
 /// How long a read retries when every source has answered or refused the connection.
 pub const REFUSAL_TIMEOUT: Tunable = Tunable::from_secs(1);
 const CHUNK_LENGTH: u64 = 256 << 10;
+const CONCURRENT_CHUNK_COUNT: usize = 8;
 /// Of each cache. The chunks of about 400,000 entries of a source tree.
 const CACHE_BYTES: u64 = 64 << 20;
 /// A larger item counts as this much, so that the index of a huge directory stays cached.
@@ -341,19 +342,33 @@ impl ImageReader {
     }
 
     pub async fn read_range(&self, image: ImageId, range: Range<u64>) -> Result<Bytes> {
-        let (mut parts, mut position) = (Vec::new(), range.start);
-        while position < range.end {
-            let start = position - position % CHUNK_LENGTH;
-            let end = range.end.min(start.saturating_add(CHUNK_LENGTH));
-            let load_chunk = || self.load_range(image, start..start.saturating_add(CHUNK_LENGTH));
-            let chunk = self.chunks.get_or_load((image, start), CHUNK_LENGTH, load_chunk).await?;
-            if (chunk.len() as u64) < end - start {
-                return Err(Error::Invalid(format!("image {image} ends before offset {end}")));
-            }
-            parts.push(chunk.slice((position - start) as usize..(end - start) as usize));
-            position = end;
+        let (first_index, end_index) =
+            (range.start / CHUNK_LENGTH, range.end.div_ceil(CHUNK_LENGTH));
+        let read_part = |index: u64| self.read_chunk_part(image, index * CHUNK_LENGTH, &range);
+        if range.is_empty() {
+            Ok(Bytes::new())
+        } else if first_index + 1 == end_index {
+            read_part(first_index).await
+        } else {
+            let reads = stream::iter(first_index..end_index).map(read_part);
+            reads.buffered(CONCURRENT_CHUNK_COUNT).try_collect().boxed().await.map(concatenate)
         }
-        Ok(concatenate(parts))
+    }
+
+    /// The bytes of `range` that are in the chunk at the offset `start`.
+    async fn read_chunk_part(
+        &self,
+        image: ImageId,
+        start: u64,
+        range: &Range<u64>,
+    ) -> Result<Bytes> {
+        let end = range.end.min(start.saturating_add(CHUNK_LENGTH));
+        let load_chunk = || self.load_range(image, start..start.saturating_add(CHUNK_LENGTH));
+        let chunk = self.chunks.get_or_load((image, start), CHUNK_LENGTH, load_chunk).await?;
+        if (chunk.len() as u64) < end - start {
+            return Err(Error::Invalid(format!("image {image} ends before offset {end}")));
+        }
+        Ok(chunk.slice(range.start.saturating_sub(start) as usize..(end - start) as usize))
     }
 
     pub async fn read_extents(&self, image: ImageId) -> Result<Arc<[Extent]>> {

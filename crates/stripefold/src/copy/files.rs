@@ -2,6 +2,7 @@
 
 use std::ffi::{CStr, CString};
 use std::fs::File;
+use std::ops::Range;
 use std::os::unix::fs::{FileExt, MetadataExt};
 
 use anyhow::{Context, Result, ensure};
@@ -101,15 +102,39 @@ pub fn has_equal_content(
     }
 }
 
+/// Joins those of the sorted `ranges` that overlap or adjoin.
+fn coalesce_ranges(ranges: impl Iterator<Item = Range<u64>>) -> impl Iterator<Item = Range<u64>> {
+    ranges.coalesce(|left, right| match right.start <= left.end {
+        true => Ok(left.start..left.end.max(right.end)),
+        false => Err((left, right)),
+    })
+}
+
+/// True if a new copy of `source_ranges` would allocate each block of `target_ranges` too.
+fn has_no_excess_blocks(
+    source_ranges: &[Range<u64>],
+    target_ranges: &[Range<u64>],
+    block_length: u64,
+) -> bool {
+    let allocated_ranges = Vec::from_iter(coalesce_ranges(source_ranges.iter().map(|range| {
+        range.start - range.start % block_length..range.end.next_multiple_of(block_length)
+    })));
+    target_ranges.iter().all(|range| {
+        let index = allocated_ranges.partition_point(|allocated| allocated.end < range.end);
+        allocated_ranges.get(index).is_some_and(|allocated| allocated.start <= range.start)
+    })
+}
+
+/// Zeros in `target` do not equal a hole in `source`, because they take space.
 fn has_equal_bytes([source, target]: [File; 2], size: u64) -> Result<bool> {
-    let ranges = list_data_ranges(&source, size)?
-        .into_iter()
-        .merge_by(list_data_ranges(&target, size)?, |left, right| left.start <= right.start)
-        .coalesce(|left, right| match right.start <= left.end {
-            true => Ok(left.start..left.end.max(right.end)),
-            false => Err((left, right)),
-        });
-    for block in ranges.flat_map(split_into_blocks) {
+    let (source_ranges, target_ranges) =
+        (list_data_ranges(&source, size)?, list_data_ranges(&target, size)?);
+    if !has_no_excess_blocks(&source_ranges, &target_ranges, target.metadata()?.blksize().max(1)) {
+        return Ok(false);
+    }
+    let ranges =
+        source_ranges.into_iter().merge_by(target_ranges, |left, right| left.start <= right.start);
+    for block in coalesce_ranges(ranges).flat_map(split_into_blocks) {
         if read_block(&source, block.clone())? != read_block(&target, block)? {
             return Ok(false);
         }

@@ -1,7 +1,9 @@
 //! Compares the entries of one directory in two images.
 
+use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
+use futures::FutureExt;
 use stripefold_client::MemoryReservation;
 use stripefold_protocol::image::{
     AttachOptions, ImageDirectory, ImageEntry, ImageId, ImageInode, ImageTarget,
@@ -13,6 +15,9 @@ use super::Change;
 use crate::commands::CommandContext;
 
 const READ_LENGTH: u64 = 1 << 20;
+/// The limits of the entries whose records are compared at once.
+const MAX_RUN_LENGTH: usize = 8192;
+const MAX_RUN_BYTES: u64 = 2 << 20;
 /// An estimate of the memory for an entry until the reply is encoded, without its name.
 const ENTRY_BYTES: usize = 512;
 
@@ -79,24 +84,20 @@ impl<'a> DirectoryComparer<'a> {
         &self,
         pair: &DirectoryPair,
     ) -> Result<Vec<(Name, ComparedEntry)>> {
-        let reader = self.context.client.get_image_reader();
-        let read_index = |side: usize| {
-            let range = pair.directories[side].as_ref().map_or(0..0, |side| side.range.clone());
-            reader.read_index(self.images[side], range)
-        };
-        let (old, new) = futures::try_join!(read_index(0), read_index(1))?;
+        let (old, new) = futures::try_join!(self.read_index(pair, 0), self.read_index(pair, 1))?;
         let (mut entries, mut is_matched) = (Vec::new(), vec![false; old.count_entries()]);
-        for new_index in 0..new.count_entries() {
+        let mut next_index = 0;
+        while next_index < new.count_entries() {
             tokio::task::coop::consume_budget().await;
+            let new_index = next_index;
+            next_index += 1;
             let (name, kind) = (new.get_name(new_index), new.get_kind(new_index));
             let mut old_entry = None;
             if let Some(index) = old.find_name(&name).filter(|index| old.get_kind(*index) == kind) {
-                is_matched[index] = true;
-                if kind != FileKind::Directory
-                    && !new.has_hard_links
-                    && reader.read_range(old.image, old.get_record_range(index)).await?
-                        == reader.read_range(new.image, new.get_record_range(new_index)).await?
-                {
+                let count = self.count_equal_files([(&old, index), (&new, new_index)]).await?;
+                is_matched[index..index + count.max(1)].fill(true);
+                if count > 0 {
+                    next_index = new_index + count;
                     continue;
                 }
                 old_entry = Some(self.read_entry(&old, index).await?);
@@ -119,6 +120,50 @@ impl<'a> DirectoryComparer<'a> {
             entries.push((name, self.compare_entry(old.get_kind(index), sides).await?));
         }
         Ok(entries)
+    }
+
+    /// Uses a task of its own, so that both sides of a long directory are decoded in parallel.
+    async fn read_index(&self, pair: &DirectoryPair, side: usize) -> Result<Arc<DirectoryIndex>> {
+        let range = pair.directories[side].as_ref().map_or(0..0, |side| side.range.clone());
+        let (client, image) = (self.context.client.clone(), self.images[side]);
+        let read = async move { client.get_image_reader().read_index(image, range).await };
+        let (task, handle) = read.remote_handle();
+        tokio::spawn(task);
+        handle.await
+    }
+
+    /// Counts consecutive files with one name and equal records, from an entry index in the old and one
+    /// in the new directory. It compares runs of doubling length, so it can stop before the first
+    /// difference, but reads at most about twice as many entries as it counts.
+    async fn count_equal_files(&self, sides: [(&DirectoryIndex, usize); 2]) -> Result<usize> {
+        let [(old, old_index), (new, new_index)] = sides;
+        let max_count = (old.count_entries() - old_index).min(new.count_entries() - new_index);
+        let (reader, mut count) = (self.context.client.get_image_reader(), 0);
+        while count < max_count && !new.has_hard_links {
+            let run_length = count.clamp(1, MAX_RUN_LENGTH).min(max_count - count);
+            let [old_range, new_range] = sides.map(|(directory, index)| {
+                let (first_index, last_index) = (index + count, index + count + run_length - 1);
+                directory.get_record_range(first_index).start
+                    ..directory.get_record_range(last_index).end
+            });
+            let byte_count = new_range.end - new_range.start;
+            let mut indexes = (new_index + count..).take(run_length);
+            if old_range.end - old_range.start != byte_count
+                || run_length > 1 && byte_count > MAX_RUN_BYTES
+                || indexes.any(|index| new.get_kind(index) == FileKind::Directory)
+            {
+                break;
+            }
+            let (old_bytes, new_bytes) = futures::try_join!(
+                reader.read_range(old.image, old_range),
+                reader.read_range(new.image, new_range)
+            )?;
+            if old_bytes != new_bytes {
+                break;
+            }
+            count += run_length;
+        }
+        Ok(count)
     }
 
     async fn read_entry(&self, directory: &DirectoryIndex, index: usize) -> Result<EntryContent> {
@@ -222,12 +267,12 @@ fn get_directory(target: &ImageTarget) -> Option<&ImageDirectory> {
 }
 
 fn has_equal_attributes(old: &ImageInode, new: &ImageInode) -> bool {
-    let [old, new] = [old, new].map(|inode| {
-        let ImageInode { mode, uid, gid, device, mtime, symlink_target, security, .. } = inode;
+    let [old_attributes, new_attributes] = [old, new].map(|inode| {
+        let ImageInode { mode, uid, gid, device, mtime, symlink_target, .. } = inode;
         let mut xattrs = Vec::from_iter(&inode.xattrs);
         xattrs.sort_unstable();
         let size = (inode.kind == FileKind::Regular).then_some(inode.size);
-        (mode, uid, gid, device, mtime, symlink_target, security, xattrs, size)
+        (mode, uid, gid, device, mtime, symlink_target, xattrs, size)
     });
-    old == new
+    old_attributes == new_attributes && old.security.has_equal_values(&new.security, new.mode)
 }

@@ -94,6 +94,23 @@ M long/1
 }
 
 #[test]
+fn diff_of_a_long_directory_lists_exactly_its_changes() {
+    let (cluster, local) = (TestCluster::start(), create_directory());
+    // Its records span several chunks of the image.
+    let script = r#"
+        mkdir -p source/directory; touch source/file-{1..12000} source/directory/file
+        stripefold tree import source $a/tree > /dev/null; cd $a/tree
+        stripefold snapshot create . old > /dev/null
+        chmod 600 file-{1,2,4097,12000} directory/file; rm file-{3,8000}; touch file-0
+        mv file-77 moved; mv moved file-77; touch -a file-5000
+        stripefold snapshot create . new > /dev/null
+        stripefold snapshot diff $b/tree@old $b/tree@new | paste -s -d ,"#;
+    let expected = "M ./,M directory/file,+ file-0,M file-1,M file-12000,M file-2,- file-3,\
+                    M file-4097,- file-8000";
+    assert_eq!(run_copy_script(&cluster, local.path(), script), expected);
+}
+
+#[test]
 fn hard_links_survive_moves_and_regrouping() {
     let (cluster, local) = (TestCluster::start(), create_directory());
     let script = r#"
@@ -260,8 +277,7 @@ fn update_refuses_an_overlap_through_two_mounts() {
 }
 
 #[test]
-#[should_panic(expected = "the diff is not empty")]
-fn known_issue_diff_lists_a_file_whose_acl_was_set_to_the_same_value() {
+fn diff_omits_a_file_whose_acl_was_set_to_the_same_value() {
     let (cluster, local) = (TestCluster::start(), create_directory());
     let script = r#"
         mkdir $a/tree; cd $a/tree; touch file; setfacl -m u:1002:r file; chmod 660 file
@@ -274,8 +290,7 @@ fn known_issue_diff_lists_a_file_whose_acl_was_set_to_the_same_value() {
 }
 
 #[test]
-#[should_panic(expected = "the hole is allocated")]
-fn known_issue_incremental_export_keeps_zeros_that_became_a_hole() {
+fn incremental_export_frees_zeros_that_became_a_hole() {
     let (cluster, local) = (TestCluster::start(), create_directory());
     let script = r#"
         mkdir $a/tree; head -c 1M /dev/zero > $a/tree/file

@@ -16,7 +16,7 @@ use crate::namespace::inodes;
 use crate::namespace::leases::write_leases;
 use crate::records::keys::{Prefix, build_key};
 use crate::records::reader::Reader;
-use crate::records::store::define_tables;
+use crate::records::store::{collect_reads, define_tables};
 
 const MAX_POLICY_COUNT: usize = 4096;
 /// For each user other than root.
@@ -64,20 +64,60 @@ fn build_clone_time_key(root: InodeId) -> Vec<u8> {
     build_key(Prefix::CloneTimes, &[root.0], &[])
 }
 
-impl Reader<'_> {
-    /// The root of the attachment that `id` is from, and its time unless no pass has recorded one.
-    pub fn find_clone_time(&self, id: InodeId) -> Result<Option<(InodeId, Option<Timestamp>)>> {
-        let Some((root, _)) = self.find_tree_record(id)? else { return Ok(None) };
-        Ok(Some((root, self.store.get_record(&build_clone_time_key(root))?)))
+/// The attachments that one query or step has met, which saves a scan of the store for each further inode.
+/// By root, the first id and the time, unless no pass has recorded one.
+#[derive(Default)]
+pub(crate) struct CloneTimes(BTreeMap<InodeId, (u64, Option<Timestamp>)>);
+
+impl CloneTimes {
+    /// The root of the attachment that `id` is from, and its time.
+    fn find_clone_time(
+        &mut self,
+        reader: &Reader<'_>,
+        id: InodeId,
+    ) -> Result<Option<(InodeId, Option<Timestamp>)>> {
+        if let Some((root, (first_id, time))) = self.0.range(id..).next()
+            && *first_id <= id.0
+        {
+            return Ok(Some((*root, *time)));
+        }
+        let Some((root, tree)) = reader.find_tree_record(id)? else { return Ok(None) };
+        let time = reader.store.get_record(&build_clone_time_key(root))?;
+        self.0.insert(root, (tree.first_id, time));
+        Ok(Some((root, time)))
     }
 
-    pub(crate) fn read_file_times(&self, inode: &Inode) -> Result<FileTimes> {
-        let clone = self.find_clone_time(inode.id)?;
+    pub(crate) fn read_file_times(
+        &mut self,
+        reader: &Reader<'_>,
+        inode: &Inode,
+    ) -> Result<FileTimes> {
+        let clone = self.find_clone_time(reader, inode.id)?;
         let clone_time = clone.map(|(_, time)| time.unwrap_or(Timestamp(i128::MAX)));
         Ok(FileTimes::from_inode(inode, clone_time))
     }
+}
 
-    pub fn describe_inode(&self, id: InodeId) -> Result<InodeDescription> {
+impl Reader<'_> {
+    /// Also returns the roots of those attachments of `ids` for which no pass has recorded a time.
+    pub fn describe_inodes(
+        &self,
+        ids: &[InodeId],
+    ) -> Result<(Vec<InodeDescription>, Vec<InodeId>)> {
+        let mut clone_times = CloneTimes::default();
+        let descriptions =
+            collect_reads(ids.iter().map(|id| self.describe_inode(*id, &mut clone_times)))?;
+        let undated_clones = clone_times.0.into_iter().filter(|(_, (_, time))| time.is_none());
+        Ok((descriptions, undated_clones.map(|(root, _)| root).collect()))
+    }
+
+    fn describe_inode(
+        &self,
+        id: InodeId,
+        clone_times: &mut CloneTimes,
+    ) -> Result<InodeDescription> {
+        // The time of a clone is due as soon as a pass meets any of its inodes.
+        clone_times.find_clone_time(self, id)?;
         let Some(inode) = self.read_inode(id)?.filter(|inode| inode.link_count > 0) else {
             return Ok(InodeDescription::Ignored);
         };
@@ -85,7 +125,7 @@ impl Reader<'_> {
             FileKind::Regular => InodeDescription::File {
                 uid: inode.uid,
                 bytes: inode.allocated_bytes,
-                times: self.read_file_times(&inode)?,
+                times: clone_times.read_file_times(self, &inode)?,
                 is_open: self.state.pins.is_pinned(id),
             },
             FileKind::Directory => InodeDescription::Directory {
@@ -173,7 +213,8 @@ pub(crate) fn record_policy_clocks(
 
 pub(crate) fn record_clone_times(applier: &mut Applier, roots: Vec<InodeId>) -> Result<()> {
     for root in roots {
-        if applier.get_reader().find_clone_time(root)? == Some((root, None)) {
+        if CloneTimes::default().find_clone_time(&applier.get_reader(), root)? == Some((root, None))
+        {
             applier.store.put_new(build_clone_time_key(root), encode(&applier.time));
         }
     }

@@ -16,6 +16,7 @@ use stripefold_protocol::{
 use crate::ShardState;
 use crate::applier::Applier;
 use crate::namespace::leases::write_leases;
+use crate::namespace::policies::CloneTimes;
 use crate::namespace::{cycle_checks, directories, inodes};
 use crate::records::reader::Prefetch;
 use crate::workflows::steps::{Step, StepValue};
@@ -315,14 +316,12 @@ fn change_files(
     applier: &mut Applier,
     checks: &ExpiryChecks,
     files: Vec<(usize, ExpiredFile)>,
-    change: fn(&mut Applier, &ExpiryChecks, &ExpiredFile) -> Result<()>,
+    change: fn(&mut Applier, &ExpiryChecks, &mut CloneTimes, &ExpiredFile) -> Result<()>,
 ) -> Result<StepValue> {
-    let mut results = Vec::new();
+    let (mut results, mut clone_times) = (Vec::new(), CloneTimes::default());
     for (index, file) in files {
-        results.push((
-            index,
-            savepoints::run_atomically(applier, |applier| change(applier, checks, &file))?,
-        ));
+        let change_file = |applier: &mut Applier| change(applier, checks, &mut clone_times, &file);
+        results.push((index, savepoints::run_atomically(applier, change_file)?));
     }
     let mut lease_keys = take(&mut applier.lease_keys);
     lease_keys.sort();
@@ -333,6 +332,7 @@ fn change_files(
 fn remove_expired_name(
     applier: &mut Applier,
     checks: &ExpiryChecks,
+    clone_times: &mut CloneTimes,
     file: &ExpiredFile,
 ) -> Result<()> {
     let state = directories::read_changeable_name(applier, file.directory, file.name.clone())?;
@@ -342,7 +342,7 @@ fn remove_expired_name(
     if file.inode.get_shard() != applier.state.id {
         return directories::write_name(applier, state, Some(file.get_entry()), true);
     }
-    check_expired_file(applier, checks, file)?;
+    check_expired_file(applier, checks, clone_times, file)?;
     directories::write_name(applier, state, None, false)?;
     inodes::drop_link(applier, file.inode)
 }
@@ -350,19 +350,21 @@ fn remove_expired_name(
 fn drop_expired_link(
     applier: &mut Applier,
     checks: &ExpiryChecks,
+    clone_times: &mut CloneTimes,
     file: &ExpiredFile,
 ) -> Result<()> {
-    check_expired_file(applier, checks, file)?;
+    check_expired_file(applier, checks, clone_times, file)?;
     inodes::drop_link(applier, file.inode)
 }
 
 fn check_expired_file(
     applier: &mut Applier,
     checks: &ExpiryChecks,
+    clone_times: &mut CloneTimes,
     file: &ExpiredFile,
 ) -> Result<()> {
     let inode = applier.get_reader().get_inode(file.inode)?.inode;
-    if !checks.cutoffs.is_due(&applier.get_reader().read_file_times(&inode)?) {
+    if !checks.cutoffs.is_due(&clone_times.read_file_times(&applier.get_reader(), &inode)?) {
         return Err(Errno::Stale.into());
     }
     if applier.state.pins.is_pinned(inode.id) {

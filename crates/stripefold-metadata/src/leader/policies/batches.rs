@@ -1,6 +1,6 @@
 //! Collects the due files of a pass, and removes them in batches.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::mem::take;
 use std::time::Duration;
 
@@ -14,7 +14,9 @@ use stripefold_shard::{Command, ExpiredFile, ExpiryBatch};
 use super::pass::Pass;
 use super::walk::WalkedFile;
 
-const MAX_BATCH_FILE_COUNT: usize = 2048;
+const MAX_BATCH_FILE_COUNT: usize = 8192;
+/// Client requests of a shard can wait behind all of its part of a batch.
+const MAX_SHARD_FILE_COUNT: usize = 2048;
 const MAX_BATCH_NAME_BYTES: usize = 128 << 10;
 const MAX_BATCH_DIRECTORY_COUNT: usize = 256;
 /// How often a pass asks the clients for their open files.
@@ -27,6 +29,8 @@ pub struct Batcher<'a> {
     pub cutoffs: ExpiryCutoffs,
     files: Vec<WalkedFile>,
     name_bytes: usize,
+    /// The number of `files` that each shard has to change.
+    shard_file_counts: BTreeMap<ShardId, usize>,
     parents: BTreeMap<InodeId, InodeId>,
     /// The request for pins that runs beside the batches, and its start.
     pin_request: Option<(Option<Task<Result<()>>>, Instant)>,
@@ -34,8 +38,8 @@ pub struct Batcher<'a> {
 
 impl<'a> Batcher<'a> {
     pub fn new(pass: &'a Pass<'a>) -> Self {
-        let (cutoffs, files, parents) = Default::default();
-        Self { pass, cutoffs, files, name_bytes: 0, parents, pin_request: None }
+        let (cutoffs, files, shard_file_counts, parents) = Default::default();
+        Self { pass, cutoffs, files, name_bytes: 0, shard_file_counts, parents, pin_request: None }
     }
 
     /// Returns once all files that were open two `PIN_INTERVAL`s ago, or at the first call, are pinned.
@@ -72,8 +76,13 @@ impl<'a> Batcher<'a> {
             directory = parent;
         }
         self.name_bytes += file.name.as_bytes().len();
+        let shards = BTreeSet::from([file.shard, file.inode.get_shard()]);
+        let counts = shards.into_iter().map(|shard| {
+            *self.shard_file_counts.entry(shard).and_modify(|count| *count += 1).or_insert(1)
+        });
         self.files.push(file);
-        if self.files.len() >= MAX_BATCH_FILE_COUNT
+        if counts.max() >= Some(MAX_SHARD_FILE_COUNT)
+            || self.files.len() >= MAX_BATCH_FILE_COUNT
             || self.name_bytes >= MAX_BATCH_NAME_BYTES
             || self.parents.len() >= MAX_BATCH_DIRECTORY_COUNT
         {
@@ -87,6 +96,7 @@ impl<'a> Batcher<'a> {
         let (mut files, parents) = (take(&mut self.files), take(&mut self.parents));
         let (mut deadline, mut backoff) = (None, Backoff::FOREGROUND);
         self.name_bytes = 0;
+        self.shard_file_counts.clear();
         while !files.is_empty() {
             self.pin_open_files().await?;
             let outcomes = pass.run_with_pause(self.run_batch(&files, parents.clone())).await?;

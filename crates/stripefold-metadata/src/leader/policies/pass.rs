@@ -3,6 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures::future::join;
 use parking_lot::Mutex;
 use stripefold_protocol::metadata::{
     ExpiryCutoffs, ExpiryReport, MAX_REPORTED_PATH_COUNT, Policy, PolicyRule,
@@ -15,7 +16,7 @@ use super::eviction::{Eviction, UseHistogram};
 use super::walk::{Walk, WalkedFile};
 use crate::leader::Leader;
 
-/// A requested pass pauses for this fraction of the time that it works. Any other pauses equally long.
+/// While a user waits, a pass pauses for this fraction of the time that it works. Otherwise equally long.
 const REQUESTED_PAUSE_DIVISOR: u32 = 8;
 /// A longer round of requests has waited for a failed node or mount, which is no load on the shards.
 const MAX_ROUND_WORK_TIME: Duration = Duration::from_secs(1);
@@ -69,26 +70,42 @@ impl Pass<'_> {
         let use_time = eviction.as_ref().map(Eviction::get_cutoff);
         batcher.cutoffs = ExpiryCutoffs { use_time, ..cutoffs };
         let mut walk = Walk::start_walk(self.leader, self.root, &self.policy.setter).await?;
-        while let Some(files) = self.read_next_files(&mut walk).await? {
-            for file in files {
-                let is_evicted = |eviction: &mut Eviction| {
-                    self.is_evictable(&file)
-                        && eviction.select_file(file.times.use_time, file.bytes)
-                };
-                if !cutoffs.is_due(&file.times) && !eviction.as_mut().is_some_and(is_evicted) {
-                    continue;
-                }
-                match self.check_removable(&file) {
-                    Ok(()) if self.policy_index.is_some() => batcher.add_file(file).await?,
-                    result => self.record_outcome(&file, &result),
-                }
-            }
+        let mut next_files = self.read_next_files(&mut walk).await?;
+        while let Some(files) = next_files {
+            let removal = self.remove_due_files(files, &cutoffs, &mut eviction, &mut batcher);
+            // A failure of the walk must not end the pass while its batch is running.
+            let (removal_result, walk_result) =
+                join(removal, self.read_next_files(&mut walk)).await;
+            next_files = removal_result.and(walk_result)?;
         }
         batcher.remove_files().await?;
         self.report.lock().denied_count += walk.denied_count;
         if self.is_requested {
             // The batches wait for no lease of a single file.
             self.leader.runtime.sleep(add_drift_margin(FILE_LEASE_TERM)).await;
+        }
+        Ok(())
+    }
+
+    /// The last of them can remain in `batcher`.
+    async fn remove_due_files(
+        &self,
+        files: Vec<WalkedFile>,
+        cutoffs: &ExpiryCutoffs,
+        eviction: &mut Option<Eviction>,
+        batcher: &mut Batcher<'_>,
+    ) -> Result<()> {
+        for file in files {
+            let is_evicted = |eviction: &mut Eviction| {
+                self.is_evictable(&file) && eviction.select_file(file.times.use_time, file.bytes)
+            };
+            if !cutoffs.is_due(&file.times) && !eviction.as_mut().is_some_and(is_evicted) {
+                continue;
+            }
+            match self.check_removable(&file) {
+                Ok(()) if self.policy_index.is_some() => batcher.add_file(file).await?,
+                result => self.record_outcome(&file, &result),
+            }
         }
         Ok(())
     }
@@ -137,7 +154,8 @@ impl Pass<'_> {
     pub async fn run_with_pause<T>(&self, work: impl Future<Output = Result<T>>) -> Result<T> {
         let (runtime, start) = (&self.leader.runtime, self.leader.runtime.now());
         let value = work.await?;
-        let divisor = if self.is_requested { REQUESTED_PAUSE_DIVISOR } else { 1 };
+        let is_awaited = self.leader.has_requested_pass(self.root);
+        let divisor = if is_awaited { REQUESTED_PAUSE_DIVISOR } else { 1 };
         let work_time = (runtime.now() - start).min(MAX_ROUND_WORK_TIME);
         *self.work_time.lock() += work_time;
         runtime.sleep(work_time / divisor).await;

@@ -1,6 +1,5 @@
 //! Answers the requests about policies.
 
-use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -13,7 +12,7 @@ use stripefold_protocol::metadata::{
 };
 use stripefold_protocol::timing::Tunable;
 use stripefold_protocol::{CacheId, Error, Feature, InodeId, Result, Scope};
-use stripefold_shard::{Command, Reader, collect_reads};
+use stripefold_shard::{Command, Reader};
 
 use super::pass::{Pass, SharedReport};
 use crate::leader::{Leader, RETRY_DELAY};
@@ -26,6 +25,7 @@ const ABANDONMENT_TIMEOUT: Duration = Duration::from_secs(10);
 
 #[derive(Clone)]
 pub struct RequestedPass {
+    directory: InodeId,
     report: SharedReport,
     /// Dropping it cancels the pass.
     result: Shared<BoxFuture<'static, Result<()>>>,
@@ -117,7 +117,14 @@ impl Leader {
             drop(leader.run_while_leading(leader.wait_until_abandoned(id)).await);
             leader.policies.requested_passes.lock().remove(&id);
         });
-        RequestedPass { report, result: task.boxed().shared(), poll_time: self.runtime.now() }
+        let (result, poll_time) = (task.boxed().shared(), self.runtime.now());
+        RequestedPass { directory, report, result, poll_time }
+    }
+
+    /// True while a user waits for a pass over `directory`, which can itself wait for a scheduled one.
+    pub(super) fn has_requested_pass(&self, directory: InodeId) -> bool {
+        let passes = self.policies.requested_passes.lock();
+        passes.values().any(|pass| pass.directory == directory && pass.result.peek().is_none())
     }
 
     async fn wait_until_abandoned(&self, id: u64) {
@@ -157,15 +164,10 @@ impl Leader {
         inodes: Vec<InodeId>,
     ) -> Result<Vec<InodeDescription>> {
         self.check_repaired()?;
-        let describe_inodes = move |reader: Reader<'_>| {
-            let descriptions = collect_reads(inodes.iter().map(|id| reader.describe_inode(*id)))?;
-            let clones = collect_reads(inodes.iter().map(|id| reader.find_clone_time(*id)))?;
-            let undated_clones = clones.into_iter().flatten().filter(|(_, time)| time.is_none());
-            Ok((descriptions, BTreeSet::from_iter(undated_clones.map(|(root, _)| root))))
-        };
+        let describe_inodes = move |reader: Reader<'_>| reader.describe_inodes(&inodes);
         let (descriptions, roots) = self.query_in_pool(describe_inodes).await?.value;
         if !roots.is_empty() {
-            self.propose(Command::RecordCloneTimes(roots.into_iter().collect())).await?;
+            self.propose(Command::RecordCloneTimes(roots)).await?;
         }
         Ok(descriptions)
     }

@@ -1,5 +1,6 @@
 //! Lists the files below a directory from their shards. Its memory grows only with the tree's depth.
 
+use std::cmp::Reverse;
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
@@ -17,6 +18,8 @@ use stripefold_shard::MAX_DIRECTORY_DEPTH;
 use crate::leader::Leader;
 
 const CONCURRENT_PAGE_COUNT: usize = 8;
+/// From a longer stack the walk takes only the top, so that the tree's depth bounds its growth.
+const MAX_BALANCED_STACK_LENGTH: usize = 8192;
 
 pub struct WalkedDirectory {
     pub id: InodeId,
@@ -72,6 +75,23 @@ struct Page {
     denied_count: u64,
 }
 
+/// Takes the top item of each shard in turn, so that all shards remove the next files in parallel.
+fn take_next_items<T>(stack: &mut Vec<T>, get_shard: impl Fn(&T) -> ShardId) -> Vec<T> {
+    if stack.len() > MAX_BALANCED_STACK_LENGTH {
+        return stack.split_off(stack.len() - CONCURRENT_PAGE_COUNT);
+    }
+    let mut counts = BTreeMap::<ShardId, usize>::new();
+    let mut ranks = Vec::from_iter(stack.iter().enumerate().rev().map(|(index, item)| {
+        let count = counts.entry(get_shard(item)).or_default();
+        *count += 1;
+        (*count, Reverse(index))
+    }));
+    ranks.sort_unstable();
+    ranks.truncate(CONCURRENT_PAGE_COUNT);
+    ranks.sort_unstable_by_key(|(_, index)| *index);
+    ranks.into_iter().map(|(_, Reverse(index))| stack.remove(index)).collect()
+}
+
 /// Skips snapshots, temporary trees and the directories that `user` cannot list.
 pub struct Walk<'a> {
     leader: &'a Leader,
@@ -98,8 +118,7 @@ impl<'a> Walk<'a> {
         if self.stack.is_empty() {
             return Ok(None);
         }
-        let positions =
-            self.stack.split_off(self.stack.len().saturating_sub(CONCURRENT_PAGE_COUNT));
+        let positions = take_next_items(&mut self.stack, |position| position.shard);
         let reads = positions.into_iter().map(|position| self.read_page(position));
         let mut files = Vec::new();
         for page in try_join_all(reads).await? {
@@ -224,5 +243,20 @@ impl Leader {
             (directory, parent) = (parent, grandparent);
         }
         Ok(directory)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn walk_takes_pages_of_all_shards_unless_its_stack_is_long() {
+        let get_shard = |item: &usize| ShardId((*item / 10).min(2) as u16);
+        let mut stack = Vec::from_iter(0..100);
+        assert_eq!(take_next_items(&mut stack, get_shard), [99, 98, 97, 19, 18, 17, 9, 8]);
+        assert_eq!(stack, Vec::from_iter((0..8).chain(10..17).chain(20..97)));
+        let mut stack = Vec::from_iter(0..10_000);
+        assert_eq!(take_next_items(&mut stack, get_shard), Vec::from_iter(9992..10_000));
     }
 }

@@ -46,6 +46,16 @@ impl Hasher {
         Self { md5: (needs_md5 || headers.contains_key(CONTENT_MD5)).then(Md5::new), others }
     }
 
+    pub fn has_digests(&self) -> bool {
+        let ChecksumHasher { crc32, crc32c, crc64nvme, sha1, sha256 } = &self.others;
+        self.md5.is_some()
+            || crc32.is_some()
+            || crc32c.is_some()
+            || crc64nvme.is_some()
+            || sha1.is_some()
+            || sha256.is_some()
+    }
+
     pub fn add_data(&mut self, data: &[u8]) {
         self.md5.iter_mut().for_each(|md5| md5.update(data));
         self.others.update(data);

@@ -4,9 +4,10 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use futures::TryStreamExt;
-use futures::future::Either;
 use hyper::HeaderMap;
 use s3s::{Body, S3Error, S3ErrorCode, TrailingHeaders};
+use tokio::sync::mpsc::{Receiver, channel};
+use tokio::task::JoinError;
 
 use crate::checksums::Hasher;
 use crate::error::{Error, Result};
@@ -14,10 +15,8 @@ use crate::files::OpenFile;
 use crate::record::Digests;
 
 const IDLE_TIMEOUT: Duration = Duration::from_secs(60);
-/// Data is hashed in batches of this length on another thread, while the next batch arrives.
-const HASH_BATCH_LENGTH: usize = 512 << 10;
-/// Each short chunk can keep a much larger buffer allocated.
-const HASH_BATCH_CHUNK_COUNT: usize = 16;
+/// The chunks that can wait for the hasher's thread. Each can keep a buffer of 400 KiB allocated.
+const HASH_QUEUE_CHUNK_COUNT: usize = 8;
 
 pub struct Content<'a> {
     pub body: Body,
@@ -26,9 +25,19 @@ pub struct Content<'a> {
     pub needs_md5: bool,
 }
 
-fn hash_batch(mut hasher: Hasher, batch: Vec<Bytes>) -> Hasher {
-    batch.iter().for_each(|data| hasher.add_data(data));
-    hasher
+/// Occupies a thread of the pool only while `chunks` has data, so a slow client holds none.
+async fn hash_chunks(mut hasher: Hasher, mut chunks: Receiver<Bytes>) -> Result<Hasher, JoinError> {
+    while let Some(data) = chunks.recv().await {
+        let hash_queued_chunks = move || {
+            hasher.add_data(&data);
+            while let Ok(data) = chunks.try_recv() {
+                hasher.add_data(&data);
+            }
+            (hasher, chunks)
+        };
+        (hasher, chunks) = tokio::task::spawn_blocking(hash_queued_chunks).await?;
+    }
+    Ok(hasher)
 }
 
 impl Content<'_> {
@@ -65,21 +74,19 @@ impl Content<'_> {
 
     /// `file` must be empty.
     pub async fn write_to(mut self, file: &OpenFile) -> Result<Option<Digests>> {
-        let mut hasher =
-            Either::Left(std::future::ready(Ok(Hasher::new(self.headers, self.needs_md5))));
-        let (mut length, mut batch, mut batch_length) = (0, Vec::new(), 0);
+        let hasher = Hasher::new(self.headers, self.needs_md5);
+        let (has_digests, (sender, receiver)) =
+            (hasher.has_digests(), channel(HASH_QUEUE_CHUNK_COUNT));
+        let (hashing, mut length) = (tokio::spawn(hash_chunks(hasher, receiver)), 0);
         while let Some(data) = self.receive_chunk().await? {
-            file.write_data(length, &data).await?;
-            (length, batch_length) = (length + data.len() as u64, batch_length + data.len());
-            batch.push(data);
-            if batch_length >= HASH_BATCH_LENGTH || batch.len() == HASH_BATCH_CHUNK_COUNT {
-                let (previous, batch) =
-                    (hasher.await.map_err(S3Error::internal_error)?, std::mem::take(&mut batch));
-                hasher = Either::Right(tokio::task::spawn_blocking(|| hash_batch(previous, batch)));
-                batch_length = 0;
+            if has_digests {
+                sender.send(data.clone()).await.map_err(S3Error::internal_error)?;
             }
+            file.write_data(length, &data).await?;
+            length += data.len() as u64;
         }
-        self.verify_body(length, hash_batch(hasher.await.map_err(S3Error::internal_error)?, batch))
+        drop(sender);
+        self.verify_body(length, hashing.await.flatten().map_err(S3Error::internal_error)?)
     }
 
     fn verify_body(self, length: u64, hasher: Hasher) -> Result<Option<Digests>> {

@@ -25,6 +25,11 @@ use crate::requests::{GetMetadataSpace, MetadataSpace};
 use crate::shards::Shards;
 
 const ROUND_INTERVAL: Tunable = Tunable::from_secs(1);
+/// Each round asks all nodes, so a large cluster with ample space has longer rounds. One still starts
+/// early when its budget is spent.
+const AMPLE_BYTES_PER_NODE: u64 = 1 << 30;
+const AMPLE_INTERVAL_PER_NODE: Tunable = Tunable::from_millis(200);
+const MAX_AMPLE_INTERVAL: Tunable = Tunable::from_secs(4);
 /// The pause before a round that a waiting change has requested, per metadata node.
 const ROUND_PAUSE_PER_NODE: Tunable = Tunable::from_millis(15);
 const QUERY_TIMEOUT: Tunable = Tunable::from_millis(500);
@@ -321,6 +326,14 @@ fn estimate_change_bytes(change: &FileChange) -> usize {
     }
 }
 
+fn compute_round_interval(node_count: usize, available_bytes: u64) -> Duration {
+    let is_ample = available_bytes >= AMPLE_BYTES_PER_NODE * node_count as u64;
+    let counted_node_count = if is_ample { node_count as u32 } else { 0 };
+    (AMPLE_INTERVAL_PER_NODE.get_value() * counted_node_count)
+        .min(MAX_AMPLE_INTERVAL.get_value())
+        .max(ROUND_INTERVAL.get_value())
+}
+
 impl Shards {
     pub async fn report_space(&self) -> Result<MetadataSpace> {
         let groups = self.member.watch_shards().borrow().clone();
@@ -341,8 +354,11 @@ impl Shards {
     pub async fn monitor_space(self: Arc<Self>) {
         let runtime = &self.resources.disks.runtime;
         loop {
-            let round_end = runtime.now() + ROUND_INTERVAL.get_value();
+            let start_time = runtime.now();
             let node_count = self.run_space_round().await;
+            let available_bytes = self.resources.disks.get_available_bytes();
+            let round_end =
+                start_time + compute_round_interval(node_count.unwrap_or(0), available_bytes);
             runtime.sleep(ROUND_PAUSE_PER_NODE.get_value() * node_count.unwrap_or(4) as u32).await;
             if node_count.is_some() {
                 drop(

@@ -12,8 +12,11 @@ use crate::{AttributeReply, Validity};
 
 /// From this age on, a path walk can repeat the request for times in the background.
 const HOT_REFRESH_AGE: Tunable = Tunable::from_millis(250);
-/// Path walks need no times, so they pay for each request for times in advance.
-const WALKS_PER_REPORT: usize = 4;
+/// Path walks need no times, so they pay in advance for each partition's report, lease and term.
+/// Those take about six requests, each of which costs as much as five walks.
+const WALKS_PER_REPORT: usize = 32;
+/// One outdated partition is refreshed almost as soon as a directory that is not split.
+const WALKS_FOR_FIRST_REPORT: usize = 4;
 
 #[derive(Default)]
 pub(super) struct DirectoryState {
@@ -110,13 +113,15 @@ impl ShardCache {
     /// so that the kernel can cache the directory again. That takes `report_count` requests.
     pub fn record_walk(&mut self, inode: &Inode, report_count: usize) {
         let (now, key) = (self.now, LeaseKey::Contents(inode.id));
-        if self.is_backing_off(key) && !self.has_lease(key) {
+        // A grant can make the times valid without a report, and a refusal makes one useless.
+        if !self.has_lease(key) && (self.is_backing_off(key) || self.is_lease_requested(key)) {
             return;
         }
         let state = &mut self.ensure_scope(LeaseKey::Attributes(inode.id)).directory;
         state.walk_count += 1;
-        let is_due =
-            inode.partitions.is_empty() || state.walk_count >= WALKS_PER_REPORT * report_count;
+        let required_count =
+            WALKS_FOR_FIRST_REPORT + WALKS_PER_REPORT * report_count.saturating_sub(1);
+        let is_due = inode.partitions.is_empty() || state.walk_count >= required_count;
         if is_due && now >= state.next_refresh_time {
             (state.next_refresh_time, state.walk_count) = (now + HOT_REFRESH_AGE.get_value(), 0);
             self.requests.push(CacheRequest::RefreshDirectory(inode.id));

@@ -326,7 +326,12 @@ impl ShardCache {
     pub fn apply_entry_change(&mut self, change: &EntryChange) {
         self.own_index = self.own_index.max(change.index);
         self.end_implication(LeaseKey::Contents(change.directory), change.index);
-        self.ensure_scope(LeaseKey::Contents(change.directory)).names.unleased_read_count = 0;
+        let key = LeaseKey::Contents(change.directory);
+        let is_refused = !self.has_lease(key) && self.is_backing_off(key);
+        let names = &mut self.ensure_scope(key).names;
+        names.unleased_read_count = 0;
+        // Otherwise all writers would lease and list every partition in the next pause of a storm.
+        names.misses.take_if(|(partition, _)| partition.is_split && is_refused);
         self.insert_name(change.directory, &change.name, change.entry, change.index);
     }
 

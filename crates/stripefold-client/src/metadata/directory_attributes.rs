@@ -92,7 +92,9 @@ impl Metadata {
                 reports[0].inode.clone().ok_or(Errno::Stale)?
             }
         };
-        if inode.link_count == 0 {
+        // The walks that have caused this request paid for one report, and not for one per partition.
+        let is_new_split = !reports.is_empty() && !inode.partitions.is_empty();
+        if inode.link_count == 0 || is_new_split && !needs_times {
             return Ok(inode);
         }
         let (mut partitions, mut shards) = (Vec::new(), Vec::new());

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use futures::StreamExt;
-use futures::future::{BoxFuture, join};
+use futures::future::{BoxFuture, OptionFuture, join};
 use futures::stream::FuturesUnordered;
 use stripefold_protocol::metadata::{
     AcknowledgeRevocations, AcquireLeases, Grant, LeaseKey, MAX_BATCH_LENGTH, ReleaseLeases,
@@ -82,7 +82,12 @@ impl Metadata {
         let (session, deadline) =
             (self.sessions.get_session(shard).await?, self.context.create_deadline());
         self.sessions.verify_liveness(&session, deadline).await?;
-        let term = self.sessions.verify_session(&session, deadline);
+        // A term costs two log entries, a poll and renewals, so none is started for a likely refusal.
+        let needs_term = self.cache.access_shard(shard, |cache| cache.is_term_required())
+            || keys.iter().any(|key| key.is_write_lease());
+        let term = OptionFuture::from(
+            needs_term.then(|| self.sessions.verify_session(&session, deadline)),
+        );
         let session = session.get_handle();
         // A new cache id is stored before the generation is raised, so it is read afterwards.
         let generation = self.cache.access_shard(shard, |cache| cache.get_generation(session.id));

@@ -6,6 +6,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::convert::Infallible;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use futures::future::{join, join_all};
@@ -19,6 +20,9 @@ use super::map_cache::install_update;
 use crate::messages::{AnnounceNode, PROBE_TIMEOUT};
 
 const ANNOUNCEMENT_INTERVAL: Duration = Duration::from_secs(1);
+/// While the controller reaches both nodes, it spreads maps and addresses, so only one in this many
+/// announcements is sent.
+const CONNECTED_ROUND_COUNT: u32 = 16;
 const MAP_FETCH_TIMEOUT: Duration = Duration::from_secs(3);
 const MAX_ANNOUNCED_PEER_COUNT: usize = 64;
 
@@ -72,9 +76,15 @@ impl Discovery {
         identity.describe_conflict(other, &node.address)
     }
 
-    pub async fn send_announcements(&self, node: NodeId, address: &Address) -> Result<Infallible> {
+    pub async fn send_announcements(
+        &self,
+        node: NodeId,
+        address: &Address,
+        is_connected: &AtomicBool,
+    ) -> Result<Infallible> {
         let (runtime, rpc) = (self.cluster.get_runtime(), self.cluster.get_rpc());
         let sender = self.cluster.identify_process(node);
+        let mut round = 0;
         loop {
             let (map, start_time) = (self.cluster.get_map(), runtime.now());
             let (founding_id, map_version) = (map.replica_plan.founding_id, map.version);
@@ -82,7 +92,16 @@ impl Discovery {
                 AnnounceNode { sender, address: address.clone(), founding_id, map_version };
             let peers = list_peers(&map);
             let configured_addresses = &self.cluster.get_config().metadata_addresses;
-            let addresses = BTreeSet::from_iter(peers.values().chain(configured_addresses));
+            let mut addresses = BTreeSet::from_iter(peers.values().chain(configured_addresses));
+            if round > 0
+                && is_connected.load(Ordering::Relaxed)
+                && peers.get(&node) == Some(address)
+            {
+                for (_, peer_address) in peers.iter().filter(|(id, _)| map.nodes[id].is_up) {
+                    addresses.remove(peer_address);
+                }
+            }
+            round = (round + 1) % CONNECTED_ROUND_COUNT;
             let addresses = addresses.into_iter().filter(|peer_address| *peer_address != address);
             let calls = addresses.map(|peer| rpc.call(peer, &request, ANNOUNCEMENT_INTERVAL));
             join(self.update_address(sender, address), join_all(calls)).await;

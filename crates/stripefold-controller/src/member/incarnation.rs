@@ -207,7 +207,7 @@ impl<S: StateMachine> Incarnation<S> {
             error = self.host.wait_for_damage() => Err(error),
             result = self.follow_map() => result,
             result = self.send_heartbeats() => result,
-            result = self.discovery.send_announcements(self.node_id, address) => result,
+            result = self.discovery.send_announcements(self.node_id, address, &self.is_connected) => result,
             result = self.witnesses.run() => result,
             result = self.member.log_refusals() => result,
             result = self.persist_maps() => result,

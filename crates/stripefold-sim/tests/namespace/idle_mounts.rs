@@ -7,6 +7,7 @@ use crate::*;
 
 /// By then an unused term has lapsed, and its polls have ended.
 const IDLE_DELAY: Duration = Duration::from_secs(35);
+const SPLIT_ENTRY_COUNT: u64 = 64;
 const SESSION_METHODS: &str =
     "OpenSession CloseSession RenewSessions PollRevocations PollLeaders FindLeader";
 
@@ -17,6 +18,19 @@ struct Farm {
 }
 
 fn run_farm(node_count: usize, mount_count: u32, test: impl AsyncFnOnce(&Farm)) {
+    run_configured_farm(node_count, mount_count, |_| {}, test);
+}
+
+fn use_small_directories(settings: &mut Settings) {
+    settings.directory_split_entries = SPLIT_ENTRY_COUNT;
+}
+
+fn run_configured_farm(
+    node_count: usize,
+    mount_count: u32,
+    configure: fn(&mut Settings),
+    test: impl AsyncFnOnce(&Farm),
+) {
     let counters = CounterTotals::default();
     let _recorder = metrics::set_default_local_recorder(&counters);
     let mut options = ClusterOptions {
@@ -25,6 +39,7 @@ fn run_farm(node_count: usize, mount_count: u32, test: impl AsyncFnOnce(&Farm)) 
         ..Default::default()
     };
     options.settings.shard_count = Some(2 * node_count as u16);
+    configure(&mut options.settings);
     Simulation::new(0).run(async |world| {
         let cluster = SimulatedCluster::start(&world, options).await;
         world.get_network().set_latency(Duration::from_millis(1)..=Duration::from_millis(2));
@@ -184,4 +199,67 @@ fn nodes_combine_the_accesses_and_the_statfs_calls_of_many_mounts() {
             assert!(inode.atime > inode.ctime, "{inode:?}");
         }
     });
+}
+
+#[test]
+fn short_job_leases_no_partition_of_the_split_directory_above_it() {
+    run_configured_farm(5, 2, use_small_directories, async |farm| {
+        let [writer, job] = &farm.mounts[..] else { unreachable!() };
+        let directory = make_split_directory(writer).await;
+        farm.sleep(Duration::from_secs(5)).await;
+        let walk_paths = async |count| {
+            let initial_count = farm.count_requests("GetPartitionReport AcquireLeases");
+            for _ in 0..count {
+                let needs_times = std::future::ready(false);
+                job.client.get_needed_attributes(directory, needs_times).await.unwrap();
+                farm.sleep(Duration::from_millis(5)).await;
+            }
+            farm.count_requests("GetPartitionReport AcquireLeases") - initial_count
+        };
+        assert_eq!(walk_paths(280).await, 1);
+        // A long job gets the times from all 10 partitions, and with them the kernel's cache.
+        assert_eq!(walk_paths(100).await, 20);
+        assert!(job.client.get_attributes(directory).now_or_never().is_some());
+    });
+}
+
+#[test]
+fn writers_of_a_split_directory_request_no_lease_at_each_pause() {
+    run_configured_farm(3, 8, use_small_directories, async |farm| {
+        let directory = make_split_directory(&farm.mounts[0]).await;
+        let create_files = async |numbers: std::ops::Range<u32>| {
+            let run_writer = async |(index, mount): (usize, &SimulatedMount)| {
+                for number in numbers.clone() {
+                    let location = create_location(directory, format!("{index}-{number}"));
+                    assert_eq!(mount.lookup(&location).await, Ok(None));
+                    mount.make_node(&location, FileKind::Regular).await.unwrap();
+                }
+            };
+            join_all(farm.mounts.iter().enumerate().map(run_writer)).await;
+        };
+        create_files(0..80).await;
+        farm.sleep(Duration::from_secs(10)).await;
+        let initial_count = farm.count_requests("AcquireLeases");
+        create_files(80..84).await;
+        let request_count = farm.count_requests("AcquireLeases") - initial_count;
+        assert!(request_count <= 8, "{request_count} requests for 32 creates");
+    });
+}
+
+#[test]
+fn idle_metadata_node_sends_under_8_announcements_and_space_queries_per_second() {
+    run_farm(12, 0, async |farm| {
+        farm.sleep(Duration::from_secs(5)).await;
+        let initial_count = farm.count_requests("AnnounceNode GetMetadataSpace");
+        farm.sleep(Duration::from_secs(16)).await;
+        let request_count = farm.count_requests("AnnounceNode GetMetadataSpace") - initial_count;
+        assert!((1..8 * 12 * 16).contains(&request_count), "{request_count}");
+    });
+}
+
+async fn make_split_directory(mount: &SimulatedMount) -> InodeId {
+    let directory = mount.make_directory(ROOT, "shared").await.unwrap();
+    create_files(mount, directory, "initial", 2 * SPLIT_ENTRY_COUNT as usize).await;
+    assert!(!mount.get_attributes(directory).await.unwrap().partitions.is_empty());
+    directory
 }

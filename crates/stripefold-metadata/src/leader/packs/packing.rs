@@ -86,7 +86,7 @@ impl Leader {
 impl Packer {
     /// Fences the stripes of the previous packer of `source`.
     pub async fn begin(leader: Arc<Leader>, source: PackSource) -> Self {
-        let output = leader.propose(Command::BeginPacking(source)).await;
+        let output = leader.propose_deferred(Command::BeginPacking(source)).await;
         Self::create(leader, source, output).await
     }
 
@@ -175,7 +175,7 @@ impl Packer {
             self.store_files(&mut commit.files, length).await?;
         }
         let leader = &self.leader;
-        let output = leader.propose(Command::CommitPack(commit)).await?;
+        let output = leader.propose_deferred(Command::CommitPack(commit)).await?;
         match self.source {
             PackSource::StagedExtents => counter!("stripefold_metadata_packed_bytes_total"),
             _ => {

@@ -19,3 +19,20 @@ second, for any age below a day.
 
 The wait between passes was first four times a pass's whole duration. A pass that waited 20 to 30 s for the session of a dead mount then postponed the next
 by two minutes, which failed a test once. Now only rounds of requests count, each for at most 1 s.
+
+## The rate
+
+The target is 50,000 files/s. A pass over 200,000 imported files in one shard removed 150,000 in 10.7, 11.6 and 10.9 s, on 8 cores of a busy machine. Its profile showed three causes.
+
+| Cause | Share | Change |
+|---|---|---|
+| The clone of a file was found by a scan, twice in the walk and once in the removal | 57% of the samples of the request threads, and 23% of the executor's | One query or step remembers the attachments that it has met. A dry run went from 3.8, 4.9 and 4.1 s to 3.2, 2.7 and 2.7 s |
+| The walk and the batches alternated | The walk took up to 40% of the time | The next pages are read during a batch. With the first change, the pass takes 8.7, 8.4 and 8.1 s; it was not timed alone |
+| A depth-first walk stays in one subtree, and so in one shard | The other five executors were idle | The walk takes pages of each shard in turn, and a batch has up to 2,048 files per shard. A million files on an idle machine: 22,500/s in one shard, 42,500/s in six |
+
+Concurrent batches were rejected, because two that share an ancestor conflict on its lock. More files per shard were rejected, because a client's change can wait behind all of them.
+
+The target is still missed. A shard's executor takes about 29 us per file, by that profile without the scan, and reads each inode three times from the store. Each batch adds about five serial commits, during which
+no file is removed. A `policy run` over a single file takes 2.5 s, because the pass first asks all mounts for their open files.
+
+`policy set` starts a scheduled pass, so a `policy run` that followed could wait for one that pauses for half of its time. A pass now has the short pauses whenever a request waits for its directory.

@@ -61,6 +61,23 @@ That has two costs, and both miss the target.
 | S3 | 261, 207, 253 | 812, 704, 665 |
 | Plain HTTP | 426, 453, 385 | 534, 598, 722 |
 
+## Profiles
+
+[performance.md](../docs/performance.md#gateway-expiry-copies-and-waiters) has the figures of a release build on an idle machine. There SeaweedFS creates objects
+almost three times as fast as on the loaded one above, so the ratio of 2 in those first runs was an effect of the load. The rest of this section is from 8 cores of a busy machine, on tmpfs.
+
+**Large uploads.** The hasher got batches of 512 KiB from the task that also receives and writes, so each idled while the other ran late. Now a queue of 8 chunks feeds it,
+and it keeps its thread while that has data. In alternating runs, 1 GiB went from 405, 344 and 355 MiB/s to 441, 463 and 407. `openssl speed md5` gives 645 MiB/s on those cores.
+A thread for the whole upload was rejected, because 512 slow clients would exhaust the pool. So was an ETag without MD5, which clients compare with their own digest.
+
+**Small uploads.** The first client creates all of the benchmark's directories, so they are private and in one shard. Its leader uses 1.7 cores, a follower 0.45 and each gateway 1, and
+40% of the 8 cores are idle. In the gateway, no function of its own stands out: system calls take 24%, and MD5 7%. When only S3 and plain HTTP alternate, they
+reach 4,502, 5,677 and 5,590 against 5,841, 5,747 and 5,673 per second. The larger gap on the idle machine is not explained. There each S3 run directly followed one of the library, so its background work was a guess.
+On the busy machine that order gave S3 4,528, 2,400 and 4,208 and plain HTTP 4,363, 4,597 and 4,512, which does not confirm it. The next step is a profile of the leader on an idle machine with a real disk.
+
+**Small downloads.** Neither the gateway nor the library caches data, so a repeated download still reads from a storage node. On the idle machine, the signature and the record cost S3 17% against plain HTTP.
+The `GetXattrs` of a first download made no difference there, so a request for the attributes of many inodes was not built.
+
 ## Listings
 
 S3 lists in key order, and the shards by hash. A page therefore reads and sorts each directory on its path, which is quadratic for

@@ -56,3 +56,23 @@ because a digest covers a whole directory, so both versions are decoded. Creatin
 
 One `tree import --update` of 5,000 new files of 3,000 bytes took 17 s at opt-level 0 under that load, and a second one without changes 0.3 s.
 `rsync -aHAXS` to the same mount had not finished after 100 s. Both wait for each file to be durable, but the update does so on 32 threads.
+
+## One long directory
+
+A release build under a load average of 100 took 4.0, 3.5 and 3.7 s for the diff of a million files in one directory. From the code, it had four costs, which were removed together and not timed separately.
+
+| Cost | Change |
+|---|---|
+| Both sides were decoded on one task | Each has its own |
+| The index sorted a million names through two indirections | It sorts their hashes, and compares names only in a collision |
+| The chunks of a range were loaded one at a time | Eight at a time |
+| Each name was searched in the old side, and its two records were read by themselves | After a match, runs of doubling length are compared as bytes |
+
+The diff now takes 1.1 s on an idle machine, where the old code was not timed. Merging the raw records without an index was rejected, because the export needs the new side's index for its lookups anyway.
+
+## Equal by effect
+
+An access ACL is stored with the bits that it had when it was set, and the mode overrides them. So the diff compares what `getxattr` would return, and not the stored bytes.
+
+A file with equal bytes was kept although its source had a hole in place of zeros. Equal data ranges would be too strict, because the target rounds them to its blocks. So a file is replaced only if it has
+a block that a new copy would lack. A target that reports no holes therefore gets a sparse file again whenever its bytes are compared.

@@ -5,12 +5,11 @@ mod sticky_directories;
 use std::sync::atomic::AtomicBool;
 use std::sync::{Arc, OnceLock};
 
-use fuser::{FileAttr, INodeNo, OpenAccMode, OpenFlags};
 use metrics::{Counter, counter};
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
 use stripefold_client::{
-    AttributeReply, Client, DirectoryEntry, DirectoryHandle, EntryReply, LookupReply, Remover,
+    AttributeReply, Client, DirectoryHandle, EntryReply, LookupReply, Remover,
 };
 use stripefold_coherence::{
     Coherence, KernelId, Location, Notifications, RemovalTargets, Request, Resolution,
@@ -24,22 +23,21 @@ use self::sticky_directories::WatchedNames;
 use crate::MountOptions;
 use crate::acls::ReportedAcls;
 use crate::commands::CommandServer;
-use crate::convert::to_attributes;
+use crate::connection::KernelOffer;
 use crate::dispatch::{Caller, PendingRequests};
-use crate::handover::KernelProtocol;
 use crate::inode_filter::InodeFilter;
 use crate::invalidation::Invalidator;
 use crate::kernel::Host;
 use crate::locks::MountFiles;
 use crate::permissions::KernelPermissions;
 use crate::procfs::ProcessTable;
-use crate::readers::Readers;
 use crate::response::{Listing, OpenedFile};
 use crate::root_binding::RootBinding;
 use crate::slow_operations::OperationMonitor;
 use crate::snapshot_server::SnapshotServer;
 use crate::split_appends::SplitAppends;
 use crate::syncfs::ReportedLoss;
+use crate::wire::{AccessMode, FileAttr, INodeNo, ListingFormat, OpenFlags};
 use crate::write_back_helpers::WriteBackHelpers;
 
 /// The call can have used its one repetition, so the last failure reaches the caller.
@@ -53,7 +51,6 @@ pub struct Adapter {
     pub processes: Arc<ProcessTable>,
     pub invalidator: Invalidator,
     pub pending_requests: PendingRequests,
-    pub readers: Arc<Readers>,
     /// See [`MountOptions::skip_read_only_flush`].
     pub skip_read_only_flush: bool,
     pub should_update_atime: bool,
@@ -76,16 +73,16 @@ pub struct Adapter {
     pub binding: Arc<OnceLock<RootBinding>>,
     pub overlay_directories: InodeFilter,
     watched_names: WatchedNames,
-    pub protocol: OnceLock<KernelProtocol>,
+    pub kernel_offer: OnceLock<KernelOffer>,
 }
 
 /// A request's thread id, with its user and group id unless the mount is id-mapped.
 pub type CallerIds = (u32, Option<(u32, u32)>);
 
 fn get_required_access(flags: OpenFlags) -> u16 {
-    match flags.acc_mode() {
-        OpenAccMode::O_RDONLY if flags.0 & libc::O_TRUNC == 0 => READ_ACCESS,
-        OpenAccMode::O_WRONLY => WRITE_ACCESS,
+    match flags.get_access_mode() {
+        AccessMode::ReadOnly if flags.0 & libc::O_TRUNC == 0 => READ_ACCESS,
+        AccessMode::WriteOnly => WRITE_ACCESS,
         _ => READ_ACCESS | WRITE_ACCESS,
     }
 }
@@ -99,7 +96,6 @@ impl Adapter {
     ) -> Arc<Self> {
         let invalidator = Invalidator::new(host.clone(), options.root, root_node);
         let (kernel, threads) = (Arc::new(invalidator.clone()), Arc::new(ProcessTable::open(host)));
-        let runtime = client.get_runtime().clone();
         let adapter = Arc::new(Self {
             coherence: Coherence::start(client.clone(), kernel, threads.clone()),
             commands: CommandServer::new(),
@@ -108,7 +104,6 @@ impl Adapter {
             client,
             invalidator,
             pending_requests: PendingRequests::default(),
-            readers: Readers::new(runtime, options.thread_count.max(1), options.poll_duration),
             skip_read_only_flush: options.skip_read_only_flush,
             should_update_atime: options.should_update_atime && !options.is_read_only,
             is_direct_io_coherent: AtomicBool::new(false),
@@ -125,7 +120,7 @@ impl Adapter {
             binding: Arc::default(),
             overlay_directories: InodeFilter::default(),
             watched_names: WatchedNames::default(),
-            protocol: OnceLock::new(),
+            kernel_offer: OnceLock::new(),
         });
         MountFiles::register(&adapter);
         adapter.register_page_invalidation();
@@ -137,7 +132,7 @@ impl Adapter {
     pub fn export_attributes(&self, id: KernelId, inode: &Inode, lookup_count: u64) -> FileAttr {
         self.acls.record_inode(inode, false);
         self.kernel_permissions.record_reply(id, inode, lookup_count);
-        to_attributes(inode)
+        FileAttr::from_inode(inode)
     }
 
     pub async fn get_attributes(&self, caller: Caller, inode: InodeId) -> Result<AttributeReply> {
@@ -274,38 +269,28 @@ impl Adapter {
         Err(Errno::Stale.into())
     }
 
+    /// Entries that no lease covers go without attributes, which the kernel could not cache.
     pub async fn list_entries(
         &self,
         directory: InodeId,
         handle: DirectoryHandle,
         cookie: u64,
-        max_count: usize,
-    ) -> Result<Listing<DirectoryEntry>> {
+        format: ListingFormat,
+    ) -> Result<Listing> {
         let mut dot_entries = Vec::new();
         if cookie < 2 {
             let parent = self.client.get_attributes(directory).await?.inode.parent;
             dot_entries.extend(&[(1, ".", directory), (2, "..", parent)][cookie as usize..]);
         }
-        let entries = self.client.read_directory(handle, cookie, max_count).await?;
-        Ok(Listing { dot_entries, entries })
-    }
-
-    /// Entries that no lease covers go without attributes, which the kernel could not cache.
-    pub async fn list_entries_with_attributes(
-        &self,
-        directory: InodeId,
-        handle: DirectoryHandle,
-        cookie: u64,
-        max_count: usize,
-    ) -> Result<Listing<(DirectoryEntry, Option<EntryReply>)>> {
-        let Listing { dot_entries, entries } =
-            self.list_entries(directory, handle, cookie, max_count).await?;
-        let add_attributes = |entry: DirectoryEntry| {
-            let reply = self.client.lookup_cached(directory, &entry.name);
-            let needs_preparation =
-                |id| self.client.get_open_files().has_mapped_pages(id) || self.is_size_outdated(id);
-            (entry, reply.filter(|reply| !needs_preparation(reply.attributes.inode.id)))
-        };
-        Ok(Listing { dot_entries, entries: entries.into_iter().map(add_attributes).collect() })
+        let entries =
+            self.client.read_directory(handle, cookie, format.compute_max_count()).await?;
+        let needs_preparation =
+            |id| self.client.get_open_files().has_mapped_pages(id) || self.is_size_outdated(id);
+        let entries = entries.into_iter().map(|entry| {
+            let reply =
+                format.has_attributes.then(|| self.client.lookup_cached(directory, &entry.name));
+            (entry, reply.flatten().filter(|reply| !needs_preparation(reply.attributes.inode.id)))
+        });
+        Ok(Listing { dot_entries, entries: entries.collect(), format })
     }
 }

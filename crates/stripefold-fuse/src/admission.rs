@@ -40,9 +40,9 @@ impl Admission {
     }
 
     /// For a handler that changes state without a task. Blocks its thread during a pause.
-    pub fn run_admitted(&self, handler: impl FnOnce()) {
+    pub fn run_admitted<T>(&self, handler: impl FnOnce() -> T) -> T {
         let _permit = futures::executor::block_on(self.acquire_permit(Gate::Transfers));
-        handler();
+        handler()
     }
 
     pub fn has_waiters(&self, gate: Gate) -> bool {

@@ -3,7 +3,7 @@
 
 use std::fs::File;
 use std::io;
-use std::os::fd::{AsRawFd, OwnedFd};
+use std::os::fd::AsRawFd;
 use std::os::unix::fs::MetadataExt;
 use std::path::Path;
 use std::sync::OnceLock;
@@ -12,6 +12,7 @@ use rustix::fs::{CWD, FileType, MemfdFlags, Mode};
 use rustix::mount::MountFlags;
 
 use crate::MountOptions;
+use crate::connection::Connection;
 
 const LOOP_CTL_GET_FREE: libc::Ioctl = 0x4C82;
 const LOOP_CONFIGURE: libc::Ioctl = 0x4C0A;
@@ -51,24 +52,11 @@ fn create_loop_device() -> io::Result<File> {
     Err(io::ErrorKind::ResourceBusy.into())
 }
 
-/// Returns the connection. It also mounts a `tmpfs` on `mountpoint` first, which stays after a failure.
-pub fn mount_block_device(mountpoint: &Path, options: &MountOptions) -> io::Result<OwnedFd> {
+/// It also mounts a `tmpfs` on `mountpoint` first, which stays after a failure.
+pub fn mount_block_device(mountpoint: &Path, options: &MountOptions) -> io::Result<Connection> {
     hold_mount_namespace()?;
     let loop_device = create_loop_device()?;
-    let connection = File::options().read(true).write(true).open("/dev/fuse")?;
-    let data = std::ffi::CString::new(format!(
-        "fd={},rootmode=40000,user_id={},group_id={},default_permissions{}",
-        connection.as_raw_fd(),
-        rustix::process::getuid().as_raw(),
-        rustix::process::getgid().as_raw(),
-        if options.allow_other { ",allow_other" } else { "" },
-    ))?;
-    let mut flags = MountFlags::empty();
-    flags.set(MountFlags::NOATIME, !options.should_update_atime);
-    flags.set(MountFlags::RDONLY, options.is_read_only);
-    flags.set(MountFlags::NOSUID, !options.allow_suid);
-    flags.set(MountFlags::NODEV, !options.allow_devices);
-    flags.set(MountFlags::NOEXEC, !options.allow_exec);
+    let connection = Connection::open_device()?;
     rustix::mount::mount("tmpfs", mountpoint, "tmpfs", MountFlags::empty(), c"mode=700")?;
     // The mount table shows the device's path, so a thread with its own root gives it that of the source.
     let mount_in_own_root = || -> io::Result<()> {
@@ -82,8 +70,8 @@ pub fn mount_block_device(mountpoint: &Path, options: &MountOptions) -> io::Resu
             (Path::new(options.source.trim_end_matches('/')), loop_device.metadata()?.rdev());
         source.parent().map(std::fs::create_dir_all).transpose()?;
         rustix::fs::mknodat(CWD, source, FileType::BlockDevice, Mode::RUSR, number)?;
-        Ok(rustix::mount::mount(source, "/", "fuseblk.stripefold", flags, &*data)?)
+        connection.mount_directly(source, Path::new("/"), "fuseblk.stripefold", options)
     };
     std::thread::scope(|scope| scope.spawn(mount_in_own_root).join().expect("it does not panic"))?;
-    Ok(connection.into())
+    Ok(connection)
 }

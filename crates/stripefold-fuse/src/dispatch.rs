@@ -3,7 +3,6 @@
 use std::pin::pin;
 use std::sync::{Arc, OnceLock};
 
-use fuser::Request;
 use futures::future::{BoxFuture, Either, join, select};
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
@@ -15,8 +14,9 @@ use tokio::sync::watch;
 use crate::adapter::Adapter;
 use crate::admission::{Gate, Permit};
 use crate::inode_lock::{InodeLock, LockHolder, LockSharing};
-use crate::response::{ErrorReply, Response};
+use crate::response::Response;
 use crate::slow_operations::Opcode;
+use crate::wire::InHeader;
 
 #[derive(Clone, Copy)]
 pub struct Caller {
@@ -141,19 +141,19 @@ impl Call {
     pub fn new(
         adapter: &Arc<Adapter>,
         opcode: Opcode,
-        request: &Request,
+        header: &InHeader,
         kernel_id: KernelId,
     ) -> Self {
-        let caller = Caller { request_id: request.request_id().0, thread_id: request.pid() };
+        let caller = Caller { request_id: header.unique, thread_id: header.pid };
         let inode = adapter.coherence.get_inode_id(kernel_id);
         let (tracking, name, change) = Default::default();
         let (gate, permit) = (Some(Gate::Calls), None);
-        let is_squashed = request.uid() == Some(0) && adapter.client.get_scope().is_root_squashed;
+        let is_squashed = header.uid == 0 && adapter.client.get_scope().is_root_squashed;
         let job_guards = adapter.invalidator.get_job_guards();
         Self {
             adapter: adapter.clone(),
-            is_refused: job_guards.should_refuse(opcode, request, &adapter.processes),
-            root_accesses: request.gid().filter(|_| is_squashed).map(|gid| (gid, Vec::new())),
+            is_refused: job_guards.should_refuse(opcode, header.pid, &adapter.processes),
+            root_accesses: is_squashed.then(|| (header.gid, Vec::new())),
             caller,
             opcode,
             inode,
@@ -205,7 +205,7 @@ impl Call {
     }
 
     /// Keep the permit until the reply is sent.
-    async fn run_admitted<R, T: Response<R>>(
+    async fn run_admitted<T: Response>(
         &self,
         operation: impl Future<Output = Result<T>>,
     ) -> (Result<T>, Option<Permit>) {
@@ -243,15 +243,13 @@ impl Call {
         self.tracking.insert(self.adapter.coherence.begin_request(self.caller.thread_id)).clone()
     }
 
-    /// Answers with the result of `operation`. A signal ends the wait only if it ends the process,
-    /// so that no program sees `EINTR` for an operation that takes effect. The thread can be parked
-    /// before this returns, so it is a handler's last step.
-    pub fn run<R, T>(mut self, reply: R, operation: BoxFuture<'static, Result<T>>)
-    where
-        R: ErrorReply,
-        T: Response<R>,
-    {
-        let adapter = self.adapter.clone();
+    /// The task that answers with the result of `operation`. A signal ends the wait only if it ends the process,
+    /// so that no program sees `EINTR` for an operation that takes effect.
+    pub fn create_task<T: Response>(
+        mut self,
+        operation: BoxFuture<'static, Result<T>>,
+    ) -> BoxFuture<'static, ()> {
+        let adapter = &self.adapter;
         adapter.request_count.increment(1);
         let runtime = adapter.client.get_runtime();
         let start = runtime.now();
@@ -259,7 +257,7 @@ impl Call {
             adapter.coherence.begin_change(request, change);
         }
         // Boxed at once, since each move would copy the whole future.
-        let task = Box::pin(async move {
+        Box::pin(async move {
             let (mut is_registered, inode_lock) = (false, self.inode_lock.take());
             let mut operation = pin!(self.run_admitted(operation));
             let (result, _permit) = {
@@ -296,17 +294,17 @@ impl Call {
             // The reply to a change of attributes records its size first.
             let inode_lock = inode_lock.filter(|_| matches!(result, Some(Ok(_))));
             match result {
-                Some(Ok(response)) => response.send(reply, &self),
-                Some(Err(error)) => self.send_error(reply, &error),
+                Some(Ok(response)) => self.send_reply(Ok(&response.encode_reply(&self))),
+                Some(Err(error)) => self.send_error(&error),
                 // A lock that is taken after the exit of its process would never be released.
                 None if matches!(self.opcode, Opcode::Setlk | Opcode::Flock) => {
-                    reply.send_error(Errno::Interrupted)
+                    self.send_reply(Err(Errno::Interrupted))
                 }
                 None => {
                     let client = &self.adapter.client;
                     let _change = self.opcode.can_change().then(|| client.begin_abandoned_change());
                     self.adapter.pending_requests.clear_changing_thread(self.caller);
-                    reply.send_error(Errno::Interrupted);
+                    self.send_reply(Err(Errno::Interrupted));
                     if let (Ok(response), _permit) =
                         stripefold_client::finish_abandoned_call(operation).await
                     {
@@ -321,8 +319,7 @@ impl Call {
             if is_registered {
                 self.adapter.pending_requests.0.lock().remove(&self.caller.request_id);
             }
-        });
-        adapter.readers.finish_handler(task);
+        })
     }
 
     /// Tells the job guards which dentries the reply makes the kernel drop or move.
@@ -342,7 +339,12 @@ impl Call {
         }
     }
 
-    pub fn send_error(&self, reply: impl ErrorReply, error: &Error) {
+    fn send_reply(&self, reply: Result<&[u8], Errno>) {
+        let device = self.adapter.invalidator.get_device();
+        device.send_reply(self.caller.request_id, reply.map_err(Into::into));
+    }
+
+    fn send_error(&self, error: &Error) {
         if error.to_errno() == Errno::Stale {
             self.adapter.coherence.record_repetition(self.caller.thread_id);
         }
@@ -350,7 +352,7 @@ impl Call {
             self.adapter.io_error_count.increment(1);
             tracing::warn!(inode = %self.inode, %error, "request failed with EIO");
         }
-        reply.send_error(error.to_errno());
+        self.send_reply(Err(error.to_errno()));
     }
 
     async fn monitor_locks(&self) {

@@ -7,7 +7,6 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 
 use bytes::Bytes;
-use fuser::{FopenFlags, OpenAccMode, OpenFlags, WriteFlags};
 use futures::FutureExt;
 use stripefold_client::{
     AllocateMode, AttributeReply, DirectChange, FileHandle, OpenOptions, OpenReply, SeekTarget,
@@ -24,6 +23,7 @@ use crate::procfs::Registers;
 use crate::resizing::{Resize, SizeGoal};
 use crate::response::OpenedFile;
 use crate::size_changes::Exposure;
+use crate::wire::{AccessMode, FopenFlags, OpenFlags, WriteFlags};
 
 /// A helper that cannot open handles needs the lock of the root directory, which its caller can hold.
 const HELPER_OPEN_TIMEOUT: Tunable = Tunable::from_secs(1);
@@ -82,10 +82,10 @@ impl Adapter {
         flags: OpenFlags,
     ) -> Result<OpenedFile> {
         let should_truncate = flags.0 & libc::O_TRUNC != 0;
-        let is_writable = flags.acc_mode() != OpenAccMode::O_RDONLY || should_truncate;
+        let is_writable = flags.get_access_mode() != AccessMode::ReadOnly || should_truncate;
         let reply = self.client.open(inode, OpenOptions { is_writable, should_truncate }).await?;
         let mut file = self.describe_open_file(caller, reply, flags)?;
-        if flags.acc_mode() != OpenAccMode::O_WRONLY {
+        if flags.get_access_mode() != AccessMode::WriteOnly {
             // A read from the page cache sends no request, so the open counts as the access.
             if self.should_update_atime && flags.0 & libc::O_NOATIME == 0 {
                 self.client.record_access(reply.handle)?;
@@ -142,14 +142,14 @@ impl Adapter {
         reply: OpenReply,
         open_flags: OpenFlags,
     ) -> Result<OpenedFile> {
-        let can_keep_pages = open_flags.acc_mode() != OpenAccMode::O_RDWR
+        let can_keep_pages = open_flags.get_access_mode() != AccessMode::ReadWrite
             || self.client.get_open_files().allow_mapping(reply.handle)?;
-        if open_flags.acc_mode() == OpenAccMode::O_RDWR && caller.is_visible() {
+        if open_flags.get_access_mode() == AccessMode::ReadWrite && caller.is_visible() {
             self.client.get_open_files().record_mapping_thread(reply.handle, caller.thread_id)?;
         }
         let flags =
             self.choose_open_flags(open_flags, reply.is_page_cache_current && can_keep_pages);
-        if open_flags.acc_mode() == OpenAccMode::O_RDWR
+        if open_flags.get_access_mode() == AccessMode::ReadWrite
             && flags.contains(FopenFlags::FOPEN_DIRECT_IO)
         {
             self.client.get_open_files().record_direct_handle(reply.handle)?;
@@ -164,11 +164,11 @@ impl Adapter {
     ) -> FopenFlags {
         // The page cache would split an append at a page boundary, and hold it at an offset that
         // another mount can take. For other write-only handles it only adds a copy.
-        let is_direct = match open_flags.acc_mode() {
-            OpenAccMode::O_RDONLY => false,
-            OpenAccMode::O_WRONLY => true,
+        let is_direct = match open_flags.get_access_mode() {
+            AccessMode::ReadOnly => false,
+            AccessMode::WriteOnly => true,
             // A direct handle would lose data: each `mmap` of it drops even the pages that a read has pinned.
-            OpenAccMode::O_RDWR => open_flags.0 & libc::O_APPEND != 0,
+            AccessMode::ReadWrite => open_flags.0 & libc::O_APPEND != 0,
         };
         // Without coherence, `finish_write` drops only the pages that were read after this open.
         let can_keep_pages = !is_direct || self.is_direct_io_coherent.load(Relaxed);

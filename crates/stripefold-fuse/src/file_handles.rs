@@ -3,11 +3,11 @@
 
 use std::sync::Arc;
 
-use fuser::INodeNo;
 use stripefold_coherence::KernelId;
 use stripefold_protocol::{Errno, Inode, InodeId, Result};
 
 use crate::adapter::Adapter;
+use crate::wire::INodeNo;
 
 /// An inode that the kernel receives without a name and without a timeout.
 pub struct UnnamedEntry {

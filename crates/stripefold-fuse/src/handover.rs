@@ -2,13 +2,11 @@
 
 use std::ffi::OsString;
 use std::io;
-use std::os::fd::{AsFd, AsRawFd, BorrowedFd, OwnedFd};
-use std::os::unix::net::UnixDatagram;
+use std::os::fd::{AsFd, BorrowedFd};
 use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
-use fuser::{INodeNo, InitFlags, KernelConfig, Session, Version};
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 use stripefold_client::{Client, SavedClient, SuspensionCause};
@@ -18,54 +16,44 @@ use stripefold_protocol::InodeId;
 use crate::adapter::Adapter;
 use crate::admission::Gate;
 use crate::commands::{RestartRequest, SavedChannel};
-use crate::filesystem::{CAPABILITIES, MAX_REQUEST_BYTES, RequestHandler};
-use crate::mount::{Mount, MountOptions, create_handler, serve_session};
+use crate::connection::{Connection, KernelOffer};
+use crate::filesystem::{CAPABILITIES, RequestHandler};
+use crate::mount::{Mount, MountOptions, connect_handler, create_handler, serve_requests};
 use crate::permissions::PermissionRecords;
+use crate::readers::Readers;
 use crate::root_binding::{BOUND_ROOT_NODE, RootBinding, read_device};
 use crate::snapshot_server::SavedConnection;
 use crate::syncfs::ReportedLoss;
+use crate::wire::{INodeNo, InitFlags};
 
 /// Limits the attempts to find a moment at which no request or command is running.
 const PAUSE_TIMEOUT: Duration = Duration::from_secs(60);
 /// A running request can depend on a paused one. The gates then open, and the timeout doubles.
 const MIN_DRAIN_TIMEOUT: Duration = Duration::from_millis(100);
 const MAX_DRAIN_TIMEOUT: Duration = Duration::from_millis(800);
-const FUSE_INIT_OPCODE: u32 = 26;
 
 /// The result of INIT, which the kernel sends only once.
 #[derive(Clone, Copy, Serialize, Deserialize)]
-pub struct KernelProtocol {
+struct KernelProtocol {
     version: (u32, u32),
     offered_flags: u64,
     requested_flags: u64,
 }
 
 impl KernelProtocol {
-    pub fn new(config: &KernelConfig) -> Self {
-        let (Version(major, minor), offered_flags) =
-            (config.kernel_abi(), config.capabilities().bits());
+    fn from_offer(KernelOffer { version, flags }: KernelOffer) -> Self {
         Self {
-            version: (major, minor),
-            offered_flags,
-            requested_flags: CAPABILITIES.bits() & offered_flags,
+            version,
+            offered_flags: flags.bits(),
+            requested_flags: (CAPABILITIES & flags).bits(),
         }
     }
 
-    /// `fuse_in_header` and `fuse_init_in`.
-    fn encode_init_request(self) -> Vec<u8> {
-        let mut words = [0; 26];
-        (words[0], words[1]) = (size_of_val(&words) as u32, FUSE_INIT_OPCODE);
-        // fuser hides the flag that announces the upper 32 bits.
-        let flags = self.offered_flags | InitFlags::FUSE_INIT_EXT.bits();
-        let ((major, minor), readahead) = (self.version, MAX_REQUEST_BYTES);
-        words[10..15].copy_from_slice(&[
-            major,
-            minor,
-            readahead,
-            flags as u32,
-            (flags >> 32) as u32,
-        ]);
-        words.into_iter().flat_map(u32::to_ne_bytes).collect()
+    fn to_offer(self) -> KernelOffer {
+        KernelOffer {
+            version: self.version,
+            flags: InitFlags::from_bits_retain(self.offered_flags),
+        }
     }
 }
 
@@ -98,7 +86,8 @@ pub struct SavedMount {
 #[derive(Clone)]
 pub struct Handover {
     pub(crate) adapter: Arc<Adapter>,
-    pub(crate) device: Arc<OwnedFd>,
+    pub(crate) connection: Arc<Connection>,
+    pub(crate) readers: Arc<Readers>,
     pub(crate) binding: Option<RootBinding>,
 }
 
@@ -112,7 +101,7 @@ impl Drop for LeaseSuspension {
 
 impl Handover {
     pub fn get_device(&self) -> BorrowedFd<'_> {
-        self.device.as_fd()
+        self.connection.as_fd()
     }
 
     /// Cancel-safe.
@@ -166,7 +155,7 @@ impl Handover {
     /// The last step before `execve`. Take no lock until the result is dropped.
     pub fn suspend_readers(&self) -> Result<impl Sized + use<>> {
         let inheritance = self.adapter.snapshots.allow_inheritance()?;
-        let thread_count = self.adapter.readers.get_handler_counts().len();
+        let thread_count = self.readers.get_handler_counts().len();
         Ok((crate::reader_suspension::suspend_readers(thread_count)?, inheritance))
     }
 
@@ -176,7 +165,7 @@ impl Handover {
         let mappable_files = adapter.client.get_open_files().list_mappable_files();
         mappable_files.into_iter().for_each(|inode| adapter.reject_unlocked_loads(inode));
         SavedMount {
-            protocol: *adapter.protocol.wait(),
+            protocol: KernelProtocol::from_offer(*adapter.kernel_offer.wait()),
             root: InodeId(adapter.invalidator.to_kernel_id(INodeNo::ROOT).0),
             is_root_bound: adapter.invalidator.is_root_bound(),
             binding: self
@@ -203,8 +192,8 @@ impl Handover {
 /// The steps of a restart in the next process.
 pub struct Resumption {
     saved: SavedMount,
-    adapter: Arc<Adapter>,
-    session: Session<RequestHandler>,
+    handler: RequestHandler,
+    options: MountOptions,
 }
 
 impl Resumption {
@@ -216,33 +205,26 @@ impl Resumption {
     ) -> Result<Self> {
         let options = MountOptions { root: saved.root, ..options.clone() };
         let root_node = if saved.is_root_bound { BOUND_ROOT_NODE } else { INodeNo::ROOT };
-        let (handler, config) = (create_handler(client, &options, root_node)?, options.to_config());
-        let adapter = handler.0.clone();
-        // fuser begins each session with INIT, so it gets a copy through a socket.
-        let (socket, peer) = UnixDatagram::pair()?;
-        peer.send(&saved.protocol.encode_init_request())?;
-        let session = Session::from_fd(handler, socket.into(), config.acl, config)?;
-        let [required_flags, active_flags] =
-            [adapter.protocol.wait(), &saved.protocol].map(|protocol| protocol.requested_flags);
+        let (handler, offer) =
+            (create_handler(client, &options, root_node)?, saved.protocol.to_offer());
+        handler.accept_offer(offer);
+        let [required_flags, active_flags] = [KernelProtocol::from_offer(offer), saved.protocol]
+            .map(|protocol| protocol.requested_flags);
         ensure!(
             required_flags == active_flags,
             "it needs the FUSE flags {required_flags:#x} instead of {active_flags:#x}; unmount and mount again"
         );
         let refusal = "a kernel before 6.9 cannot resend requests; unmount and mount again";
-        session.notifier().resend().context(refusal)?;
-        Ok(Self { saved, adapter, session })
+        ensure!(offer.flags.contains(InitFlags::FUSE_HAS_RESEND), refusal);
+        Ok(Self { saved, handler, options })
     }
 
     /// Serves the connection `device`. The restart command gets `failure`.
     pub fn resume_mount(self, device: BorrowedFd, failure: Option<String>) -> io::Result<Mount> {
-        let Self { saved, adapter, session } = self;
-        // SAFETY: both descriptors are open, and the session keeps owning its number.
-        if unsafe { libc::dup3(device.as_raw_fd(), session.as_fd().as_raw_fd(), libc::O_CLOEXEC) }
-            < 0
-        {
-            return Err(io::Error::last_os_error());
-        }
-        adapter.connect_notifier(&session)?;
+        let Self { saved, handler, options } = self;
+        let handover =
+            connect_handler(handler, Connection(device.try_clone_to_owned()?), &options)?;
+        let adapter = handover.adapter.clone();
         // Before the client, whose pins ask which inodes the kernel has.
         *adapter.kernel_permissions.0.lock() = saved.permissions;
         adapter.client.restore_state(saved.client);
@@ -269,8 +251,8 @@ impl Resumption {
             adapter.binding.get_or_init(|| RootBinding { mountpoint: path.into(), device }).clone()
         });
         // Before the first read, or a request of this process would arrive twice.
-        session.notifier().resend()?;
-        let mut mount = serve_session(session, adapter)?;
+        handover.connection.resend_requests()?;
+        let mut mount = serve_requests(handover)?;
         if let Some(binding) = binding {
             mount.set_binding(binding, saved.has_watchdog);
         }

@@ -7,11 +7,10 @@ use std::ffi::OsStr;
 use std::sync::{Arc, LazyLock};
 use std::time::Duration;
 
-use fuser::{FileAttr, INodeNo};
 use stripefold_coherence::{HelperAction, HelperCall, Notifications};
 
 use crate::adapter::Adapter;
-use crate::convert::build_empty_attributes;
+use crate::wire::{FileAttr, INodeNo};
 
 /// No inode has number 0.
 pub const NODE: INodeNo = INodeNo(2 << 48);
@@ -26,7 +25,7 @@ pub fn get_name() -> &'static OsStr {
 
 pub fn build_attributes() -> FileAttr {
     let (uid, gid) = (rustix::process::geteuid().as_raw(), rustix::process::getegid().as_raw());
-    FileAttr { perm: 0o100, nlink: 2, uid, gid, ..build_empty_attributes(NODE) }
+    FileAttr { uid, gid, ..FileAttr::for_directory(NODE, 0o100) }
 }
 
 impl Adapter {

@@ -6,7 +6,6 @@ use std::os::unix::ffi::OsStrExt;
 use std::thread::Builder;
 use std::time::Duration;
 
-use fuser::INodeNo;
 use rustix::fs::{AtFlags, Mode, OFlags, ResolveFlags, Statx, StatxFlags, Timespec, Timestamps};
 use rustix::thread::CapabilitySet;
 use stripefold_coherence::{HelperAction, HelperCall, HelperThread};
@@ -15,6 +14,7 @@ use stripefold_protocol::{Name, Timestamp};
 use crate::foreign_descriptors::duplicate_descriptor;
 use crate::helper_directory;
 use crate::root_binding::RootBinding;
+use crate::wire::INodeNo;
 
 /// `FILEID_INO64_GEN`.
 const FUSE_HANDLE_TYPE: u32 = 0x81;

@@ -6,7 +6,6 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
-use fuser::INodeNo;
 use futures::channel::oneshot;
 use stripefold_coherence::{
     HelperCall, KernelId, NameInvalidation, Notifications, SHORT_NAME_TIMEOUT,
@@ -18,6 +17,7 @@ use crate::admission::{Admission, Gate};
 use crate::job_guards::JobGuards;
 use crate::kernel::{Device, Host, Notification, NotificationCallback};
 use crate::root_binding::BOUND_ROOT_NODE;
+use crate::wire::INodeNo;
 
 #[derive(Clone)]
 pub struct Invalidator(Arc<State>);

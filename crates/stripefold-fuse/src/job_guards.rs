@@ -112,15 +112,10 @@ impl JobGuards {
     }
 
     /// True if the request comes from a job whose workspace is detached, and would open or change a file.
-    pub fn should_refuse(
-        &self,
-        opcode: Opcode,
-        request: &fuser::Request,
-        processes: &ProcessTable,
-    ) -> bool {
+    pub fn should_refuse(&self, opcode: Opcode, thread_id: u32, processes: &ProcessTable) -> bool {
         let is_in_job = |guard: &JobGuard| {
             (0..MAX_ANCESTRY_ATTEMPTS)
-                .find_map(|_| processes.is_descendant(request.pid(), guard.supervisor_id))
+                .find_map(|_| processes.is_descendant(thread_id, guard.supervisor_id))
                 .unwrap_or(false)
         };
         GUARDED_OPCODES.contains(&opcode) && self.0.read().detached.values().any(is_in_job)

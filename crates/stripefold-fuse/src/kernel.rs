@@ -5,10 +5,11 @@ use std::io;
 use std::path::PathBuf;
 use std::sync::{Arc, OnceLock};
 
-use fuser::INodeNo;
 use stripefold_coherence::{HelperCall, NameInvalidation, ThreadId};
 use stripefold_platform::{BoxFuture, Instant};
 use stripefold_protocol::Name;
+
+use crate::wire::{ErrorNumber, INodeNo};
 
 /// A notification that can wait for a lock in the kernel.
 #[derive(Debug)]
@@ -36,16 +37,12 @@ pub enum Notification {
 
 pub type NotificationCallback = Box<dyn FnOnce(io::Result<()>) + Send>;
 
-/// Receives the task that answers a request, on the thread that has read the request.
-pub type TaskSpawner = Box<dyn Fn(BoxFuture<'static, ()>) + Send + Sync>;
-
 /// The connection through `/dev/fuse`.
 pub trait Device: Send + Sync + 'static {
     /// Never blocks.
     fn invalidate_attributes(&self, node: INodeNo) -> io::Result<()>;
 
-    /// Writes an encoded reply.
-    fn send_reply(&self, message: &[u8]) -> io::Result<()>;
+    fn send_reply(&self, request_id: u64, reply: Result<&[u8], ErrorNumber>);
 
     /// Sends `notifications` in order until one fails, in the background, and then calls `callback`.
     fn send_notifications(&self, notifications: Vec<Notification>, callback: NotificationCallback);

@@ -11,6 +11,7 @@ mod acls;
 mod adapter;
 mod admission;
 mod block_mount;
+mod connection;
 mod convert;
 mod dispatch;
 mod file_data;
@@ -57,7 +58,9 @@ mod watchdog;
 mod wire;
 mod write_back_helpers;
 
+pub use connection::KernelOffer;
 pub use filesystem::RequestHandler;
 pub use handover::{Handover, Resumption, SavedMount};
-pub use kernel::{Device, Host, Notification, NotificationCallback, TaskSpawner};
+pub use kernel::{Device, Host, Notification, NotificationCallback};
 pub use mount::{Mount, MountOptions, check_fuse_available, mount};
+pub use wire::{ErrorNumber, FopenFlags, INodeNo, InitFlags, Request, WriteFlags};

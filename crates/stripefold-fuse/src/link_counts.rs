@@ -7,7 +7,6 @@ use std::io::ErrorKind;
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
-use fuser::FileAttr;
 use stripefold_coherence::{HelperAction, KernelId, ReplyWatch, Request};
 use stripefold_platform::Instant;
 use stripefold_protocol::timing::Tunable;
@@ -17,6 +16,7 @@ use tokio::sync::RwLock;
 use crate::adapter::Adapter;
 use crate::dispatch::{Call, Caller};
 use crate::slow_operations::Opcode;
+use crate::wire::FileAttr;
 
 /// The helper can wait for a lock that the removal holds.
 const REFRESH_TIMEOUT: Duration = Duration::from_secs(1);

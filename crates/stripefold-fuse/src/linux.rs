@@ -1,18 +1,15 @@
 //! The [`Device`] and [`Host`] of a real mount.
 
-use std::ffi::OsStr;
 use std::fs::File;
 use std::hash::BuildHasher;
 use std::io;
 use std::io::Read;
-use std::os::fd::{AsFd, AsRawFd, OwnedFd};
-use std::os::unix::ffi::OsStrExt;
+use std::os::fd::AsRawFd;
 use std::os::unix::fs::FileExt;
 use std::path::PathBuf;
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
-use fuser::{INodeNo, Notifier, Session};
 use parking_lot::Mutex;
 use rustc_hash::FxBuildHasher;
 use rustix::fs::Access;
@@ -21,81 +18,61 @@ use rustix::process::{Pid, getpriority_process};
 use rustix::time::ClockId;
 use stripefold_coherence::{HelperCall, NameInvalidation, TEMPORARY_NAME_PREFIX, ThreadId};
 use stripefold_platform::{BoxFuture, Instant, Runtime};
+use zerocopy::IntoBytes;
 
 use crate::adapter::Adapter;
-use crate::filesystem::RequestHandler;
+use crate::connection::Connection;
 use crate::helper_threads::run_helper;
 use crate::inline_notifications::{queue_notification, schedule_notification};
 use crate::kernel::{Device, Host, Notification, NotificationCallback};
 use crate::readers::Readers;
 use crate::request_barrier::RequestBarrier;
 use crate::root_binding::RootBinding;
+use crate::wire::{ErrorNumber, FUSE_NOTIFY_STORE, INodeNo, InitFlags, NotifyStoreOut, OutHeader};
 use crate::{helper_directory, suspend};
 
 const BARRIER_POLL_INTERVAL: Duration = Duration::from_millis(1);
-const FUSE_NOTIFY_STORE: i32 = 4;
 const OPEN_PROC_FILE_COUNT: usize = 64;
 
 struct LinuxDevice {
     runtime: Runtime,
-    notifier: Notifier,
-    descriptor: Arc<OwnedFd>,
+    connection: Arc<Connection>,
+    can_expire: bool,
     readers: Arc<Readers>,
     binding: Arc<OnceLock<RootBinding>>,
 }
 
 impl Adapter {
-    pub fn connect_notifier(&self, session: &Session<RequestHandler>) -> io::Result<()> {
-        let (notifier, descriptor) =
-            (session.notifier(), session.as_fd().try_clone_to_owned()?.into());
-        let (runtime, readers) = (self.client.get_runtime().clone(), self.readers.clone());
+    pub fn connect_device(&self, connection: Arc<Connection>, readers: Arc<Readers>) {
+        let (runtime, binding) = (self.client.get_runtime().clone(), self.binding.clone());
+        let can_expire = self.kernel_offer.wait().flags.contains(InitFlags::FUSE_HAS_EXPIRE_ONLY);
         self.invalidator.connect(Arc::new(LinuxDevice {
             runtime,
-            notifier,
-            descriptor,
+            connection,
+            can_expire,
             readers,
-            binding: self.binding.clone(),
+            binding,
         }));
-        Ok(())
     }
-}
-
-/// `fuse_out_header` and `fuse_notify_store_out`.
-#[repr(C)]
-struct StoreHeader {
-    message_length: u32,
-    code: i32,
-    request_id: u64,
-    node: u64,
-    offset: u64,
-    data_length: u32,
-    padding: u32,
 }
 
 /// Only a store of at least one byte sets the size. `fuse_notify_store` does that before it copies the data, so
 /// without `last_byte` this passes an unreadable address.
 fn raise_size(
-    descriptor: &OwnedFd,
+    connection: &Connection,
     node: INodeNo,
     size: u64,
-    mut last_byte: Option<u8>,
+    last_byte: Option<u8>,
 ) -> io::Result<()> {
-    let mut header = StoreHeader {
-        message_length: size_of::<StoreHeader>() as u32 + 1,
-        code: FUSE_NOTIFY_STORE,
-        request_id: 0,
-        node: node.0,
-        offset: size - 1,
-        data_length: 1,
-        padding: 0,
-    };
-    let data = last_byte.as_mut().map_or(std::ptr::null_mut(), std::ptr::from_mut);
-    let parts = [
-        libc::iovec { iov_base: (&raw mut header).cast(), iov_len: size_of::<StoreHeader>() },
-        libc::iovec { iov_base: data.cast(), iov_len: 1 },
-    ];
+    let store = NotifyStoreOut { nodeid: node, offset: size - 1, size: 1, padding: 0 };
+    let header = OutHeader::new(0, FUSE_NOTIFY_STORE, size_of_val(&store) + 1);
+    let data = last_byte.as_ref().map_or(std::ptr::null(), std::ptr::from_ref);
+    let [header, store] =
+        [header.as_bytes(), store.as_bytes()].map(|part| (part.as_ptr(), part.len()));
+    let parts = [header, store, (data, 1)]
+        .map(|(start, iov_len)| libc::iovec { iov_base: start.cast_mut().cast(), iov_len });
     // SAFETY: the call only reads, and the kernel checks both addresses.
-    let result = unsafe { libc::writev(descriptor.as_raw_fd(), parts.as_ptr(), 2) };
+    let result = unsafe { libc::writev(connection.0.as_raw_fd(), parts.as_ptr(), 3) };
     let error = io::Error::last_os_error();
     // `ENOENT` means that the kernel has evicted the inode.
     let is_expected =
@@ -104,13 +81,13 @@ fn raise_size(
 }
 
 fn write_notification(
-    notifier: &Notifier,
-    descriptor: &OwnedFd,
+    connection: &Connection,
+    can_expire: bool,
     notification: Notification,
 ) -> io::Result<()> {
     match notification {
         Notification::InvalidatePages { node, offset, length } => {
-            notifier.inval_inode(node, offset, length)
+            connection.invalidate_inode(node, offset, length)
         }
         Notification::RecordThread(path) => {
             let link = std::fs::read_link("/proc/thread-self").unwrap_or_default();
@@ -118,16 +95,21 @@ fn write_notification(
             Ok(())
         }
         Notification::RaiseSize { node, size, last_byte } => {
-            raise_size(descriptor, node, size, last_byte)
+            raise_size(connection, node, size, last_byte)
         }
         Notification::InvalidateName { directory, name, invalidation } => {
-            let name = OsStr::from_bytes(name.as_bytes());
-            if name.as_bytes().starts_with(TEMPORARY_NAME_PREFIX.as_bytes()) {
-                drop(notifier.inval_entry(helper_directory::NODE, name));
+            let name = name.as_bytes();
+            if name.starts_with(TEMPORARY_NAME_PREFIX.as_bytes()) {
+                drop(connection.invalidate_name(helper_directory::NODE, name, false));
             }
             match invalidation {
-                NameInvalidation::Expire => notifier.expire_entry(directory, name),
-                NameInvalidation::Remove => notifier.inval_entry(directory, name),
+                // An older kernel would remove the name.
+                NameInvalidation::Expire if !can_expire => Err(Errno::NOTSUP.into()),
+                _ => connection.invalidate_name(
+                    directory,
+                    name,
+                    invalidation == NameInvalidation::Expire,
+                ),
             }
         }
     }
@@ -135,21 +117,21 @@ fn write_notification(
 
 impl Device for LinuxDevice {
     fn invalidate_attributes(&self, node: INodeNo) -> io::Result<()> {
-        self.notifier.inval_inode(node, -1, 0)
+        self.connection.invalidate_inode(node, -1, 0)
     }
 
-    fn send_reply(&self, message: &[u8]) -> io::Result<()> {
-        Ok(rustix::io::write(&self.descriptor, message).map(drop)?)
+    fn send_reply(&self, request_id: u64, reply: Result<&[u8], ErrorNumber>) {
+        self.connection.send_reply(request_id, reply);
     }
 
     fn send_notifications(&self, notifications: Vec<Notification>, callback: NotificationCallback) {
         // These often wait for a directory lock.
         let has_names = matches!(notifications.first(), Some(Notification::InvalidateName { .. }));
-        let (runtime, notifier) = (self.runtime.clone(), self.notifier.clone());
-        let descriptor = self.descriptor.clone();
+        let (runtime, connection) = (self.runtime.clone(), self.connection.clone());
+        let can_expire = self.can_expire;
         let job = Box::new(move || {
             let result = (notifications.into_iter()).try_for_each(|notification| {
-                write_notification(&notifier, &descriptor, notification)
+                write_notification(&connection, can_expire, notification)
             });
             runtime.run_woken_tasks(|| callback(result));
         });

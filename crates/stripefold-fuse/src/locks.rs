@@ -11,8 +11,8 @@ use stripefold_protocol::{Errno, Error, InodeId, Result};
 
 use crate::adapter::Adapter;
 use crate::admission::Gate;
+use crate::connection::MAX_BACKGROUND_REQUESTS;
 use crate::dispatch::Caller;
-use crate::filesystem::MAX_BACKGROUND_REQUESTS;
 use crate::slow_operations::Opcode;
 
 /// How long an interrupted wait tries to take a lock that no owner holds.

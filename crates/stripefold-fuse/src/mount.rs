@@ -1,28 +1,30 @@
 //! Mounting and unmounting.
 
 use std::io;
-use std::os::fd::AsFd;
 use std::path::Path;
 use std::sync::Arc;
 use std::time::Duration;
 
-use fuser::{Config, INodeNo, MountOption, Session, SessionACL};
 use futures::FutureExt;
 use futures::channel::oneshot;
 use futures::future::{Fuse, FusedFuture};
+use scopeguard::ScopeGuard;
 use stripefold_client::Client;
 use stripefold_protocol::InodeId;
 
 use crate::adapter::Adapter;
 use crate::block_mount::{hold_mount_namespace, mount_block_device};
-use crate::filesystem::{MAX_REQUEST_BYTES, RequestHandler};
+use crate::connection::{Connection, FUSE_HELPER_NAMES, MAX_REQUEST_BYTES};
+use crate::filesystem::RequestHandler;
 use crate::handover::Handover;
 use crate::linux::LinuxHost;
+use crate::readers::Readers;
 use crate::root_binding::{
-    BOUND_ROOT_NODE, FUSE_HELPER_NAMES, RootBinding, TemporaryMountpoint, read_device,
+    BOUND_ROOT_NODE, RootBinding, TemporaryMountpoint, detach_path, read_device,
 };
 use crate::suspend::watch_for_resume;
 use crate::watchdog::start_watchdog;
+use crate::wire::INodeNo;
 
 /// A running helper makes `umount` fail, so the mount waits for its first one unless the cluster is slow.
 const FIRST_HELPER_TIMEOUT: std::time::Duration = std::time::Duration::from_secs(1);
@@ -71,25 +73,6 @@ impl Default for MountOptions {
             poll_duration: Duration::from_micros(100),
             slow_operation_threshold: Duration::from_secs(1),
         }
-    }
-}
-
-impl MountOptions {
-    pub(crate) fn to_config(&self) -> Config {
-        let mut config = Config::default();
-        config.acl = if self.allow_other { SessionACL::All } else { SessionACL::Owner };
-        config.n_threads = Some(self.thread_count.max(1));
-        config.mount_options = vec![
-            MountOption::FSName(self.source.clone()),
-            MountOption::Subtype("stripefold".to_owned()),
-            MountOption::DefaultPermissions,
-            if self.should_update_atime { MountOption::Atime } else { MountOption::NoAtime },
-            if self.is_read_only { MountOption::RO } else { MountOption::RW },
-            if self.allow_suid { MountOption::Suid } else { MountOption::NoSuid },
-            if self.allow_devices { MountOption::Dev } else { MountOption::NoDev },
-            if self.allow_exec { MountOption::Exec } else { MountOption::NoExec },
-        ];
-        config
     }
 }
 
@@ -158,7 +141,7 @@ impl Drop for Mount {
 
 /// Checks that this process can mount. The error says what to do.
 pub fn check_fuse_available() -> io::Result<()> {
-    if let Err(error) = std::fs::File::options().read(true).write(true).open("/dev/fuse") {
+    if let Err(error) = Connection::open_device() {
         let remedy = match error.kind() {
             io::ErrorKind::PermissionDenied => "run as root, or run `sudo chmod 666 /dev/fuse`",
             _ => "run `sudo modprobe fuse`, or start the container with `--device /dev/fuse`",
@@ -193,30 +176,26 @@ pub fn mount(client: Client, mountpoint: &Path, options: &MountOptions) -> io::R
     let canonical_path =
         mountpoint.canonicalize().map_err(|error| explain_mount_error(error, mountpoint))?;
     let handler = create_handler(client, options, root_node)?;
-    let adapter = handler.0.clone();
     let block_connection = temporary_mountpoint.is_some()
         .then(|| mount_block_device(fuse_mountpoint, options))
         .and_then(|result| {
             result.inspect_err(|error| tracing::warn!(%error, "cannot mount a loop device, so syncfs needs FUSE protocol 7.47")).ok()
         });
-    let config = options.to_config();
-    let session = match block_connection {
-        Some(connection) => Session::from_fd(handler, connection, config.acl, config),
-        None => Session::new(handler, fuse_mountpoint, &config),
-    };
-    let mut session = session.map_err(|error| explain_mount_error(error, mountpoint))?;
-    let mut unmounter = session.unmount_callable();
-    let mut mount = serve_session(session, adapter)?;
-    let binding = match temporary_mountpoint {
-        Some(temporary_mountpoint) => {
-            let binding = temporary_mountpoint.bind_root(mountpoint);
-            unmounter.unmount().and(binding)
-        }
+    let connection = block_connection
+        .map_or_else(|| Connection::mount_file_system(fuse_mountpoint, "stripefold", options), Ok);
+    let connection = connection.map_err(|error| explain_mount_error(error, mountpoint))?;
+    let cleanup = scopeguard::guard((), |()| drop(detach_path(fuse_mountpoint)));
+    connection.answer_init(|offer| Ok(handler.accept_offer(offer)))?;
+    let mut mount = serve_requests(connect_handler(handler, connection, options)?)?;
+    let binding = match &temporary_mountpoint {
+        Some(temporary_mountpoint) => temporary_mountpoint.bind_root(mountpoint),
         None => read_device(&canonical_path)
-            .map(|device| RootBinding { device, mountpoint: canonical_path })
-            .inspect_err(|_| drop(unmounter.unmount())),
+            .map(|device| RootBinding { device, mountpoint: canonical_path }),
     };
-    mount.set_binding(binding.map_err(|error| explain_mount_error(error, mountpoint))?, false);
+    let binding = binding.map_err(|error| explain_mount_error(error, mountpoint))?;
+    ScopeGuard::into_inner(cleanup);
+    drop(temporary_mountpoint);
+    mount.set_binding(binding, false);
     if let Err(error) = raise_readahead(mountpoint) {
         tracing::debug!(%error, "kernel readahead stays at its default");
     }
@@ -238,21 +217,30 @@ pub(crate) fn create_handler(
     Ok(handler)
 }
 
-pub(crate) fn serve_session(
-    session: Session<RequestHandler>,
-    adapter: Arc<Adapter>,
-) -> io::Result<Mount> {
-    let (readers, device) = (adapter.readers.clone(), session.as_fd().try_clone_to_owned()?);
-    readers.start(device.try_clone()?)?;
-    adapter.connect_notifier(&session)?;
-    adapter.adopt_open_files();
+/// From now on the handler can send notifications.
+pub(crate) fn connect_handler(
+    RequestHandler(adapter): RequestHandler,
+    connection: Connection,
+    options: &MountOptions,
+) -> io::Result<Handover> {
+    let (runtime, connection) = (adapter.client.get_runtime().clone(), Arc::new(connection));
+    let readers = Readers::new(
+        runtime,
+        connection.clone(),
+        options.thread_count.max(1),
+        options.poll_duration,
+    )?;
+    adapter.connect_device(connection.clone(), readers.clone());
+    Ok(Handover { adapter, connection, readers, binding: None })
+}
+
+pub(crate) fn serve_requests(handover: Handover) -> io::Result<Mount> {
+    handover.adapter.adopt_open_files();
+    let (readers, handler) = (handover.readers.clone(), RequestHandler(handover.adapter.clone()));
     let (sender, receiver) = oneshot::channel();
-    std::thread::Builder::new().name("fuse-session".to_owned()).spawn(move || {
-        let result = session.run();
-        readers.close();
-        drop(sender.send(result));
+    std::thread::Builder::new().name("fuse-monitor".to_owned()).spawn(move || {
+        drop(sender.send(readers.serve_requests(&|request| handler.handle_request(request))));
     })?;
-    let handover = Handover { adapter, device: device.into(), binding: None };
     Ok(Mount { handover, session_result: receiver.fuse() })
 }
 

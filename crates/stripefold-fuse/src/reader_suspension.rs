@@ -1,7 +1,7 @@
-//! Keeps fuser's threads out of `read` during an `execve`.
+//! Keeps the reader threads out of `read` during an `execve`.
 //!
 //! `execve` kills the other threads, and the kernel fails a request with `EIO` if its reader is killed
-//! while it copies that request. fuser cannot stop its threads, so they wait in a signal handler.
+//! while it copies that request. Only a signal ends that `read`, so they wait in a signal handler.
 
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::SeqCst};
 use std::time::{Duration, Instant};

@@ -3,7 +3,7 @@
 use std::fs;
 use std::time::{Duration, Instant};
 
-use crate::readers::Readers;
+use crate::readers::{Readers, THREAD_NAME_PREFIX};
 
 /// How long a thread is given to reach its handler if `/proc` does not show its state.
 const UNOBSERVED_DELAY: Duration = Duration::from_millis(100);
@@ -20,9 +20,9 @@ pub struct RequestBarrier {
     threads: Option<(Instant, Vec<(usize, u64)>)>,
 }
 
-/// The index of one of fuser's reader threads.
-pub fn parse_thread_index(name: &str) -> Option<usize> {
-    name.strip_prefix("fuser-")?.parse().ok()
+/// The index of one the reader threads.
+fn parse_thread_index(name: &str) -> Option<usize> {
+    name.strip_prefix(THREAD_NAME_PREFIX)?.parse().ok()
 }
 
 pub struct ReaderStatus {

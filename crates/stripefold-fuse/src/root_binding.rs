@@ -7,14 +7,14 @@ use std::io;
 use std::path::{Path, PathBuf};
 use std::process::Command;
 
-use fuser::INodeNo;
 use rustix::fs::{AtFlags, CWD, StatxFlags};
 use rustix::mount::UnmountFlags;
 
+use crate::connection::FUSE_HELPER_NAMES;
+use crate::wire::INodeNo;
+
 /// The mounted directory, to which any name in the FUSE root then refers. No inode has number 0.
 pub const BOUND_ROOT_NODE: INodeNo = INodeNo(1 << 48);
-
-pub const FUSE_HELPER_NAMES: [&str; 2] = ["fusermount3", "fusermount"];
 
 /// Holds the FUSE root until the bind mount exists.
 pub struct TemporaryMountpoint(pub PathBuf);
@@ -55,16 +55,20 @@ impl RootBinding {
         if read_device(&self.mountpoint).ok() != Some(self.device) {
             return Ok(());
         }
-        let result = rustix::mount::unmount(&self.mountpoint, UnmountFlags::DETACH);
-        let run_helper = |name: &&str| {
-            let status = Command::new(name).arg("-uz").arg(&self.mountpoint).status();
-            status.is_ok_and(|status| status.success())
-        };
-        if result == Err(rustix::io::Errno::PERM) && FUSE_HELPER_NAMES.iter().any(run_helper) {
-            return Ok(());
-        }
-        Ok(result?)
+        detach_path(&self.mountpoint)
     }
+}
+
+pub fn detach_path(mountpoint: &Path) -> io::Result<()> {
+    let result = rustix::mount::unmount(mountpoint, UnmountFlags::DETACH);
+    let run_helper = |name: &&str| {
+        let status = Command::new(name).arg("-uz").arg(mountpoint).status();
+        status.is_ok_and(|status| status.success())
+    };
+    if result == Err(rustix::io::Errno::PERM) && FUSE_HELPER_NAMES.iter().any(run_helper) {
+        return Ok(());
+    }
+    Ok(result?)
 }
 
 /// The major and minor number of the file system at `path`. Sends no FUSE request.

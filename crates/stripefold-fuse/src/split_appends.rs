@@ -13,9 +13,9 @@ use tokio::sync::SetOnce;
 
 use crate::adapter::Adapter;
 use crate::admission::Gate;
+use crate::connection::MAX_REQUEST_BYTES;
 use crate::dispatch::Caller;
 use crate::file_data::WriteRequest;
-use crate::filesystem::MAX_REQUEST_BYTES;
 use crate::procfs::Registers;
 
 /// A bad address, a fatal signal or `RLIMIT_FSIZE` ends a write early. The wait for its next part has

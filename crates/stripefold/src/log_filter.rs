@@ -8,8 +8,7 @@ use tracing_subscriber::EnvFilter;
 /// Returns the directives for [`EnvFilter`]. That type would take a mistyped level for the name of
 /// a module, and then log nothing else.
 pub fn parse_log_filter(text: &str) -> Result<String> {
-    // fuser reports each reply that the mount has replaced with its own encoding.
-    let mut directives = vec!["error,lsm_tree=warn,fuser::reply=off".to_owned()];
+    let mut directives = vec!["error,lsm_tree=warn".to_owned()];
     for directive in text.split(',').map(str::trim).filter(|directive| !directive.is_empty()) {
         let (selector, level) = directive.split_at(directive.rfind('=').map_or(0, |end| end + 1));
         let level = level.trim().to_lowercase().replace("warning", "warn");

@@ -1,13 +1,13 @@
 //! Starts and ends the [`JobGuard`] of `workspace run`.
 
 use anyhow::Result;
-use fuser::INodeNo;
 use serde::{Deserialize, Serialize};
 use stripefold_client::LookupReply;
 use stripefold_protocol::{EXECUTE_ACCESS, Errno, Error, InodeId, Name};
 
 use super::{CommandContext, DirectoryToken, MountCommand};
 use crate::job_guards::JobGuard;
+use crate::wire::INodeNo;
 
 /// Guards the caller's descendants until the channel is closed. It runs on their mount point or on an
 /// ancestor. Returns false, and starts no guard, if `/proc` does not show the caller.

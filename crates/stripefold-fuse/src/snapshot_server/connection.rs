@@ -1,47 +1,52 @@
 //! One read-only connection, and the thread that reads its requests.
 
-use std::io::{self, IoSlice};
-use std::os::fd::{AsFd, AsRawFd, OwnedFd, RawFd};
+use std::io;
+use std::os::fd::{AsRawFd, RawFd};
 use std::path::PathBuf;
 use std::pin::pin;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 
-use fuser::{Filesystem, InitFlags, KernelConfig, MountOption, Session};
 use futures::future::{Either, select};
 use parking_lot::Mutex;
 use quick_cache::sync::Cache;
 use rustix::event::{PollFd, PollFlags, poll};
 use rustix::fs::{OFlags, fcntl_setfl};
-use rustix::io::{Errno, FdFlags, fcntl_setfd};
+use rustix::io::{FdFlags, fcntl_setfd};
 use serde::{Deserialize, Serialize};
 use stripefold_client::ImageFile;
+use stripefold_protocol::Errno;
 use stripefold_protocol::image::ImageId;
 
 use super::ServerContext;
 use super::mountpoint::{Mountpoint, SavedMountpoint, take_descriptor};
 use super::views::{View, ViewKey, ViewState, Views};
 use crate::admission::Gate;
-use crate::filesystem::{MAX_BACKGROUND_REQUESTS, MAX_REQUEST_BYTES};
+use crate::connection::{Connection as Device, REQUEST_BUFFER_LENGTH};
 use crate::linux::LinuxHost;
 use crate::mount::raise_readahead;
 use crate::procfs::ProcessTable;
-use crate::wire::{self, Invalidation, Request};
+use crate::wire::{INodeNo, InitFlags, Request, opcodes};
 
 const SUBTYPE: &str = "stripefold-snapshots";
 const CAPABILITIES: InitFlags = InitFlags::FUSE_DO_READDIRPLUS
     .union(InitFlags::FUSE_PARALLEL_DIROPS)
     .union(InitFlags::FUSE_CACHE_SYMLINKS)
     .union(InitFlags::FUSE_EXPORT_SUPPORT);
-/// The kernel demands room for the longest WRITE.
-const BUFFER_LENGTH: usize = MAX_REQUEST_BYTES as usize + 4096;
 const MAX_STREAMED_FILE_COUNT: usize = 256;
+
+pub enum Invalidation {
+    /// The attributes, ACLs and listing of a node.
+    Inode(u64),
+    /// A name in a directory.
+    Name(u64, Vec<u8>),
+}
 
 pub struct Connection {
     pub(super) context: ServerContext,
     /// Otherwise the first GETXATTR gets `ENOSYS`, and the kernel sends no other.
     pub has_xattrs: bool,
-    device: OwnedFd,
+    device: Device,
     pub mountpoint: Mountpoint,
     pub views: Mutex<Views>,
     /// Held while a view is added.
@@ -60,35 +65,22 @@ pub struct SavedConnection {
     views: Views,
 }
 
-/// fuser only mounts and answers INIT, because its replies cannot have an inode number that differs
-/// from the node id.
-struct Initializer(InitFlags);
-
-impl Filesystem for Initializer {
-    fn init(&mut self, _: &fuser::Request, config: &mut KernelConfig) -> io::Result<()> {
-        let describe = |flags| io::Error::other(format!("the kernel lacks {flags:?}"));
-        let _ = config.set_max_write(MAX_REQUEST_BYTES);
-        let _ = config.set_max_background(MAX_BACKGROUND_REQUESTS);
-        config.add_capabilities(self.0).map_err(describe)
-    }
-}
-
 impl Connection {
     /// Blocks.
     pub(super) fn start_connection(
         context: ServerContext,
         has_xattrs: bool,
     ) -> io::Result<Arc<Self>> {
-        let (mountpoint, mut config) =
-            (Mountpoint::create_directory()?, context.options.to_config());
-        config.mount_options.retain(|option| !matches!(option, MountOption::Subtype(_)));
-        config.mount_options.push(MountOption::Subtype(SUBTYPE.to_owned()));
+        let mountpoint = Mountpoint::create_directory()?;
+        let device = Device::mount_file_system(&mountpoint.path, SUBTYPE, &context.options)?;
         let mut flags = CAPABILITIES;
         flags.set(InitFlags::FUSE_POSIX_ACL, has_xattrs);
-        let session = Session::new(Initializer(flags), &mountpoint.path, &config)?;
+        device.answer_init(|offer| match flags - offer.flags {
+            missing_flags if missing_flags.is_empty() => Ok(flags),
+            missing_flags => Err(io::Error::other(format!("the kernel lacks {missing_flags:?}"))),
+        })?;
         drop(raise_readahead(&mountpoint.path));
-        let device = session.as_fd().try_clone_to_owned()?;
-        Self::new(context, has_xattrs, device, mountpoint, Views::new()).start_thread(session)
+        Self::new(context, has_xattrs, device, mountpoint, Views::new()).start_thread()
     }
 
     pub(super) fn resume_connection(
@@ -98,14 +90,14 @@ impl Connection {
         let SavedConnection { has_xattrs, device, mountpoint, mut views } = saved;
         views.list.iter_mut().for_each(ViewState::rebuild_locations);
         let (device, mountpoint) =
-            (take_descriptor(device)?, Mountpoint::restore_state(mountpoint)?);
-        Self::new(context, has_xattrs, device, mountpoint, views).start_thread(())
+            (Device(take_descriptor(device)?), Mountpoint::restore_state(mountpoint)?);
+        Self::new(context, has_xattrs, device, mountpoint, views).start_thread()
     }
 
     fn new(
         context: ServerContext,
         has_xattrs: bool,
-        device: OwnedFd,
+        device: Device,
         mountpoint: Mountpoint,
         views: Views,
     ) -> Self {
@@ -123,43 +115,42 @@ impl Connection {
         }
     }
 
-    /// Dropping `session` would unmount.
-    fn start_thread(self, session: impl Send + 'static) -> io::Result<Arc<Self>> {
+    fn start_thread(self) -> io::Result<Arc<Self>> {
         fcntl_setfl(&self.device, OFlags::NONBLOCK)?;
         let connection = Arc::new(self);
         let reader = connection.clone();
         std::thread::Builder::new().name("fuse-snapshots".to_owned()).spawn(move || {
-            let error = reader.serve_requests();
-            tracing::debug!(%error, "a snapshot connection has ended");
+            let result = reader.serve_requests();
+            tracing::debug!(?result, "a snapshot connection has ended");
             reader.has_ended.store(true, SeqCst);
-            drop(session);
         })?;
         Ok(connection)
     }
 
     /// Each request has a permit from before its `read` until its reply. So a restart finds all
     /// unanswered ones in the kernel's queue.
-    fn serve_requests(self: &Arc<Self>) -> Errno {
+    fn serve_requests(self: &Arc<Self>) -> io::Result<()> {
         let (admission, runtime) =
             (self.context.invalidator.get_admission(), self.context.client.get_runtime());
         let request_count = metrics::counter!("stripefold_fuse_snapshot_requests_total");
-        let mut buffer = vec![0; BUFFER_LENGTH];
+        let mut buffer = vec![0; REQUEST_BUFFER_LENGTH];
         loop {
             let permit = futures::executor::block_on(admission.acquire_permit(Gate::Transfers));
-            let request = match rustix::io::read(&self.device, &mut buffer[..]) {
-                Ok(length) => Request::new(&buffer[..length]),
-                Err(Errno::AGAIN | Errno::INTR | Errno::NOENT) => {
+            let request = match self.device.read_request(&mut buffer) {
+                Ok(Some(request)) => request,
+                Err(error) if error.kind() == io::ErrorKind::WouldBlock => {
                     drop(permit);
                     let _ = poll(&mut [PollFd::new(&self.device, PollFlags::IN)], None);
                     continue;
                 }
-                Err(error) => return error,
+                result => return result.map(drop),
             };
-            if request.needs_reply() {
+            if !matches!(request.header.opcode, opcodes::FORGET | opcodes::BATCH_FORGET) {
                 request_count.increment(1);
-                let connection = self.clone();
+                let (connection, header, payload) =
+                    (self.clone(), request.header, request.payload.to_vec());
                 let answer = async move {
-                    connection.serve_request(&request).await;
+                    connection.serve_request(Request { header, payload: &payload }).await;
                     drop(permit);
                 };
                 runtime.run_woken_tasks(|| _ = runtime.poll_then_spawn(answer));
@@ -168,23 +159,17 @@ impl Connection {
     }
 
     /// A fatal signal ends the caller's wait. The operation still runs to its end.
-    async fn serve_request(&self, request: &Request) {
+    async fn serve_request(&self, request: Request<'_>) {
         let runtime = self.context.client.get_runtime();
-        let signal = self.processes.wait_for_fatal_signal(runtime, request.get_thread_id());
+        let signal = self.processes.wait_for_fatal_signal(runtime, request.header.pid);
         match select(pin!(self.answer_request(request)), pin!(signal)).await {
-            Either::Left((Ok(body), _)) => self.send_message(request.get_id(), 0, &body),
-            Either::Left((Err(errno), _)) => self.send_message(request.get_id(), -errno, &[]),
+            Either::Left((reply, _)) => self
+                .device
+                .send_reply(request.header.unique, reply.as_deref().map_err(|error| *error)),
             Either::Right(((), operation)) => {
-                self.send_message(request.get_id(), -libc::EINTR, &[]);
+                self.device.send_reply(request.header.unique, Err(Errno::Interrupted.into()));
                 drop(operation.await);
             }
-        }
-    }
-
-    fn send_message(&self, request_id: u64, code: i32, body: &[u8]) {
-        let header = wire::encode_header(request_id, code, body.len());
-        if let Err(error) = rustix::io::writev(&self.device, &[&header, body].map(IoSlice::new)) {
-            tracing::debug!(%error, request_id, code, "the kernel has refused a message");
         }
     }
 
@@ -202,8 +187,15 @@ impl Connection {
 
     /// Blocks.
     pub fn send_invalidation(&self, invalidation: &Invalidation) {
-        let (code, body) = invalidation.encode_notification();
-        self.send_message(0, code, &body);
+        let result = match invalidation {
+            Invalidation::Inode(node) => self.device.invalidate_inode(INodeNo(*node), 0, 0),
+            Invalidation::Name(parent, name) => {
+                self.device.invalidate_name(INodeNo(*parent), name, false)
+            }
+        };
+        if let Err(error) = result {
+            tracing::debug!(%error, "the kernel has refused an invalidation");
+        }
     }
 
     pub fn set_descriptor_flags(&self, flags: FdFlags) -> io::Result<()> {
@@ -214,7 +206,7 @@ impl Connection {
     pub fn save_state(&self) -> Option<SavedConnection> {
         Some(SavedConnection {
             has_xattrs: self.has_xattrs,
-            device: self.device.as_raw_fd(),
+            device: self.device.0.as_raw_fd(),
             mountpoint: self.mountpoint.save_state()?,
             views: self.views.lock().clone(),
         })

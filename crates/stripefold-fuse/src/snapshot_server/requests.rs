@@ -1,5 +1,7 @@
 //! The replies of a read-only connection.
 
+use std::time::Duration;
+
 use bytes::Bytes;
 use stripefold_client::{ImageFile, SeekTarget};
 use stripefold_protocol::{Errno, Error, Inode, Name, Result, SecurityXattr};
@@ -7,10 +9,17 @@ use stripefold_protocol::{Errno, Error, Inode, Name, Result, SecurityXattr};
 use super::connection::Connection;
 use super::nodes::Node;
 use super::views::{ROOT_NODE, find_node_uid, get_user_node};
-use crate::wire::{self, Request};
+use crate::response::encode_statistics;
+use crate::wire::*;
 
+/// 68 years.
+const MAX_TIMEOUT: Duration = Duration::from_secs(i32::MAX as u64);
 /// The files of a longer directory are not prefetched.
 const MAX_SIBLING_RECORD_BYTES: u64 = 1 << 20;
+
+fn build_entry(node: u64, inode: &Inode) -> EntryOut {
+    EntryOut::new(INodeNo(node), FileAttr::from_inode(inode), [MAX_TIMEOUT; 2])
+}
 
 fn parse_number<T: std::str::FromStr + ToString>(name: &[u8]) -> Result<T> {
     let number = str::from_utf8(name).ok().and_then(|text| text.parse::<T>().ok());
@@ -19,27 +28,42 @@ fn parse_number<T: std::str::FromStr + ToString>(name: &[u8]) -> Result<T> {
 }
 
 impl Connection {
-    /// Returns the body of the reply, or an errno.
-    pub async fn answer_request(&self, request: &Request) -> Result<Bytes, i32> {
-        let (node, (offset, length)) = (request.get_node(), request.get_position());
-        let result = match request.get_opcode() {
-            wire::LOOKUP => Box::pin(self.look_up_name(node, request.get_name(0))).await,
-            wire::READDIRPLUS => Box::pin(self.list_entries(node, offset, length as usize)).await,
-            wire::READ => Box::pin(self.read_file(node, offset, length.into())).await,
-            wire::LSEEK => Box::pin(self.find_offset(node, offset, length as i32)).await,
-            wire::STATFS => Ok(wire::encode_statistics().into()),
-            wire::GETATTR | wire::READLINK => Box::pin(self.describe_node(request)).await,
-            wire::GETXATTR if !self.has_xattrs => return Err(libc::ENOSYS),
-            wire::GETXATTR | wire::LISTXATTR => Box::pin(self.read_xattrs(request)).await,
+    pub async fn answer_request(&self, mut request: Request<'_>) -> Result<Bytes, ErrorNumber> {
+        let (header, node) = (request.header, request.header.nodeid.0);
+        let result = match header.opcode {
+            opcodes::LOOKUP => Box::pin(self.look_up_name(node, request.take_string()?)).await,
+            opcodes::READDIRPLUS => {
+                let TransferIn { offset, size, .. } = request.take_arguments()?;
+                Box::pin(self.list_entries(node, offset, size as usize)).await
+            }
+            opcodes::READ => {
+                let TransferIn { offset, size, .. } = request.take_arguments()?;
+                Box::pin(self.read_file(node, offset, size.into())).await
+            }
+            opcodes::LSEEK => {
+                let LseekIn { offset, whence, .. } = request.take_arguments()?;
+                Box::pin(self.find_offset(node, offset as u64, whence)).await
+            }
+            // Without blocks, `df` omits the mount.
+            opcodes::STATFS => Ok(encode_statistics(Default::default())),
+            opcodes::GETATTR | opcodes::READLINK => Box::pin(self.describe_node(header)).await,
+            opcodes::GETXATTR if self.has_xattrs => {
+                let XattrIn { size, .. } = request.take_arguments()?;
+                Box::pin(self.read_xattrs(header, Some(request.take_string()?), size)).await
+            }
+            opcodes::LISTXATTR => {
+                let XattrIn { size, .. } = request.take_arguments()?;
+                Box::pin(self.read_xattrs(header, None, size)).await
+            }
             // For OPEN, OPENDIR, FLUSH and FSYNC this means success, and the kernel sends no other.
-            _ => return Err(libc::ENOSYS),
+            _ => return Err(ErrorNumber(libc::ENOSYS)),
         };
         result.map_err(|error| {
             if !matches!(error, Error::Posix(_)) {
                 metrics::counter!("stripefold_fuse_io_errors_total").increment(1);
-                tracing::warn!(%error, opcode = request.get_opcode(), "cannot read a snapshot");
+                tracing::warn!(%error, header.opcode, "cannot read a snapshot");
             }
-            error.to_errno() as i32
+            error.into()
         })
     }
 
@@ -59,13 +83,13 @@ impl Connection {
             _ => {
                 let directory = self.open_directory(parent).await?;
                 let Some(entry_index) = directory.index.find_name(&Name::new(name)?) else {
-                    return Ok(wire::encode_entry(None).into());
+                    return Ok(encode_struct(EntryOut::for_absent_name(MAX_TIMEOUT)));
                 };
                 let (node, inode) = self.export_entry(&directory, entry_index).await?;
-                return Ok(wire::encode_entry(Some((node, &inode))).into());
+                return Ok(encode_struct(build_entry(node, &inode)));
             }
         };
-        Ok(wire::encode_entry(Some((node, &self.read_node(node).await?.inode))).into())
+        Ok(encode_struct(build_entry(node, &self.read_node(node).await?.inode)))
     }
 
     /// A cookie is the number of preceding entries.
@@ -73,37 +97,32 @@ impl Connection {
         if node == ROOT_NODE || find_node_uid(node).is_some() {
             return Ok(Bytes::new());
         }
-        let (directory, mut bytes) = (self.open_directory(node).await?, Vec::new());
+        let directory = self.open_directory(node).await?;
+        let mut encoder = ListingEncoder::new(ListingFormat { max_length, has_attributes: true });
         let order = self.context.client.get_trees().sort_image_directory(&directory.index).await?;
         let dot_entries = [(".", node), ("..", self.find_parent(node)?)];
         for rank in cookie as usize..dot_entries.len() + order.len() {
-            let next_cookie = rank as u64 + 1;
-            let entry = if let Some(&(name, node)) = dot_entries.get(rank) {
-                wire::encode_listed_entry(
-                    0,
-                    &self.read_node(node).await?.inode,
-                    name.as_bytes(),
-                    next_cookie,
-                )
+            let (node, inode, name) = if let Some(&(name, node)) = dot_entries.get(rank) {
+                (0, self.read_node(node).await?.inode, Bytes::from(name))
             } else {
                 let entry_index = order[rank - dot_entries.len()] as usize;
                 let (node, inode) = self.export_entry(&directory, entry_index).await?;
-                let name = directory.index.get_name(entry_index);
-                wire::encode_listed_entry(node, &inode, name.as_bytes(), next_cookie)
+                (node, inode, directory.index.get_name(entry_index).as_bytes().to_vec().into())
             };
-            if bytes.len() + entry.len() > max_length {
+            if !encoder.has_room(&name) {
                 break;
             }
-            bytes.extend(entry);
+            let target = (INodeNo(inode.id.0), inode.kind);
+            encoder.append_entry(target, &name, rank as u64 + 1, build_entry(node, &inode));
         }
-        Ok(bytes.into())
+        Ok(encoder.into_bytes())
     }
 
-    async fn describe_node(&self, request: &Request) -> Result<Bytes> {
-        let inode = self.read_node(request.get_node()).await?.inode;
-        Ok(match request.get_opcode() {
-            wire::READLINK => inode.symlink_target,
-            _ => wire::encode_attributes(&inode).into(),
+    async fn describe_node(&self, header: InHeader) -> Result<Bytes> {
+        let inode = self.read_node(header.nodeid.0).await?.inode;
+        Ok(match header.opcode {
+            opcodes::READLINK => inode.symlink_target,
+            _ => encode_struct(AttrOut::new(FileAttr::from_inode(&inode), MAX_TIMEOUT)),
         })
     }
 
@@ -145,24 +164,28 @@ impl Connection {
     async fn find_offset(&self, node: u64, start: u64, whence: i32) -> Result<Bytes> {
         let target = if whence == libc::SEEK_DATA { SeekTarget::Data } else { SeekTarget::Hole };
         let offset = self.open_file(node, start).await?.find_offset(start, target).await?;
-        Ok(wire::encode_fields(&[offset], &[]).into())
+        Ok(encode_struct(offset))
     }
 
-    async fn read_xattrs(&self, request: &Request) -> Result<Bytes> {
-        let Node { inode, xattrs, .. } = self.read_node(request.get_node()).await?;
-        let (buffer_length, name) = request.get_xattr_arguments();
-        let value = if request.get_opcode() == wire::LISTXATTR {
-            let names = inode.security.list_names().chain(xattrs.into_iter().map(|(name, _)| name));
-            crate::convert::encode_xattr_names(names, request.get_uid() == 0)
-        } else if let Some(xattr) = SecurityXattr::from_name(name) {
-            inode.security.get_value(xattr, inode.mode)?
-        } else {
-            xattrs.into_iter().find(|(other, _)| other == name).ok_or(Errno::NoData)?.1
+    /// Without a `name`, it lists the names.
+    async fn read_xattrs(
+        &self,
+        header: InHeader,
+        name: Option<&[u8]>,
+        buffer_length: u32,
+    ) -> Result<Bytes> {
+        let Node { inode, xattrs, .. } = self.read_node(header.nodeid.0).await?;
+        let value = match name.map(|name| (name, SecurityXattr::from_name(name))) {
+            None => {
+                let names =
+                    inode.security.list_names().chain(xattrs.into_iter().map(|(name, _)| name));
+                crate::convert::encode_xattr_names(names, header.uid == 0)
+            }
+            Some((_, Some(xattr))) => inode.security.get_value(xattr, inode.mode)?,
+            Some((name, None)) => {
+                xattrs.into_iter().find(|(other, _)| other == name).ok_or(Errno::NoData)?.1
+            }
         };
-        match buffer_length {
-            0 => Ok(wire::encode_fields(&[], &[value.len() as u32, 0]).into()),
-            length if length < value.len() => Err(Errno::OutOfRange.into()),
-            _ => Ok(value),
-        }
+        encode_xattr(value, buffer_length)
     }
 }

@@ -7,9 +7,8 @@ use std::sync::Arc;
 use stripefold_protocol::image::ImageTarget;
 use stripefold_protocol::{FileKind, Result};
 
-use super::connection::Connection;
+use super::connection::{Connection, Invalidation};
 use super::views::{ReportedEntry, View, ViewState, get_user_node, is_directory_node};
-use crate::wire::Invalidation;
 
 /// With more entries in changed directories, a new view is faster.
 const MAX_COMPARED_ENTRY_COUNT: usize = 200_000;

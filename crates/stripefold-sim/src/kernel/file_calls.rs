@@ -4,7 +4,7 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use bytes::{Buf, Bytes};
-use fuser::{FopenFlags, InitFlags, WriteFlags};
+use stripefold_fuse::{FopenFlags, InitFlags, WriteFlags};
 use stripefold_protocol::{Errno, FileKind, Result};
 
 use super::inodes::{ALL_ATTRIBUTES, SIZE, TIMES};

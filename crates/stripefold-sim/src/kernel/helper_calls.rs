@@ -3,8 +3,8 @@
 use std::io;
 use std::sync::Arc;
 
-use fuser::INodeNo;
 use stripefold_coherence::{HelperAction, HelperCall, HelperThread};
+use stripefold_fuse::INodeNo;
 use stripefold_protocol::{Errno, Name, Result};
 
 use super::messages::{Message, Opcode};

@@ -4,9 +4,9 @@ use std::collections::BTreeMap;
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
-use fuser::InitFlags;
 use parking_lot::Mutex;
 use stripefold_coherence::KernelId;
+use stripefold_fuse::InitFlags;
 use stripefold_platform::Instant;
 use stripefold_protocol::{Error, FileKind, InodeId, Result};
 use tokio::sync::RwLock;

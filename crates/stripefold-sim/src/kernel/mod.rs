@@ -17,11 +17,10 @@ use std::sync::atomic::AtomicU32;
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
-use fuser::InitFlags;
 use parking_lot::Mutex;
 use stripefold_client::Client;
 use stripefold_coherence::{KernelId, Location, ThreadId};
-use stripefold_fuse::RequestHandler;
+use stripefold_fuse::{InitFlags, KernelOffer, RequestHandler};
 use stripefold_platform::{Instant, Runtime};
 use stripefold_protocol::{FileKind, InodeId};
 use stripefold_sim_platform::World;
@@ -123,12 +122,13 @@ impl Kernel {
             client.clone(),
             kernel.clone(),
             Arc::new(ModelDevice(kernel.clone())),
-            kernel.connection.create_task_spawner(),
         );
         let mut offered_flags = InitFlags::all();
         offered_flags.set(InitFlags::FUSE_HAS_EXPIRE_ONLY, options.can_expire);
         let minor_version = if options.is_direct_io_coherent { 46 } else { 45 };
-        let flags = kernel.connection.start_session(handler, minor_version, offered_flags);
+        let flags =
+            handler.accept_offer(KernelOffer { version: (7, minor_version), flags: offered_flags });
+        kernel.connection.start_session(handler);
         let missing_flags = InitFlags::FUSE_WRITEBACK_CACHE | InitFlags::FUSE_ATOMIC_O_TRUNC;
         assert!(!flags.intersects(missing_flags), "the model lacks {missing_flags:?}");
         kernel.flags.get_or_init(|| flags);

@@ -4,10 +4,9 @@ use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 
-use fuser::INodeNo;
 use futures::FutureExt;
 use stripefold_coherence::{HelperCall, KernelId, NameInvalidation};
-use stripefold_fuse::{Device, Notification, NotificationCallback};
+use stripefold_fuse::{Device, ErrorNumber, INodeNo, Notification, NotificationCallback};
 use stripefold_platform::BoxFuture;
 
 use super::inodes::ALL_ATTRIBUTES;
@@ -23,8 +22,8 @@ impl Device for ModelDevice {
         Ok(())
     }
 
-    fn send_reply(&self, message: &[u8]) -> io::Result<()> {
-        self.0.connection.device.send(message).map(drop)
+    fn send_reply(&self, request_id: u64, reply: Result<&[u8], ErrorNumber>) {
+        self.0.connection.deliver_reply(request_id, reply);
     }
 
     fn send_notifications(&self, notifications: Vec<Notification>, callback: NotificationCallback) {

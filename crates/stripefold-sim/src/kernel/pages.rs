@@ -3,8 +3,8 @@
 use std::ops::Range;
 use std::sync::{Arc, Weak};
 
-use fuser::WriteFlags;
 use parking_lot::Mutex;
+use stripefold_fuse::WriteFlags;
 use stripefold_protocol::{Errno, Error, Result};
 use tokio::sync::OwnedMutexGuard;
 

@@ -11,7 +11,7 @@ use stripefold_protocol::{
 };
 
 use crate::applier::Applier;
-use crate::command::{Configuration, Contention};
+use crate::command::Contention;
 use crate::namespace::leases::tree_leases::build_tree_key;
 use crate::namespace::leases::{ownership, read_leases, tree_leases, write_leases};
 use crate::namespace::placement::{PRIVATE_TREE_INODE_COUNT, PrivateTree};
@@ -86,13 +86,6 @@ impl NameState {
 }
 
 impl Partition {
-    /// True if its size calls for a split.
-    pub fn is_too_large(&self, configuration: Configuration) -> bool {
-        self.shards.is_empty()
-            && configuration.shard_count > 1
-            && self.entry_count >= configuration.directory_split_entries
-    }
-
     pub fn create_split_error(&self, directory: InodeId) -> Error {
         Error::DirectorySplit { directory, partitions: self.shards.clone() }
     }
@@ -308,7 +301,7 @@ pub(crate) fn write_name(
             directory,
             &mut partition,
             previous.entry.is_none() && record.entry.is_some(),
-        );
+        )?;
     }
     write_partition(applier, directory, &partition);
     Ok(())

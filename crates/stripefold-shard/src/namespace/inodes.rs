@@ -266,7 +266,7 @@ pub(crate) fn create_unlinked_inode(
     garbage_queues::enqueue_unlinked_inode(applier, id);
     // A job writes all its outputs before it names one, so they would all be in this shard.
     if partition.shards.is_empty() && !partition.is_lazy && !applier.is_format_1 {
-        splits::check_split(applier, directory, &mut partition, true);
+        splits::check_split(applier, directory, &mut partition, true)?;
         directories::write_partition(applier, directory, &partition);
     }
     Ok(())

@@ -31,7 +31,7 @@ const MANY_CLIENT_SWITCH_COUNT: u32 = 256;
 const CONTENDED_SWITCH_COUNT: u32 = 16;
 const CONTENDED_SWITCH_INTERVAL: Duration = Duration::from_millis(10);
 /// A split moves all entries in one write set, which holds this many of the longest names. A
-/// directory gets larger only while the cluster has a single shard, and then stays whole.
+/// directory gets larger only in an automatic tree or while the cluster has a single shard, and then stays whole.
 pub(crate) const MAX_SPLIT_ENTRY_COUNT: u64 = 32_768;
 
 #[derive(Clone, Copy, Default, Serialize, Deserialize)]
@@ -116,6 +116,16 @@ impl Reader<'_> {
         Ok(matches!(status, Some(PartitionStatus::Draining | PartitionStatus::Moving)))
     }
 
+    /// True if the size of `partition` calls for a split. In an automatic tree it never does: the only
+    /// writer gains nothing, and could no longer log the removal of a file whose name has moved.
+    pub(crate) fn is_too_large(&self, directory: InodeId, partition: &Partition) -> Result<bool> {
+        let configuration = self.state.header.configuration;
+        Ok(partition.shards.is_empty()
+            && configuration.shard_count > 1
+            && partition.entry_count >= configuration.directory_split_entries
+            && !self.is_in_automatic_tree(directory)?)
+    }
+
     /// Fails with `Conflict` during a split, and with `DirectorySplit` if another shard holds `name`.
     pub fn check_name_shard(&self, directory: InodeId, name: Name) -> Result<()> {
         if self.is_splitting(directory)? {
@@ -150,7 +160,7 @@ pub(crate) fn check_split(
     directory: InodeId,
     partition: &mut Partition,
     has_new_entry: bool,
-) {
+) -> Result<()> {
     let configuration = applier.state.header.configuration;
     let can_split = partition.shards.is_empty() && partition.status == PartitionStatus::Open;
     if has_new_entry && (can_split || !applier.is_format_1) {
@@ -161,7 +171,8 @@ pub(crate) fn check_split(
         let is_hot =
             partition.activity.is_hot(configuration.directory_split_entries, applier.is_format_1);
         // After a recall, the next new entry starts the split.
-        if (is_hot && configuration.shard_count > 1 || partition.is_too_large(configuration))
+        if (is_hot && configuration.shard_count > 1
+            || applier.get_reader().is_too_large(directory, partition)?)
             && (partition.entry_count <= MAX_SPLIT_ENTRY_COUNT || applier.is_format_1)
             && write_leases::check_no_write_lease(applier, directory, None).is_ok()
         {
@@ -172,6 +183,7 @@ pub(crate) fn check_split(
         partition.status = PartitionStatus::Moving;
         applier.split_directories.insert(directory);
     }
+    Ok(())
 }
 
 pub(crate) fn install_partition(

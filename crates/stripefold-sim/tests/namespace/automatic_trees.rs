@@ -69,6 +69,26 @@ fn only_the_subdirectories_that_are_made_under_the_policy_have_write_back() {
 }
 
 #[test]
+fn large_directory_keeps_its_write_back_until_it_leaves_its_tree() {
+    let configure = |settings: &mut Settings| settings.directory_split_entries = 16;
+    run_scenario(1, configure, async |scenario @ Scenario { a, b, .. }| {
+        let (_, job) = start_job(scenario).await;
+        let large = a.make_directory(job, "large").await.unwrap();
+        let is_split = async || !b.get_attributes(large).await.unwrap().partitions.is_empty();
+        create_files(a, large, "file", 40).await;
+        scenario.sleep(IDLE_DURATION).await;
+        assert!(has_write_back(scenario, a, large).await);
+        assert!(!is_split().await);
+        let [source, target] = [job, ROOT].map(|parent| create_location(parent, "large"));
+        a.rename(&source, &target, RenameMode::Replace).await.unwrap();
+        scenario.sleep(IDLE_DURATION).await;
+        create_files(a, large, "later", 2).await;
+        scenario.sleep(PROPAGATION_DELAY).await;
+        assert!(is_split().await);
+    });
+}
+
+#[test]
 fn write_back_follows_a_job_to_another_mount() {
     run_default_scenario(async |scenario @ Scenario { a, b, .. }| {
         let (_, job) = start_job(scenario).await;

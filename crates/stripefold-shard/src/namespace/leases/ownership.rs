@@ -117,6 +117,10 @@ impl Reader<'_> {
         Ok(self.find_tree(directory)?.map(|(root, _)| root))
     }
 
+    pub(crate) fn is_in_automatic_tree(&self, directory: InodeId) -> Result<bool> {
+        Ok(matches!(self.find_tree(directory)?, Some((_, None))))
+    }
+
     /// The tree that contains `directory`, unless another session than `session` owns all of it.
     pub(crate) fn find_own_tree(
         &self,

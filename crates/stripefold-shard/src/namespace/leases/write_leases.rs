@@ -93,7 +93,7 @@ pub(crate) fn is_compatible_grant(
         && reader.find_fence(directory)?.is_none()
         && !partition.is_read_only
         && !partition.is_lazy
-        && !partition.is_too_large(applier.state.header.configuration))
+        && !reader.is_too_large(directory, &partition)?)
 }
 
 /// The leader delays the grant of the write lease until these revocations are complete.

@@ -37,4 +37,4 @@ would keep their numbers across a remount. It was not built, because the shard's
 
 fuser sends one number as both the node id and the inode number. A zero attribute timeout would correct it at the cost of a GETATTR
 for each file. Forgetting fuser's reply object would leak its record of the request. So the mount writes its own reply first,
-and the kernel refuses the second one.
+and the kernel refuses the second one. [The mount's own codec](fuse-codec.md) has since replaced fuser.

@@ -6,7 +6,7 @@ The figures come from a survey made before the project started, on 12 cores of a
 
 | Need | Chosen | Figures | Rejected |
 |---|---|---|---|
-| FUSE | `fuser` 0.23, pinned exactly | Has threads, replies from any thread, a notifier and INTERRUPT | `fuse-backend-rs` ignores INTERRUPT |
+| FUSE | `fuser` 0.23, [since replaced](fuse-codec.md) | Has threads, replies from any thread, a notifier and INTERRUPT | `fuse-backend-rs` ignores INTERRUPT |
 | Consensus | `raft` 0.7 (raft-rs) | 256 groups on one core: 127k to 166k commits/s, 0.4% CPU when idle | `openraft` 0.10: 4k/s and 21%, in a less favourable harness |
 | Reed-Solomon | `rusty_erasure` 0.4, Cauchy matrix | 4+2: 47 to 90 GB/s from cache, about 1 us to set up a decode | `reed-solomon-simd`: over 150 us per decode, and ranges must be aligned to 64 bytes |
 | Checksum | `crc-fast` | 48 GB/s | `crc32c` 22 GB/s, xxh3 26 to 39 GB/s |

@@ -244,3 +244,33 @@ impl Connection {
         self.write_message(0, FUSE_NOTIFY_RESEND, &[])
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::root_binding::detach_path;
+
+    #[test]
+    fn helper_mounts_with_the_options_and_returns_the_connection() {
+        let directory = tempfile::tempdir().unwrap();
+        let mountpoint = directory.path().canonicalize().unwrap();
+        let options =
+            MountOptions { source: "a,b".into(), is_read_only: true, ..Default::default() };
+        let connection = Connection::mount_with_helper(&mountpoint, "test", &options).unwrap();
+        let result = connection.answer_init(|_| Ok(InitFlags::empty()));
+        let mounts = std::fs::read("/proc/self/mounts").unwrap();
+        drop(connection);
+        detach_path(&mountpoint).unwrap();
+        result.unwrap();
+        let expected = format!("a,b {} fuse.test ro,nosuid,nodev,", mountpoint.display());
+        assert!(String::from_utf8_lossy(&mounts).contains(&expected), "no mount is {expected:?}");
+    }
+
+    #[test]
+    fn failure_of_the_helper_names_its_cause() {
+        let mountpoint = Path::new("/nonexistent/mountpoint");
+        let result = Connection::mount_with_helper(mountpoint, "test", &MountOptions::default());
+        let message = result.err().unwrap().to_string();
+        assert!(message.contains("/nonexistent"), "{message}");
+    }
+}

@@ -95,6 +95,16 @@ pub struct SizeReply {
     pub is_overtaken: bool,
 }
 
+/// The changes that the kernel can still apply.
+#[derive(Clone, Copy, Debug, Default, PartialEq)]
+pub struct PendingSizes {
+    version: u64,
+    /// No such change lowers the size below this.
+    min_size: u64,
+    /// No such change raises the size above this.
+    max_size: u64,
+}
+
 impl KernelSize {
     pub fn new(size: u64) -> Self {
         Self {
@@ -205,9 +215,25 @@ impl KernelSize {
         (changes.hole, changes.refused_offset, changes.unlocked_raise) = (None, None, 0);
     }
 
-    /// A helper has read `size` and `ctime` from the kernel's inode, and `version` has not changed since it
-    /// started.
-    pub fn record_observation(&mut self, size: u64, ctime: Timestamp) {
+    pub fn get_pending_sizes(&self) -> PendingSizes {
+        let changes = &self.changes;
+        let reply = changes.reply.filter(|reply| !reply.is_applied);
+        let exact_size = reply.filter(|reply| reply.is_exact).map(|reply| reply.size);
+        let lowered_sizes = changes.lowering_threads.iter().map(|(_, size)| *size);
+        let raised_sizes = changes.raised_sizes.iter().copied();
+        PendingSizes {
+            version: changes.version,
+            min_size: lowered_sizes.chain(exact_size).fold(u64::MAX, u64::min),
+            max_size: raised_sizes.chain(reply.map(|reply| reply.size)).fold(0, u64::max),
+        }
+    }
+
+    /// A helper has read `size` and `ctime` from the kernel's inode. `start` is from before it ran.
+    pub fn record_observation(&mut self, start: PendingSizes, size: u64, ctime: Timestamp) {
+        // A change that has begun or ended since can have followed the helper's call.
+        if start != self.get_pending_sizes() {
+            return;
+        }
         // The kernel sets the ctime first, under a spinlock that each later change of the size needs.
         let has_ended = |reply: SizeReply| {
             reply.is_unchanged && !reply.is_overtaken && reply.unique_ctime == Some(ctime)
@@ -215,22 +241,16 @@ impl KernelSize {
         if self.changes.reply.is_some_and(has_ended) {
             self.confirm_reply(false);
         }
-        let changes = &mut self.changes;
-        if let Some(reply) = &mut changes.reply {
+        if let Some(reply) = &mut self.changes.reply {
             reply.is_applied |= reply.is_unique && reply.size == size;
             if reply.unique_ctime == Some(ctime) {
                 reply.is_applied |= reply.size == size;
                 reply.unique_ctime = None;
             }
         }
-        let reply = changes.reply.filter(|reply| !reply.is_applied);
-        let pending_sizes =
-            changes.raised_sizes.iter().copied().chain(reply.map(|reply| reply.size));
-        self.max_size = self.max_size.min(pending_sizes.fold(size, u64::max));
-        let exact_size = reply.filter(|reply| reply.is_exact).map(|reply| reply.size);
-        let lowered_sizes =
-            changes.lowering_threads.iter().map(|(_, size)| *size).chain(exact_size);
-        self.min_size = self.min_size.max(lowered_sizes.fold(size, u64::min));
+        let pending = self.get_pending_sizes();
+        self.max_size = self.max_size.min(size.max(pending.max_size));
+        self.min_size = self.min_size.max(size.min(pending.min_size));
     }
 
     /// The largest size below which a mapping can be used at once.
@@ -371,5 +391,32 @@ impl Call {
             (kernel.min_size == kernel.max_size).then_some(kernel.max_size)
         };
         is_helper.then(|| adapter.access_size(inode.id, get_exact_size)).flatten()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn size_from_before_a_reply_is_ignored_after_the_confirmation_of_that_reply() {
+        for new_size in [100, 9000] {
+            let mut kernel = KernelSize::new(5000);
+            kernel.record_exact_reply(1, new_size, Timestamp(2));
+            let start = kernel.get_pending_sizes();
+            kernel.confirm_reply(false);
+            kernel.record_observation(start, 5000, Timestamp(1));
+            assert_eq!((kernel.min_size, kernel.max_size), (new_size, new_size));
+        }
+    }
+
+    #[test]
+    fn size_from_before_a_reply_is_ignored_after_a_later_observation() {
+        let mut kernel = KernelSize::new(5000);
+        kernel.record_raising_reply(1, 9000);
+        let start = kernel.get_pending_sizes();
+        kernel.record_observation(start, 9000, Timestamp(1));
+        kernel.record_observation(start, 5000, Timestamp(1));
+        assert_eq!((kernel.min_size, kernel.max_size), (9000, 9000));
     }
 }

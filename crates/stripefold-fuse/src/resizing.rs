@@ -613,16 +613,12 @@ impl Adapter {
 
     /// Reads the size in the kernel's inode. `None` if the mount has no helpers.
     pub async fn observe_size(&self, inode: InodeId) -> Option<u64> {
-        let version = self.access_size(inode, |kernel| kernel.changes.version);
+        let start = self.access_size(inode, |kernel| kernel.get_pending_sizes());
         let size = Arc::new(OnceLock::new());
         let action = HelperAction::ReadSize(size.clone());
         drop(self.coherence.start_file_action(inode.into(), action).await);
         let (size, ctime) = *size.get()?;
-        self.update_size(inode, |kernel| {
-            if kernel.changes.version == version {
-                kernel.record_observation(size, ctime);
-            }
-        });
+        self.update_size(inode, |kernel| kernel.record_observation(start, size, ctime));
         Some(size)
     }
 

@@ -56,7 +56,7 @@ Linux's `drivers/usb` (871 entries). CPU times are those of the whole cluster.
 
 So a quarter of the time costs four times the CPU time, on cores that were idle. It was the default of 0.2.0, because a job waits for the wall time.
 That was a wrong guess: a farm pays for the CPU time of its build machines, and each of the mounts on one machine took the same cores for idle. It is now off,
-and `--busy-poll 5ms` turns it on.
+and `--busy-poll 5ms` turns it on. Since 0.5.0, [one thread of a metadata node](commit-latency.md) polls by default.
 
 ## The other changes, each by itself
 

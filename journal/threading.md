@@ -59,7 +59,7 @@ first slow poll of a task delays the thread that it borrowed, which `--always-ha
 takes the cores that a compiler needs, so it is off. It was not measured on nodes with machines of their
 own, where it should do best. FUSE threads have [their own design](fuse-readers.md), which does poll.
 
-Design 3 has since been replaced by [polling between serial commits](serial-commits.md), which is off by default.
+Design 3 has since been replaced by [polling between serial commits](serial-commits.md), which only metadata nodes do by default. They also [sync serial commits inline](commit-latency.md).
 
 Metadata nodes have since stopped handing a task off after a [single long poll](commit-path.md#designs).
 

@@ -4,20 +4,20 @@
 //! that woke it, once that thread holds no lock, and only long polls and backlogs go to other
 //! threads. Tokio provides those threads and the sockets. See journal/threading.md.
 
-use std::cell::RefCell;
+use std::cell::{Cell, RefCell};
 use std::collections::VecDeque;
 use std::sync::atomic::AtomicU32;
 use std::sync::atomic::Ordering::Relaxed;
-use std::sync::{Arc, OnceLock};
+use std::sync::{Arc, OnceLock, mpsc};
 use std::thread;
 use std::time::{Duration, Instant};
 
 use futures::future::BoxFuture;
 use parking_lot::Mutex;
 use tokio::runtime::Handle;
-use tokio::sync::mpsc;
 use tokio::task::coop::has_budget_remaining;
 
+use crate::blocking_task::InlinePolicy;
 use crate::polling::PollingPolicy;
 use crate::timers::Timers;
 
@@ -67,7 +67,9 @@ pub(crate) type Task = async_task::Runnable<TaskState>;
 pub(crate) struct TaskState {
     executor: Arc<Executor>,
     /// The queue of the task's own thread, which replaces the pool.
-    own_thread: Option<mpsc::UnboundedSender<Task>>,
+    own_thread: Option<mpsc::Sender<Task>>,
+    /// Set if each poll blocks on the disk.
+    blocking: Option<Arc<InlinePolicy>>,
     long_poll_penalty: Arc<AtomicU32>,
 }
 
@@ -82,6 +84,8 @@ enum WakeMode {
 
 thread_local! {
     static WAKE_MODE: RefCell<WakeMode> = const { RefCell::new(WakeMode::Share) };
+    /// Set while the reactor's thread polls a blocking task.
+    pub(crate) static IS_REACTOR_BLOCKED: Cell<bool> = const { Cell::new(false) };
 }
 
 /// Restores the previous mode, also after a panic, and hands off the tasks that have not run.
@@ -101,14 +105,23 @@ impl WakeScope {
 
     /// Polls the collected tasks and those that they wake.
     fn run_tasks(self) {
+        self.run_short_tasks().into_iter().for_each(hand_off_task);
+    }
+
+    /// Like [`Self::run_tasks`], but returns a blocking task, which has to run after the others.
+    fn run_short_tasks(self) -> Option<Task> {
         let start = Instant::now();
-        let mut now = start;
+        let (mut now, mut blocking_task) = (start, None);
         while now - start < MAX_INLINE_DURATION
             && has_budget_remaining()
             && let Some(task) = self.take_task()
         {
-            now = poll_task(task, now);
+            match task.metadata().blocking {
+                Some(_) => blocking_task.replace(task).into_iter().for_each(hand_off_task),
+                None => now = poll_task(task, now),
+            }
         }
+        blocking_task
     }
 }
 
@@ -132,9 +145,25 @@ fn poll_task(task: Task, start: Instant) -> Instant {
     end
 }
 
+/// With `is_inline`, the caller is the reactor's thread.
+pub(crate) fn poll_blocking_task(task: Task, is_inline: bool) {
+    let TaskState { executor, blocking, .. } = task.metadata();
+    let (executor, policy) = (executor.clone(), blocking.clone().expect("the task is blocking"));
+    let (start, job_count) = (Instant::now(), executor.job_count.load(Relaxed));
+    IS_REACTOR_BLOCKED.set(is_inline);
+    let end = poll_task(task, start);
+    IS_REACTOR_BLOCKED.set(false);
+    let has_overlap = executor.job_count.load(Relaxed) != job_count
+        || is_inline && executor.polling.has_reactor_event();
+    policy.record_poll(start, end, is_inline, has_overlap);
+}
+
 fn is_short(task: &Task) -> bool {
     let state = task.metadata();
-    state.executor.options.runs_inline(state.long_poll_penalty.load(Relaxed))
+    match &state.blocking {
+        Some(policy) => policy.allows_inline_poll(),
+        None => state.executor.options.runs_inline(state.long_poll_penalty.load(Relaxed)),
+    }
 }
 
 /// Polls `task` on the thread to which it was handed off.
@@ -198,6 +227,11 @@ impl Executor {
         self.handle.spawn(create_job(self.job_count.fetch_add(1, Relaxed).wrapping_add(1)));
     }
 
+    /// The worker then waits for the reactor's events, unless another does.
+    pub fn wake_worker(&self) {
+        self.spawn_job(|_| async {});
+    }
+
     pub fn get_timers(&self) -> &Arc<Timers> {
         self.timers.get_or_init(|| Timers::start(&self.handle).expect("cannot create a timerfd"))
     }
@@ -209,10 +243,11 @@ impl Executor {
     pub fn create_task(
         self: &Arc<Self>,
         future: BoxFuture<'static, ()>,
-        own_thread: Option<mpsc::UnboundedSender<Task>>,
+        own_thread: Option<mpsc::Sender<Task>>,
+        blocking: Option<Arc<InlinePolicy>>,
     ) -> Task {
-        let state =
-            TaskState { executor: self.clone(), own_thread, long_poll_penalty: Arc::default() };
+        let long_poll_penalty = Arc::default();
+        let state = TaskState { executor: self.clone(), own_thread, blocking, long_poll_penalty };
         let builder = async_task::Builder::new().metadata(state);
         let (task, handle) = builder.spawn(|_| future, schedule_task);
         handle.detach();
@@ -238,12 +273,17 @@ impl Executor {
 
     async fn run_shared_tasks(self: Arc<Self>, job_number: u32) {
         let tasks = std::mem::take(&mut *self.shared_tasks.lock());
-        WakeScope::enter(WakeMode::Collect(tasks)).run_tasks();
-        // A later job can be queued behind this one. Timers wait for the end of the loop.
-        while self.job_count.load(Relaxed) == job_number
-            && self.should_poll()
-            && !self.polling.has_reactor_event()
-        {
+        // A later job can be queued behind this one, where no other worker takes it.
+        let is_idle =
+            || self.job_count.load(Relaxed) == job_number && !self.polling.has_reactor_event();
+        if let Some(task) = WakeScope::enter(WakeMode::Collect(tasks)).run_short_tasks() {
+            let policy = task.metadata().blocking.as_deref();
+            match is_idle() && policy.is_some_and(InlinePolicy::start_inline_poll) {
+                true => poll_blocking_task(task, true),
+                false => hand_off_task(task),
+            }
+        }
+        while self.should_poll() && is_idle() {
             thread::yield_now();
         }
     }
@@ -255,6 +295,8 @@ mod tests {
 
     use futures::channel::oneshot;
     use futures::executor::block_on;
+
+    use tokio::sync::mpsc;
 
     use super::*;
     use crate::Runtime;
@@ -342,9 +384,10 @@ mod tests {
                         sender.send(round).unwrap();
                     }
                 };
-                match stage % 3 {
+                match stage % 4 {
                     0 => runtime.spawn(task),
                     1 => runtime.spawn_thread("stage", task),
+                    2 => runtime.spawn_log_writer("stage", task),
                     _ => runtime.spawn_inline_or_on_thread("stage", task),
                 }
             }

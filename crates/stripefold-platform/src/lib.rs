@@ -5,6 +5,7 @@
 //! `tokio::select!` only with `biased;` and never iterates a map with a randomly seeded hasher.
 
 mod backoff;
+mod blocking_task;
 mod deferred;
 mod disk;
 mod executor;

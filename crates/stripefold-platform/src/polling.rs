@@ -1,10 +1,11 @@
 //! Decides when the threads of a process poll instead of sleeping.
 //!
-//! A commit waits for seven thread wake-ups, and each woken thread has cold caches. So while commits follow each other
-//! one at a time, and the machine has idle cores, the threads on that path stay awake. Concurrent
-//! commits are limited by CPU time, which polling would waste. See journal/serial-commits.md.
+//! A commit waits for a thread's wake-up after each message, and that thread has cold caches. So while commits
+//! follow each other one at a time, and the machine has idle cores, the reactor's thread stays awake. Concurrent
+//! commits are limited by CPU time, which polling would waste. See journal/commit-latency.md.
 
 use std::os::fd::{AsRawFd, BorrowedFd, OwnedFd};
+use std::sync::OnceLock;
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
@@ -20,12 +21,12 @@ const MAX_CREDIT: u32 = 40;
 const CREDIT_PENALTY: u32 = 4;
 /// A check takes about 100 us with cold caches.
 const LOAD_CHECK_INTERVAL: Duration = Duration::from_millis(50);
-/// The reactor's thread, and the log writer or the FUSE reader.
-const POLLING_THREAD_COUNT: usize = 2;
 
 pub(crate) struct PollingPolicy {
     /// Tokio's epoll instance. Polling it by `yield_now` would wake another worker each time.
-    reactor: Option<OwnedFd>,
+    /// Found at its first use, since a runtime for disk I/O alone has none.
+    reactor: OnceLock<Option<OwnedFd>>,
+    handle: Handle,
     poll_duration: Duration,
     core_count: usize,
     read_runnable_count: fn() -> Option<usize>,
@@ -75,7 +76,8 @@ fn find_reactor(handle: &Handle) -> io::Result<OwnedFd> {
 impl PollingPolicy {
     pub fn new(handle: &Handle, poll_duration: Duration) -> Self {
         Self {
-            reactor: (!poll_duration.is_zero()).then(|| find_reactor(handle).ok()).flatten(),
+            reactor: OnceLock::new(),
+            handle: handle.clone(),
             poll_duration,
             core_count: std::thread::available_parallelism().map_or(1, usize::from),
             read_runnable_count,
@@ -87,7 +89,10 @@ impl PollingPolicy {
 
     /// Also true if that is unknown.
     pub fn has_reactor_event(&self) -> bool {
-        self.reactor.as_ref().is_none_or(is_readable)
+        self.reactor
+            .get_or_init(|| find_reactor(&self.handle).ok())
+            .as_ref()
+            .is_none_or(is_readable)
     }
 
     pub fn should_poll(&self, now: Instant) -> bool {
@@ -104,9 +109,10 @@ impl PollingPolicy {
         let is_serial = history.credit >= MIN_POLLING_CREDIT;
         if is_serial && now >= history.next_load_check_time {
             history.next_load_check_time = now + LOAD_CHECK_INTERVAL;
-            // Half, because two hardware threads usually share a core.
-            history.has_idle_cores = (self.read_runnable_count)()
-                .is_some_and(|count| count + POLLING_THREAD_COUNT <= self.core_count / 2);
+            // Half, because two hardware threads usually share a core. The count includes this thread,
+            // and those of other processes that poll.
+            history.has_idle_cores =
+                (self.read_runnable_count)().is_some_and(|count| count < self.core_count / 2);
         }
         let deadline = (is_serial && history.has_idle_cores).then(|| now + self.poll_duration);
         self.deadline.store(deadline.unwrap_or_default().as_nanos() as u64, Relaxed);
@@ -145,8 +151,8 @@ pub(crate) mod tests {
         assert_eq!(count_polls(create_policy(), 3, 50), 0);
         for policy in [
             create_idle_policy(tokio.handle(), Duration::ZERO),
-            PollingPolicy { core_count: 4, ..create_policy() },
-            PollingPolicy { read_runnable_count: || Some(7), ..create_policy() },
+            PollingPolicy { core_count: 2, ..create_policy() },
+            PollingPolicy { read_runnable_count: || Some(8), ..create_policy() },
             PollingPolicy { read_runnable_count: || None, ..create_policy() },
         ] {
             assert_eq!(count_polls(policy, 1, 50), 0);

@@ -58,6 +58,12 @@ pub trait Scheduler: Send + Sync + 'static {
     fn spawn_inline_or_on_thread(&self, name: &str, task: BoxFuture<'static, ()>) {
         self.spawn_thread(name, task);
     }
+    fn spawn_log_writer(&self, name: &str, task: BoxFuture<'static, ()>) {
+        self.spawn_thread(name, task);
+    }
+    fn is_reactor_blocked(&self) -> bool {
+        false
+    }
     fn run_woken_tasks(&self, wake_tasks: &mut dyn FnMut()) {
         wake_tasks();
     }
@@ -124,6 +130,30 @@ impl Runtime {
         self.0.spawn_inline_or_on_thread(name, Box::pin(task));
     }
 
+    /// Like [`Self::spawn_thread`], for a task that syncs one batch per wake-up. While commits are serial,
+    /// it runs on the reactor's thread. It has to wait with [`Self::wait_for_next_batch`].
+    pub fn spawn_log_writer(&self, name: &str, task: impl Future<Output = ()> + Send + 'static) {
+        self.0.spawn_log_writer(name, Box::pin(task));
+    }
+
+    /// Waits for `wakeup`. A second batch must not start in the same poll of the reactor's thread, because
+    /// jobs can be queued behind that poll.
+    pub async fn wait_for_next_batch(&self, wakeup: impl Future<Output = ()>) {
+        let mut wakeup = pin!(wakeup);
+        if futures::poll!(&mut wakeup).is_pending() {
+            return wakeup.await;
+        }
+        let mut should_yield = self.0.is_reactor_blocked();
+        std::future::poll_fn(|context| {
+            if !std::mem::take(&mut should_yield) {
+                return Poll::Ready(());
+            }
+            context.waker().wake_by_ref();
+            Poll::Pending
+        })
+        .await
+    }
+
     /// Calls `wake_tasks`, and then polls the short tasks that it woke on this thread, which saves
     /// waking another. The caller must hold no lock.
     pub fn run_woken_tasks(&self, wake_tasks: impl FnOnce()) {
@@ -131,8 +161,7 @@ impl Runtime {
         self.0.run_woken_tasks(&mut || wake_tasks.take().map_or((), |wake_tasks| wake_tasks()));
     }
 
-    /// Call at the end of a commit. Among serial ones, the reactor polls for the next, and so does the
-    /// calling thread if it is from [`Self::spawn_thread`].
+    /// Call at the end of a commit. Among serial ones, the reactor polls for the next.
     pub fn record_commit(&self, is_concurrent: bool) {
         self.0.record_commit(is_concurrent);
     }

@@ -1,14 +1,14 @@
 //! The scheduler of real processes.
 
-use std::cell::Cell;
-use std::sync::Arc;
+use std::sync::{Arc, mpsc};
 use std::time::SystemTime;
 
 use futures::future::BoxFuture;
 use stripefold_protocol::Timestamp;
 use tokio::runtime::Handle;
 
-use crate::executor::{Executor, hand_off_task, run_task, schedule_task};
+use crate::blocking_task::InlinePolicy;
+use crate::executor::{Executor, IS_REACTOR_BLOCKED, hand_off_task, run_task, schedule_task};
 use crate::polling::PollingPolicy;
 use crate::timers::read_clock;
 use crate::{Instant, Runtime, Scheduler, ThreadingOptions};
@@ -29,51 +29,51 @@ impl Runtime {
     }
 }
 
-thread_local! {
-    static HAS_RECORDED_COMMIT: Cell<bool> = const { Cell::new(false) };
-}
-
-/// Runs `task` without a sleep of its thread while that takes part in serial commits.
-async fn poll_busily(mut task: BoxFuture<'static, ()>, executor: Arc<Executor>) {
-    std::future::poll_fn(|context| {
-        let poll = task.as_mut().poll(context);
-        if HAS_RECORDED_COMMIT.get() && executor.should_poll() {
-            std::thread::yield_now();
-            context.waker().wake_by_ref();
+impl SystemScheduler {
+    fn start_thread(&self, name: &str, run: impl FnOnce() + Send + 'static) {
+        if let Err(error) = std::thread::Builder::new().name(name.to_owned()).spawn(run) {
+            self.exit_process(&format!("cannot start thread {name}: {error}"));
         }
-        poll
-    })
-    .await
+    }
 }
 
 impl Scheduler for SystemScheduler {
     fn spawn(&self, task: BoxFuture<'static, ()>) {
-        hand_off_task(self.0.create_task(task, None));
+        hand_off_task(self.0.create_task(task, None, None));
     }
 
     fn spawn_inline(&self, task: BoxFuture<'static, ()>) {
-        schedule_task(self.0.create_task(task, None));
+        schedule_task(self.0.create_task(task, None, None));
     }
 
     fn spawn_thread(&self, name: &str, task: BoxFuture<'static, ()>) {
         let handle = self.0.handle.clone();
-        let task = poll_busily(task, self.0.clone());
-        let builder = std::thread::Builder::new().name(name.to_owned());
-        if let Err(error) = builder.spawn(move || handle.block_on(task)) {
-            self.exit_process(&format!("cannot start thread {name}: {error}"));
-        }
+        self.start_thread(name, move || handle.block_on(task));
     }
 
     fn spawn_inline_or_on_thread(&self, name: &str, task: BoxFuture<'static, ()>) {
         // The queue holds at most this task, and closes when the task ends.
-        let (sender, mut receiver) = tokio::sync::mpsc::unbounded_channel();
-        hand_off_task(self.0.create_task(task, Some(sender)));
-        let run_queue = async move {
-            while let Some(task) = receiver.recv().await {
-                run_task(task);
-            }
-        };
-        self.spawn_thread(name, Box::pin(run_queue));
+        let (sender, receiver) = mpsc::channel();
+        hand_off_task(self.0.create_task(task, Some(sender), None));
+        let handle = self.0.handle.clone();
+        // `block_on` gives each poll Tokio's budget, which ends it even if the task stays ready.
+        let run_task = move |task| handle.block_on(async { run_task(task) });
+        self.start_thread(name, move || receiver.into_iter().for_each(run_task));
+    }
+
+    fn spawn_log_writer(&self, name: &str, task: BoxFuture<'static, ()>) {
+        // No other worker could take over the reactor.
+        if self.0.options.always_hands_off || self.0.handle.metrics().num_workers() < 2 {
+            return self.spawn_thread(name, task);
+        }
+        let (sender, receiver) = mpsc::channel();
+        let (executor, policy) = (self.0.clone(), Arc::<InlinePolicy>::default());
+        hand_off_task(executor.create_task(task, Some(sender), Some(policy.clone())));
+        self.start_thread(name, move || policy.serve_queue(&executor, receiver));
+    }
+
+    fn is_reactor_blocked(&self) -> bool {
+        IS_REACTOR_BLOCKED.get()
     }
 
     fn run_woken_tasks(&self, wake_tasks: &mut dyn FnMut()) {
@@ -81,7 +81,6 @@ impl Scheduler for SystemScheduler {
     }
 
     fn record_commit(&self, is_concurrent: bool) {
-        HAS_RECORDED_COMMIT.set(true);
         self.0.polling.record_commit(std::time::Instant::now(), is_concurrent);
     }
 

@@ -285,7 +285,8 @@ async fn recover_node(
     }
 
     unused_key_spaces.into_iter().for_each(|key_space| node.store.delete_key_space(key_space));
-    node.spawn_thread("raft-log", run_log_writer(node.clone(), log));
+    let log_writer = node.lifecycle.supervise(run_log_writer(node.clone(), log));
+    node.runtime.spawn_log_writer("raft-log", log_writer);
     node.spawn_thread("raft-checkpoint", run_checkpointer(node.clone()));
     for receiver in apply_receivers {
         let applier = node.lifecycle.supervise(run_applier(node.clone(), receiver));

@@ -176,16 +176,18 @@ pub(crate) async fn run_log_writer(node: Arc<Node>, mut log: SegmentLog) -> Resu
     let queue = &node.log_queue;
     let batch_duration = histogram!("stripefold_raft_log_batch_seconds");
     let record_count = counter!("stripefold_raft_log_records_total");
+    let mut previous_group = None;
     loop {
-        queue.wakeup.notified().await;
+        node.runtime.wait_for_next_batch(queue.wakeup.notified()).await;
         let start = node.runtime.now();
         let (batch, groups) = queue.start_batch(start);
         let mut buffer = RecordBuffer::default();
-        let mut runs = Vec::new();
+        let (mut runs, mut is_pipelined) = (Vec::new(), false);
         for group in &groups {
             let records = group.replica.lock().take_records();
             for record in records {
                 let (previous_index, last) = (record.run.previous.index, record.run.get_last_id());
+                is_pipelined |= record.commit_index < previous_index;
                 let record_index = buffer.push_record(&LogRecord::Group(record));
                 if last.index > previous_index {
                     runs.push(WrittenRun {
@@ -222,6 +224,7 @@ pub(crate) async fn run_log_writer(node: Arc<Node>, mut log: SegmentLog) -> Resu
         queue.durable_batch.store(batch, Ordering::Release);
         queue.state.lock().is_writing = false;
         let entry_count: u64 = runs.iter().map(|run| run.last.index - run.previous_index).sum();
+        let group = runs.first().map(|run| run.group.id);
         node.runtime.run_woken_tasks(|| {
             queue.batch_finished.notify_waiters();
             for WrittenRun { group, record_index, previous_index, last } in runs {
@@ -230,6 +233,10 @@ pub(crate) async fn run_log_writer(node: Arc<Node>, mut log: SegmentLog) -> Resu
             }
             queue.first_unindexed_segment.store(log.get_end().segment, Ordering::Release);
         });
-        node.runtime.record_commit(entry_count > 1);
+        if group.is_some() {
+            // One job stays in a shard for many commits, whereas those of many jobs alternate.
+            node.runtime.record_commit(is_pipelined || entry_count > 1 || group != previous_group);
+            previous_group = group;
+        }
     }
 }

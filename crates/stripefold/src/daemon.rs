@@ -20,6 +20,8 @@ use crate::monitoring::serve_metrics;
 pub const READY_MESSAGE: &str = "ready";
 const MAX_DEFAULT_THREAD_COUNT: usize = 8;
 const MAX_BLOCKING_THREAD_COUNT: usize = 64;
+/// Covers the interval between one process's commits on a fast network. On a slower one it would gain little.
+const METADATA_POLL_DURATION: Duration = Duration::from_millis(2);
 const MAX_BUSY_POLL_DURATION: Duration = Duration::from_millis(10);
 const FATAL_ERROR_TIMEOUT: Duration = Duration::from_secs(10);
 const PANIC_MESSAGE_TIMEOUT: Duration = Duration::from_secs(1);
@@ -53,12 +55,13 @@ pub struct DaemonOptions {
     /// Hand every woken task to another thread, instead of running short ones where they are woken
     #[arg(long = "always-hand-off", env = "STRIPEFOLD_ALWAYS_HAND_OFF")]
     always_hands_off: bool,
-    /// Poll for this long between serial commits while half of the cores are idle, such as 5ms
-    // Off because a quarter less wall time for serial small-file work costs four times the CPU time.
-    // Turn it on only where cores stay idle. See journal/serial-commits.md.
+    /// Poll for this long between serial commits while half of the cores are idle [default: 2ms on
+    /// metadata nodes, otherwise 0s]
+    // Off on mounts, because it doubles their CPU time for 5% less time per job.
+    // Turn it on only where cores stay idle. See journal/commit-latency.md.
     #[arg(long = "busy-poll", value_name = "DURATION", env = "STRIPEFOLD_BUSY_POLL")]
-    #[arg(default_value = "0s", value_parser = parse_busy_poll_duration)]
-    busy_poll_duration: Duration,
+    #[arg(value_parser = parse_busy_poll_duration)]
+    busy_poll_duration: Option<Duration>,
 }
 
 pub fn parse_busy_poll_duration(text: &str) -> Result<Duration> {
@@ -92,11 +95,13 @@ impl DaemonOptions {
                 Some(Err(error)) if self.are_metrics_optional => tracing::warn!("{error:#}"),
                 result => _ = result.transpose()?,
             }
-            let Self { always_hands_off, busy_poll_duration, .. } = *self;
+            let is_metadata = role == "metadata";
+            let default_duration =
+                if is_metadata { METADATA_POLL_DURATION } else { Duration::ZERO };
             let options = ThreadingOptions {
-                always_hands_off,
-                busy_poll_duration,
-                tolerates_long_polls: role == "metadata",
+                always_hands_off: self.always_hands_off,
+                busy_poll_duration: self.busy_poll_duration.unwrap_or(default_duration),
+                tolerates_long_polls: is_metadata,
             };
             task(Runtime::from_tokio_with_options(tokio.handle().clone(), options)).await
         });

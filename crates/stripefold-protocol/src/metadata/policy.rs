@@ -180,8 +180,12 @@ impl FileTimes {
             end if atime <= ctime => end.min(ctime),
             end => end,
         };
-        let max_use_time = max_use_time.max(clone_time.unwrap_or(max_use_time));
-        Self { mtime, use_time: atime.max(mtime), max_use_time }
+        let raise_time = |time: Timestamp| clone_time.map_or(time, |minimum| time.max(minimum));
+        Self {
+            mtime,
+            use_time: raise_time(atime.max(mtime)),
+            max_use_time: raise_time(max_use_time),
+        }
     }
 }
 

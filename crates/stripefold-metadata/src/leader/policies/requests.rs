@@ -164,12 +164,16 @@ impl Leader {
         inodes: Vec<InodeId>,
     ) -> Result<Vec<InodeDescription>> {
         self.check_repaired()?;
-        let describe_inodes = move |reader: Reader<'_>| reader.describe_inodes(&inodes);
-        let (descriptions, roots) = self.query_in_pool(describe_inodes).await?.value;
-        if !roots.is_empty() {
+        // Both walks of an eviction must see the same time for the files of a clone.
+        loop {
+            let inodes = inodes.clone();
+            let describe_inodes = move |reader: Reader<'_>| reader.describe_inodes(&inodes);
+            let (descriptions, roots) = self.query_in_pool(describe_inodes).await?.value;
+            if roots.is_empty() {
+                return Ok(descriptions);
+            }
             self.propose(Command::RecordCloneTimes(roots)).await?;
         }
-        Ok(descriptions)
     }
 
     /// See [`stripefold_protocol::metadata::PinOpenFiles`].

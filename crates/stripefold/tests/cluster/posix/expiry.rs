@@ -88,6 +88,19 @@ fn least_recently_used_files_go_first_and_a_new_clone_is_not_unused() {
 }
 
 #[test]
+fn eviction_takes_unused_files_before_a_new_clone_and_only_the_excess_of_that() {
+    let cluster = TestCluster::start();
+    let script = r#"mkdir cache source
+        for name in cache/unused source/{1..3}; do head -c 1000 /dev/zero > $name; done
+        touch -d '7 days ago' cache/unused; touch -d '30 days ago' source/*
+        stripefold tree clone source cache/clone
+        stripefold policy set cache --max-bytes 2500 > /dev/null
+        stripefold policy run cache > /dev/null
+        ls cache; ls cache/clone | wc -l"#;
+    assert_eq!(run_cli_script(&cluster.get_mountpoint(0), script), "clone\n2");
+}
+
+#[test]
 fn pass_has_only_the_permissions_of_its_setter_needs_root() {
     require_root();
     let cluster = TestCluster::start();

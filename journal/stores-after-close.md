@@ -20,6 +20,9 @@ an unknown outcome is safe. Plain writes are not, and their descriptor reports t
 Delayed stores return their share of the session's grant, and a plain write stops waiting for the buffer. Otherwise the first would get a false `ENOSPC`,
 and the second would hang. A lock can protect any file, so none passes on while stores are delayed.
 
+An independent test, run by a model, lost stores in an outage of 8 s during which another mount wrote to the file. Their merge has to read the page, and a read in a known outage
+fails with a plain `EIO`, which counted as permanent. So did the deadline of repeated merges. Both now delay the stores.
+
 ## Failed writes
 
 At first, stores behind a failed write were dropped with it, and their handle refused later ones until an `fsync`. No such call follows a

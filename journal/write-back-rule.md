@@ -162,7 +162,7 @@ That still rests on `/proc`. The writer keeps the page locked if and only if it 
 
 | Proof that the page is not loaded | Why not |
 |---|---|
-| `FUSE_NOTIFY_RETRIEVE` | fuser 0.23 answers the kernel's reply with `ENOSYS`, and has no handler for it |
+| `FUSE_NOTIFY_RETRIEVE` | Not built. fuser did not pass the kernel's reply on, which the mount's own codec can. Linux 6.12.124 omits a page that is not loaded; that was not checked for other versions |
 | `mincore` in a helper | Its `munmap` runs `fuse_vma_close`, which waits for write-backs while it holds the mount's own `mmap_lock` |
 | None: fail the write | Each append through `O_RDWR` to a page that is not cached would fail |
 

@@ -197,12 +197,21 @@ impl File {
             }
             if refusal_count > 1 {
                 if self.context.runtime.now() >= deadline {
-                    return Err(Errno::Io.into());
+                    return Err(Error::Timeout);
                 }
                 lease = Some(Box::pin(self.acquire_merge_lease(refusal_count)).await?);
             }
             // The refused stripes cannot be committed, so the next round stores the data again.
-            Box::pin(self.merge_write_backs(&mut commit.parts)).await?;
+            Box::pin(self.merge_write_backs(&mut commit.parts)).await.map_err(
+                |error| match error {
+                    // A read fails so during a known outage, which must only delay the stores to a closed mapping.
+                    Error::Posix(Errno::Io) => Error::Unavailable(format!(
+                        "cannot read the pages of inode {} for a merge",
+                        self.id
+                    )),
+                    error => error,
+                },
+            )?;
         }
     }
 

@@ -146,6 +146,36 @@ fn known_issue_failed_append_fails_no_fsync_after_the_stores_are_saved() {
 }
 
 #[test]
+fn stores_outlast_an_outage_in_which_their_merge_cannot_read() {
+    run_test(
+        1,
+        |_| {},
+        async |fixture| {
+            let (client, other) = (&fixture.reader, &fixture.writer);
+            let (inode, mut expected) = fixture.write_file(MIB).await;
+            let (handle, other_handle) =
+                (open_file(client, inode).await, open_file(other, inode).await);
+            let (files, offset) = (client.get_open_files(), MIB / 2);
+            files.allow_mapping(handle).unwrap();
+            client.flush(handle, 0).await.unwrap();
+            files.load_pages(0, handle, offset as u64, 4 * KIB).await.unwrap();
+            fixture.storage_nodes.iter().for_each(|node| node.machine.kill());
+            expected[offset + 1] = !expected[offset + 1];
+            let page = expected[offset..][..4 * KIB].to_vec();
+            expected[offset] = !expected[offset];
+            other.write(other_handle, offset as u64, &expected[offset..][..1]).await.unwrap();
+            other.fsync(other_handle).await.unwrap();
+            files.write_back_pages(handle, offset as u64, &page).await.unwrap();
+            client.release(handle).await.unwrap_err();
+            fixture.world.sleep(OUTAGE_DURATION).await;
+            fixture.storage_nodes.iter().for_each(|node| node.start());
+            fixture.world.sleep(2 * fixture.cluster.get_settings().request_timeout).await;
+            fixture.assert_content(inode, &expected).await;
+        },
+    );
+}
+
+#[test]
 fn delayed_stores_do_not_undo_a_later_rewrite_of_another_client() {
     run_test(
         1,

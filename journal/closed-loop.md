@@ -54,7 +54,7 @@ entries and its renewals, a poll, and at the next job's `mkdir` a revocation. Th
 
 | Change | Reason |
 |---|---|
-| The times of each partition but the first cost 32 walks | Six requests, each as expensive as five walks |
+| The times of each partition but the first two cost 32 walks | Six requests, each as expensive as five walks |
 | A background request that finds the directory split stops there | Its walks paid for one report |
 | No report while the lease is being requested, and no term for a lease that was refused before | The answer makes the report needless, and the term was started although the cache had decided against it |
 | An own change during the backoff resets a partition's misses | They added up during a storm, so each writer leased all partitions at the next pause |

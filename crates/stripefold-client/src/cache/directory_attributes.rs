@@ -15,8 +15,9 @@ const HOT_REFRESH_AGE: Tunable = Tunable::from_millis(250);
 /// Path walks need no times, so they pay in advance for each partition's report, lease and term.
 /// Those take about six requests, each of which costs as much as five walks.
 const WALKS_PER_REPORT: usize = 32;
-/// One outdated partition is refreshed almost as soon as a directory that is not split.
-const WALKS_FOR_FIRST_REPORT: usize = 4;
+/// After a few changes, the times are refreshed almost as soon as those of a directory that is not split.
+const EARLY_REPORT_COUNT: usize = 2;
+const WALKS_PER_EARLY_REPORT: usize = 4;
 
 #[derive(Default)]
 pub(super) struct DirectoryState {
@@ -119,8 +120,9 @@ impl ShardCache {
         }
         let state = &mut self.ensure_scope(LeaseKey::Attributes(inode.id)).directory;
         state.walk_count += 1;
+        let early_count = report_count.min(EARLY_REPORT_COUNT);
         let required_count =
-            WALKS_FOR_FIRST_REPORT + WALKS_PER_REPORT * report_count.saturating_sub(1);
+            WALKS_PER_EARLY_REPORT * early_count + WALKS_PER_REPORT * (report_count - early_count);
         let is_due = inode.partitions.is_empty() || state.walk_count >= required_count;
         if is_due && now >= state.next_refresh_time {
             (state.next_refresh_time, state.walk_count) = (now + HOT_REFRESH_AGE.get_value(), 0);

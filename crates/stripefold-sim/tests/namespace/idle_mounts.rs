@@ -216,7 +216,7 @@ fn short_job_leases_no_partition_of_the_split_directory_above_it() {
             }
             farm.count_requests("GetPartitionReport AcquireLeases") - initial_count
         };
-        assert_eq!(walk_paths(280).await, 1);
+        assert_eq!(walk_paths(250).await, 1);
         // A long job gets the times from all 10 partitions, and with them the kernel's cache.
         assert_eq!(walk_paths(100).await, 20);
         assert!(job.client.get_attributes(directory).now_or_never().is_some());

@@ -104,12 +104,14 @@ impl<K: ShardKey, V: Serialize + DeserializeOwned> ShardedMap<K, V> {
             .flatten()
     }
 
+    /// The part of the last shard also has the rows of all higher shards.
+    pub fn iterate_part(&self, shard: ShardId) -> Rows<K, V> {
+        self.get_part(&shard).lock().iterate_rows()
+    }
+
     /// Calls `visit` with the rows of each part, like [`Scratch::visit_shards`].
     pub fn visit_parts(&self, visit: impl Fn(Rows<K, V>) -> Result<()> + Sync) -> Result<()> {
-        self.scratch.visit_shards(self.parts.len() as u16, |shard| {
-            let rows = self.get_part(&shard).lock().iterate_rows();
-            visit(rows)
-        })
+        self.scratch.visit_shards(self.parts.len() as u16, |shard| visit(self.iterate_part(shard)))
     }
 
     /// Only the rows of one part are visited in ascending order.

@@ -3,6 +3,7 @@
 use std::cell::RefCell;
 use std::collections::BTreeMap;
 use std::ops::Range;
+use std::sync::Arc;
 use std::time::Duration;
 
 use futures::future::join_all;
@@ -12,14 +13,17 @@ use stripefold_erasure::{Decoder, FragmentBlocks};
 use stripefold_platform::Instant;
 use stripefold_protocol::storage::{ProbeStorage, ReadFragment};
 use stripefold_protocol::timing::Tunable;
-use stripefold_protocol::{BLOCK_SIZE, Error, Membership, Node, NodeId, Result, Stripe};
+use stripefold_protocol::{BLOCK_SIZE, Error, Membership, Node, NodeId, NodeKind, Result, Stripe};
 use stripefold_rpc::ClusterClient;
 use tokio::sync::Semaphore;
 
 use crate::compression::{FrameIndex, compute_index_length};
 use crate::stripe_reader::Piece;
 
-const MAX_CONCURRENT_STRIPE_COUNT: usize = 32;
+/// A larger cluster has one stripe in flight per storage node, which keeps the queues of its disks short.
+const MIN_CONCURRENT_STRIPE_COUNT: usize = 32;
+/// Limits the fragments in flight to 512 MiB.
+const MAX_CONCURRENT_BLOCK_COUNT: u32 = (512 << 20) / BLOCK_SIZE;
 const FRAGMENT_TIMEOUT: Tunable = Tunable::from_secs(10);
 const RETRY_DELAY: Tunable = Tunable::from_millis(100);
 const MAX_ATTEMPT_COUNT: usize = 3;
@@ -86,6 +90,7 @@ pub struct StripeChecker<'a> {
     /// Reads only the first block of each fragment.
     is_quick: bool,
     stripe_permits: Semaphore,
+    block_permits: Semaphore,
     /// For each node that has failed, the time of the next request. Only that one waits for it.
     retry_times: Mutex<BTreeMap<NodeId, Instant>>,
     probe_backoffs: Mutex<BTreeMap<NodeId, ProbeBackoff>>,
@@ -108,9 +113,14 @@ impl ProbeBackoff {
 
 impl<'a> StripeChecker<'a> {
     pub fn new(cluster: &'a ClusterClient, is_quick: bool) -> Self {
-        let stripe_permits = Semaphore::new(MAX_CONCURRENT_STRIPE_COUNT);
+        let map = cluster.get_map();
+        let is_member =
+            |node: &&Arc<Node>| (node.kind, node.membership) == (NodeKind::Storage, Membership::In);
+        let node_count = map.nodes.values().filter(is_member).count();
+        let stripe_permits = Semaphore::new(node_count.max(MIN_CONCURRENT_STRIPE_COUNT));
+        let block_permits = Semaphore::new(MAX_CONCURRENT_BLOCK_COUNT as usize);
         let (retry_times, probe_backoffs) = Default::default();
-        Self { cluster, is_quick, stripe_permits, retry_times, probe_backoffs }
+        Self { cluster, is_quick, stripe_permits, block_permits, retry_times, probe_backoffs }
     }
 
     /// Makes the next checks ask every node again.
@@ -180,6 +190,9 @@ impl<'a> StripeChecker<'a> {
         should_retry_nodes: bool,
     ) -> Result<(StripeReport, Decoder)> {
         let _permit = self.stripe_permits.acquire().await;
+        let block_count = (blocks.len() * stripe.get_fragment_count()) as u32;
+        let _permits =
+            self.block_permits.acquire_many(block_count.min(MAX_CONCURRENT_BLOCK_COUNT)).await;
         let map = self.cluster.get_map();
         let slots = map.get_placement_group(stripe.group).map_or(&[][..], |group| &group.slots);
         let decoder = RefCell::new(Decoder::new(stripe, blocks.clone()));

@@ -11,6 +11,7 @@ use futures::{StreamExt, TryStreamExt, stream};
 use indicatif::ProgressBar;
 use itertools::Itertools;
 use parking_lot::Mutex;
+use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use stripefold_protocol::image::{
     FindLazyDirectory, ImageEntry, ImageId, ImageRecord, ImageTarget, LazyDirectory, PinId,
@@ -18,13 +19,14 @@ use stripefold_protocol::image::{
 use stripefold_protocol::{
     Errno, Error, Extent, Inode, InodeId, Membership, Node, NodeKind, Result, Stripe, StripeId,
 };
-use stripefold_scratch::{Scratch, ScratchMap, ShardedMap};
+use stripefold_scratch::{Scratch, ScratchMap, ShardKey, ShardedMap};
 use stripefold_stripes::{
     FragmentState, ImageReader, PackStore, ReferenceAudit, StripeHealth, visit_image_stripes,
 };
 
 use super::link_check::{LinkChecker, join_path};
 use super::reader::{CONCURRENT_REQUEST_COUNT, ClusterReader};
+use super::request_pool::RequestPool;
 use super::restart_progress_bar;
 
 /// Ordered from best to worst.
@@ -45,10 +47,14 @@ type Extents = ShardedMap<(StripeId, InodeId, u64), (Extent, u64)>;
 
 pub struct DataCheck<'a> {
     reader: &'a ClusterReader<'a>,
+    pool: &'a RequestPool,
     scratch: &'a Scratch,
+    shard_count: u16,
+    /// Otherwise it finds only the images whose records are unreadable.
+    should_read_stripes: bool,
     image_reader: ImageReader,
     extents: Extents,
-    healths: Mutex<ScratchMap<StripeId, StripeHealth>>,
+    healths: ShardedMap<StripeId, StripeHealth>,
     /// Those that were still referenced after they had been read.
     degraded_stripes: Mutex<ScratchMap<StripeId>>,
     unreadable_images: Mutex<ScratchMap<ImageId>>,
@@ -64,16 +70,22 @@ pub struct DataCheck<'a> {
 impl<'a> DataCheck<'a> {
     pub fn new(
         reader: &'a ClusterReader<'a>,
+        pool: &'a RequestPool,
         scratch: &'a Scratch,
         progress: &'a ProgressBar,
+        should_read_stripes: bool,
     ) -> Self {
+        let shard_count = reader.cluster.get_map().shard_count;
         let store = Arc::new(PackStore::new(reader.cluster.clone()));
         Self {
             reader,
+            pool,
             scratch,
+            shard_count,
+            should_read_stripes,
             image_reader: ImageReader::new(reader.cluster.clone(), store),
-            extents: scratch.create_sharded_map(reader.cluster.get_map().shard_count),
-            healths: scratch.create_map().into(),
+            extents: scratch.create_sharded_map(shard_count),
+            healths: scratch.create_sharded_map(shard_count),
             degraded_stripes: scratch.create_map().into(),
             unreadable_images: scratch.create_map().into(),
             lost_images: scratch.create_map().into(),
@@ -88,12 +100,14 @@ impl<'a> DataCheck<'a> {
     pub fn count_stripes(&self) -> Result<(u64, u64)> {
         let mut degraded_stripes = self.degraded_stripes.lock();
         degraded_stripes.flush()?;
-        Ok((self.healths.lock().count_rows(), degraded_stripes.count_rows()))
+        Ok((self.healths.count_rows(), degraded_stripes.count_rows()))
     }
 
     /// Finds the images whose lazy directories the walk has to read.
     pub async fn check_images(&self, audit: &ReferenceAudit) -> Result<()> {
-        self.check_held_stripes(&audit.holds).await?;
+        if self.should_read_stripes {
+            self.check_held_stripes(&audit.holds).await?;
+        }
         self.unreadable_images.lock().flush()?;
         if audit.unreadable_images.is_empty() {
             return Ok(());
@@ -170,14 +184,13 @@ impl<'a> DataCheck<'a> {
         &self,
         holds: &ScratchMap<(ImageId, StripeId), Stripe>,
     ) -> Result<()> {
-        let mut by_stripe = self.scratch.create_map();
+        let by_stripe = self.scratch.create_sharded_map(self.shard_count);
         for row in holds.iterate_rows() {
             let ((image, id), stripe) = row?;
             by_stripe.insert(&(id, image), &stripe)?;
         }
         by_stripe.flush()?;
-        let stripes = by_stripe.iterate_rows().map_ok(|(_, stripe)| stripe);
-        if self.read_stripes(stripes, by_stripe.count_rows()).await? == StripeHealth::Intact {
+        if self.read_stripes(&by_stripe, Some).await? == StripeHealth::Intact {
             return Ok(());
         }
         // An image can have been deleted meanwhile.
@@ -262,6 +275,9 @@ impl<'a> DataCheck<'a> {
 
     /// Its stripes are read by [`Self::check_files`].
     pub async fn add_file(&self, inode: &Inode) -> Result<()> {
+        if !self.should_read_stripes {
+            return Ok(());
+        }
         let add_extent = |extent: &Extent| {
             let Some(stripe) = extent.find_stripe() else { return Ok(()) };
             let key = (stripe.id, inode.id, extent.offset);
@@ -277,8 +293,9 @@ impl<'a> DataCheck<'a> {
     pub async fn check_files(&self, links: &LinkChecker) -> Result<()> {
         let extents = &self.extents;
         extents.flush()?;
-        let stripes = extents.iterate_rows().filter_map_ok(|(_, (extent, _))| extent.find_stripe());
-        if self.read_stripes(stripes, extents.count_rows()).await? != StripeHealth::Intact {
+        if self.read_stripes(extents, |(extent, _)| extent.find_stripe()).await?
+            != StripeHealth::Intact
+        {
             self.report_damaged_files(extents, links).await?;
         }
         Ok(())
@@ -319,47 +336,55 @@ impl<'a> DataCheck<'a> {
         })
     }
 
-    /// `stripes` are `row_count` stripes in ascending order. Returns the worst health that it met.
-    async fn read_stripes(
+    /// The keys of `rows` start with the ids of their stripes. Returns the worst health that it met.
+    async fn read_stripes<K: ShardKey, V: Serialize + DeserializeOwned>(
         &self,
-        stripes: impl Iterator<Item = Result<Stripe>>,
-        row_count: u64,
+        rows: &ShardedMap<K, V>,
+        find_stripe: fn(V) -> Option<Stripe>,
     ) -> Result<StripeHealth> {
-        restart_progress_bar(self.progress, "references to stripes", row_count);
-        let unreadable_stripes = Mutex::new(self.scratch.create_map());
-        let reads = stream::iter(self.progress.wrap_iter(stripes).dedup()).map(async |stripe| {
-            let stripe = stripe?;
-            if let Some(health) = self.healths.lock().get(&stripe.id)? {
-                return Ok::<_, Error>(health);
+        restart_progress_bar(self.progress, "references to stripes", rows.count_rows());
+        let unreadable_stripes = self.scratch.create_sharded_map(self.shard_count);
+        let worst_health = Mutex::new(StripeHealth::Intact);
+        let read_once = async |stripe: Stripe| {
+            let previous_health = self.healths.get(&stripe.id)?;
+            let health = match previous_health {
+                Some(health) => health,
+                None => self.read_stripe(&stripe).await?,
+            };
+            if previous_health.is_none() && health >= StripeHealth::Unavailable {
+                unreadable_stripes.insert(&stripe.id, &stripe)?;
             }
-            let health = self.read_stripe(&stripe).await?;
-            if health >= StripeHealth::Unavailable {
-                unreadable_stripes.lock().insert(&stripe.id, &stripe)?;
+            if health != StripeHealth::Intact {
+                let mut worst_health = worst_health.lock();
+                *worst_health = health.max(*worst_health);
             }
-            Ok(health)
-        });
-        let healths = reads.buffer_unordered(CONCURRENT_REQUEST_COUNT);
-        let worst_health =
-            healths.try_fold(StripeHealth::Intact, async |worst, next| Ok(worst.max(next))).await?;
+            Ok(())
+        };
+        self.pool.visit_shards(self.shard_count, async |shard| {
+            let rows = self.progress.wrap_iter(rows.iterate_part(shard));
+            let stripes = stream::iter(rows.filter_map_ok(|(_, row)| find_stripe(row)).dedup());
+            stripes.try_for_each_concurrent(CONCURRENT_REQUEST_COUNT, &read_once).await
+        })?;
         // Nodes can have restarted, and fragments can have moved, during the reads.
-        let mut unreadable_stripes = unreadable_stripes.into_inner();
         unreadable_stripes.flush()?;
         if !unreadable_stripes.is_empty() {
             self.reader.refresh_nodes().await;
             let read_again = async |(_, stripe)| self.read_stripe(&stripe).await.map(drop);
-            let rows = stream::iter(unreadable_stripes.iterate_rows());
-            rows.try_for_each_concurrent(CONCURRENT_REQUEST_COUNT, read_again).await?;
+            self.pool.visit_shards(self.shard_count, async |shard| {
+                let rows = stream::iter(unreadable_stripes.iterate_part(shard));
+                rows.try_for_each_concurrent(CONCURRENT_REQUEST_COUNT, &read_again).await
+            })?;
         }
-        self.healths.lock().flush().map(|()| worst_health)
+        self.healths.flush().map(|()| worst_health.into_inner())
     }
 
     async fn read_stripe(&self, stripe: &Stripe) -> Result<StripeHealth> {
         let health = self.reader.check_stripe(stripe).await?.get_health();
-        self.healths.lock().insert(&stripe.id, &health).map(|()| health)
+        self.healths.insert(&stripe.id, &health).map(|()| health)
     }
 
     fn find_damage(&self, stripe: StripeId) -> Result<Option<StripeHealth>> {
-        Ok(self.healths.lock().get(&stripe)?.filter(|health| *health != StripeHealth::Intact))
+        Ok(self.healths.get(&stripe)?.filter(|health| *health != StripeHealth::Intact))
     }
 
     /// An extent can use only a part of its stripe, such as one file of a pack.

@@ -31,11 +31,16 @@ struct PassResult {
     file_count: u64,
 }
 
-pub async fn check_cluster(reader: &ClusterReader<'_>, scratch: &Scratch) -> Result<()> {
+pub async fn check_cluster(
+    reader: &ClusterReader<'_>,
+    scratch: &Scratch,
+    should_read_stripes: bool,
+) -> Result<()> {
     let progress = &create_progress_bar("inodes", 0);
-    let data = DataCheck::new(reader, scratch, progress);
+    let pool = &RequestPool::new(reader.cluster.get_map().shard_count)?;
+    let data = DataCheck::new(reader, pool, scratch, progress, should_read_stripes);
     let PassResult { mut errors, directory_count, file_count } =
-        run_pass(reader, scratch, progress, Some(&data), None).await?;
+        run_pass(reader, pool, scratch, progress, Some(&data), None).await?;
     for pass_number in 2..=PASS_COUNT {
         if !errors.is_empty() {
             // The inodes of a removed tree have links and no reachable name until they are deleted.
@@ -43,7 +48,7 @@ pub async fn check_cluster(reader: &ClusterReader<'_>, scratch: &Scratch) -> Res
             tokio::time::sleep(MAX_USAGE_DELAY / (PASS_COUNT - 1)).await;
             let previous_errors = std::mem::replace(&mut errors, scratch.create_map());
             let repeated_errors = (pass_number == PASS_COUNT).then_some(&previous_errors);
-            let pass = run_pass(reader, scratch, progress, None, repeated_errors).await?;
+            let pass = run_pass(reader, pool, scratch, progress, None, repeated_errors).await?;
             for error in pass.errors.iterate_keys() {
                 let error = error?;
                 if previous_errors.contains_key(&error)? {
@@ -71,6 +76,7 @@ pub async fn check_cluster(reader: &ClusterReader<'_>, scratch: &Scratch) -> Res
 
 async fn run_pass(
     reader: &ClusterReader<'_>,
+    pool: &RequestPool,
     scratch: &Scratch,
     progress: &ProgressBar,
     data: Option<&DataCheck<'_>>,
@@ -78,7 +84,6 @@ async fn run_pass(
 ) -> Result<PassResult> {
     let cluster = reader.cluster;
     let shard_count = cluster.get_map().shard_count;
-    let pool = &RequestPool::new(shard_count)?;
     let (mut inode_count, mut shard_errors) = (0, Vec::new());
     for shard in (0..shard_count).map(ShardId) {
         let statistics = call_leader(cluster, shard, &GetShardStatistics { shard }).await;

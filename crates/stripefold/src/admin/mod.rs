@@ -118,6 +118,9 @@ enum OnlineCommand {
         /// Read only the first block of each fragment
         #[arg(long)]
         quick: bool,
+        /// Read no file data, which the storage nodes verify once per scrub_interval
+        #[arg(long, conflicts_with = "quick")]
+        metadata_only: bool,
         #[command(flatten)]
         scratch: ScratchArguments,
     },
@@ -247,9 +250,9 @@ impl OnlineCommand {
             async |change| call_leader(cluster, RaftGroupId::CONTROLLER, &change).await;
         match self {
             Self::Client(command) => command.run(cluster, options).await?,
-            Self::Fsck { quick, scratch } => {
-                fsck::check_cluster(&ClusterReader::new(cluster, quick), &scratch.open_directory()?)
-                    .await?
+            Self::Fsck { quick, metadata_only, scratch } => {
+                let reader = ClusterReader::new(cluster, quick);
+                fsck::check_cluster(&reader, &scratch.open_directory()?, !metadata_only).await?
             }
             Self::Inspect { path } => {
                 inspect::inspect_path(&ClusterReader::new(cluster, false), &path).await?

@@ -1,9 +1,10 @@
 //! The part of `fsck` that lists every directory that is reachable from the root.
 
 use anyhow::{Context, Result};
-use futures::stream::FuturesUnordered;
 use futures::{StreamExt, TryStreamExt, stream};
 use indicatif::ProgressBar;
+use itertools::Itertools;
+use parking_lot::Mutex;
 use stripefold_protocol::metadata::{DirectoryPosition, FoundEntry, ReadDirectory};
 use stripefold_protocol::{CacheId, Errno, Error, FileKind, Inode, InodeId, Name, ShardId};
 use stripefold_scratch::{Scratch, ScratchMap};
@@ -15,14 +16,21 @@ use super::reader::{CONCURRENT_REQUEST_COUNT, ClusterReader};
 use super::request_pool::{RequestPool, Spawner};
 use super::usage_check::UsageCheck;
 
+/// Limits the roots of a walk that are in memory.
+const ROOT_BATCH_LENGTH: usize = 4096;
+
 /// An escaped path, which is empty for the root, and its inode.
 type Directory = (String, Inode);
 type Directories = ScratchMap<InodeId, Directory>;
 
+struct Walk {
+    roots: Directories,
+    /// The directories that are not in their recorded parents.
+    skipped: Mutex<Directories>,
+}
+
 struct Listing {
     directory: Directory,
-    /// Below the directory at which the walk has started.
-    depth: usize,
     is_split: bool,
     /// Those with unread entries.
     shards: Vec<ShardId>,
@@ -32,10 +40,9 @@ struct Listing {
 }
 
 impl Listing {
-    fn new((path, inode): Directory, depth: usize) -> Self {
+    fn new((path, inode): Directory) -> Self {
         let is_split = !inode.partitions.is_empty();
         Self {
-            depth,
             is_split,
             shards: if is_split { inode.partitions.clone() } else { vec![inode.id.get_shard()] },
             start: DirectoryPosition::AtHash(0),
@@ -94,60 +101,55 @@ impl TreeWalk<'_> {
     fn walk_from(&self, mut candidates: Directories) -> Result<()> {
         candidates.flush()?;
         while !candidates.is_empty() {
-            candidates = self
-                .pool
-                .run_in_scope(async |spawner| self.walk_subtrees(&candidates, spawner).await)?;
+            let walk = Walk { roots: candidates, skipped: self.scratch.create_map().into() };
+            for roots in &walk.roots.iterate_rows().chunks(ROOT_BATCH_LENGTH) {
+                self.pool.run_in_scope(|spawner| {
+                    for row in roots {
+                        self.start_listing(&walk, row?.1, &spawner)?;
+                    }
+                    Ok(())
+                })?;
+            }
+            candidates = walk.skipped.into_inner();
             candidates.flush()?;
             self.links.directory_paths.flush()?;
         }
         Ok(())
     }
 
-    /// Returns the directories that are not in their recorded parents.
-    async fn walk_subtrees<'a>(
+    /// Does nothing if an earlier walk has listed `directory`.
+    fn start_listing<'a>(
         &'a self,
-        roots: &Directories,
-        spawner: Spawner<'a, '_>,
-    ) -> Result<Directories> {
-        let was_listed = |id| self.links.directory_paths.contains_key(&id);
-        let (mut remaining_roots, mut skipped) = (roots.iterate_rows(), self.scratch.create_map());
-        // By depth. The deepest ones continue first, so each level holds a bounded number of pages.
-        let (mut pending, mut running) = (Vec::<Vec<Listing>>::new(), FuturesUnordered::new());
-        loop {
-            while running.len() < self.pool.count_threads() {
-                let mut listing = match pending.iter_mut().rev().find_map(Vec::pop) {
-                    Some(listing) => listing,
-                    None => match remaining_roots.next().transpose()? {
-                        Some((id, _)) if was_listed(id)? => continue,
-                        Some((_, root)) => self.start_listing(root, 0)?,
-                        None => break,
-                    },
-                };
-                running.push(spawner.spawn_task(async move || {
-                    self.check_page(&mut listing).await.map(|directories| (listing, directories))
-                }));
-            }
-            let Some((listing, subdirectories)) = running.try_next().await? else {
-                return Ok(skipped);
-            };
-            let depth = listing.depth;
-            pending.resize_with(pending.len().max(depth + 2), Vec::new);
-            for subdirectory in subdirectories {
-                let Inode { id, parent, .. } = subdirectory.1;
-                if parent != listing.directory.1.id {
-                    skipped.insert(&id, &subdirectory)?;
-                } else if !roots.contains_key(&id)? && !was_listed(id)? {
-                    pending[depth + 1].push(self.start_listing(subdirectory, depth + 1)?);
-                }
-            }
-            pending[depth].extend(Some(listing).filter(|listing| !listing.shards.is_empty()));
-            while pending.pop_if(|level| level.is_empty()).is_some() {}
+        walk: &'a Walk,
+        directory: Directory,
+        spawner: &Spawner<'a, '_>,
+    ) -> Result<()> {
+        let (paths, (path, inode)) = (&self.links.directory_paths, &directory);
+        if !paths.contains_key(&inode.id)? {
+            paths.insert(&inode.id, path)?;
+            self.spawn_page(walk, Listing::new(directory), spawner);
         }
+        Ok(())
     }
 
-    fn start_listing(&self, directory: Directory, depth: usize) -> Result<Listing> {
-        self.links.directory_paths.insert(&directory.1.id, &directory.0)?;
-        Ok(Listing::new(directory, depth))
+    /// The subdirectories of a page precede the next page, so a thread holds one page per level.
+    fn spawn_page<'a>(&'a self, walk: &'a Walk, mut listing: Listing, spawner: &Spawner<'a, '_>) {
+        spawner.spawn_task(async move |spawner| {
+            let subdirectories = self.check_page(&mut listing).await?;
+            let listed_id = listing.directory.1.id;
+            if !listing.shards.is_empty() {
+                self.spawn_page(walk, listing, &spawner);
+            }
+            for subdirectory in subdirectories {
+                let Inode { id, parent, .. } = subdirectory.1;
+                if parent != listed_id {
+                    walk.skipped.lock().insert(&id, &subdirectory)?;
+                } else if !walk.roots.contains_key(&id)? {
+                    self.start_listing(walk, subdirectory, &spawner)?;
+                }
+            }
+            Ok(())
+        });
     }
 
     /// Returns the page's subdirectories.

@@ -44,6 +44,8 @@ fn fsck_and_inspect_cover_links_and_split_directories() {
     cluster.kill_process(holder);
     assert!(run_admin(&cluster, &["inspect", "link"]).contains(&format!("{holder}: unreachable")));
     assert!(run_admin(&cluster, &["fsck", "--quick"]).contains("1 degraded stripes"));
+    let report = run_admin(&cluster, &["fsck", "--metadata-only"]);
+    assert!(report.contains("Checked 3 directories, 102 files and 0 stripes"), "{report}");
 }
 
 #[test]

@@ -59,8 +59,6 @@ history without those commits. [The write-back rule](write-back-rule.md#what-rem
 
 | Report | Attempt |
 |---|---|
-| With `rotating_disks`, a slow transfer delays compaction and checkpoints by a multiple of its time, without a limit | Compaction once stopped for 6 s after a pause of 2.5 s |
-| A storage node that restarts more often than `scrub_interval` never compares its whole inventory | Known only by reading |
 | `resolve_load` keeps a base that differs from its reply | Known only by reading |
 | A lookup that fails in an outage detaches the mounts below it | Linux 7.3 keeps them. By their source, older kernels do not |
 | A slow receiver holds all snapshot permits of a sender | Two empty nodes of five, one at 0.6 or 2 Mbit/s: the other had its snapshots within about 15 s |

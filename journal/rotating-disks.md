@@ -27,7 +27,8 @@ Garbage within a run costs its transfer, and each client request within a run co
 | A file per slot | Not built. A sync could no longer cover the writes of all slots |
 | Merge each slot in order of stripe id, which needs no new request | Not built. Ids start with the shard and session, so that rewrites a slot many times |
 | Rewrite windows of the log by slot, and rebuild in log order | Chosen. The nodes of a group have nearly the same order without any coordination |
-| Detect a rotating disk | Not built. Virtual disks often claim to rotate, and clustering doubles the wear of an SSD |
+| Detect a rotating disk by `queue/rotational` | Not built. It is the kernel's default, and was 1 for the virtual SSD of our machine. Clustering doubles the wear of an SSD |
+| Detect it by the rotation rate in the device's SCSI page B1 | Chosen. The kernel derives its flag from the same field, but treats "unknown" as rotating. Tested only on a copy of the sysfs layout, since we have no hard disk |
 
 ## Simulated
 
@@ -63,6 +64,8 @@ unclustered end can exceed the deleted files. With 3,400 MiB, the same seed gave
 - Long batches collapsed on scattered data: sources read 49 bytes per rebuilt byte. The likely cause is that a batch used up its 64 attempts at busy decoders in 6 s, which
   restarted its slot. The two changes were measured only together.
 - The first test of clustering clustered nothing, because each of its fragments was as long as a whole run at its tiny segment size.
+- A pause was a multiple of the last transfer's wall time, so a stall of 2.5 s stopped compaction, and with it the checkpoints, for 6 s more. During a rebuild the factor was 99, and that pause
+  outlasted the rebuild. A pause now ends with the activity that it makes room for, that of compaction is at most 1 s, and a long segment gets checkpoints on the way.
 
 ## Costs
 

@@ -17,6 +17,7 @@ A start listed every slot on every node of its group: 115 bytes sent per fragmen
 
 The digests are written with the index, under a prefix that 0.4.0 ignores, and with the log position that they reflect. If an older program has moved that position,
 they are computed again from a snapshot while writes continue, which XOR allows. The comparison once per `scrub_interval` still lists everything.
+Its timer began at each start, so a node that restarted more often never made it. A file now has the time of the last one.
 
 Simulated, 8 nodes at 4+2 that all lose power while idle; bytes per node, above those of an idle node:
 

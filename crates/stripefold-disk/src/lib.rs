@@ -7,6 +7,7 @@ mod checked_key;
 mod log;
 mod permissions;
 mod record_file;
+mod rotation;
 mod store;
 mod system_disk;
 

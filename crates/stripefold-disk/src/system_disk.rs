@@ -3,7 +3,7 @@
 use std::fs::{self, File, TryLockError};
 use std::io::{self, IoSlice, IoSliceMut};
 use std::os::fd::AsRawFd;
-use std::os::unix::fs::OpenOptionsExt;
+use std::os::unix::fs::{MetadataExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
@@ -17,6 +17,7 @@ use stripefold_protocol::{Feature, ProtocolVersions};
 
 use crate::permissions::{PRIVATE_UMASK, create_private_directory, restrict_permissions};
 use crate::record_file::check_format_version;
+use crate::rotation::{get_sysfs_path, is_device_rotating};
 use crate::store::{LsmStore, choose_memtable_bytes, remove_store};
 
 /// An empty file with this prefix marks the directory's format. The suffix is the protocol version
@@ -149,6 +150,11 @@ impl Disk for SystemDisk {
 
     fn get_space(&self) -> io::Result<DiskSpace> {
         measure_space(&self.path)
+    }
+
+    fn is_rotating(&self) -> bool {
+        let metadata = self.directory.metadata();
+        metadata.is_ok_and(|metadata| is_device_rotating(&get_sysfs_path(metadata.dev())))
     }
 }
 

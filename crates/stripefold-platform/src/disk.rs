@@ -29,6 +29,10 @@ pub trait Disk: Send + Sync + 'static {
     /// The store must not be open.
     fn remove_store(&self, name: &str) -> io::Result<()>;
     fn get_space(&self) -> io::Result<DiskSpace>;
+    /// True if the device reports that it is a hard disk.
+    fn is_rotating(&self) -> bool {
+        false
+    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

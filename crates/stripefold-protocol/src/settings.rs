@@ -95,9 +95,10 @@ pub struct Settings {
     /// The bytes per second that a storage node rebuilds even if that slows its clients down.
     pub min_rebuild_rate: ByteSize,
     /// A storage node clusters its log by slot, and does background I/O in long transfers between client
-    /// requests. That makes a rebuild on rotating disks several times faster. It is off because it writes
-    /// all data twice, which gains nothing on SSDs (journal/rotating-disks.md).
-    pub rotating_disks: bool,
+    /// requests. That makes a rebuild on rotating disks 3.5 times as fast, but writes all data twice,
+    /// which gains nothing on SSDs. Unset: on if the device reports a rotation rate. Set it for hard disks
+    /// behind a RAID controller or hypervisor that hides the rate (journal/rotating-disks.md).
+    pub rotating_disks: Option<bool>,
 
     // Client data path.
     /// Data up to this length travels in its commit, and the shard's leader packs it into stripes.
@@ -155,7 +156,7 @@ impl Default for Settings {
             segment_size: ByteSize::mib(64),
             scrub_interval: Duration::from_secs(14 * 24 * 3600),
             min_rebuild_rate: ByteSize::mib(9),
-            rotating_disks: false,
+            rotating_disks: None,
 
             inline_limit: ByteSize::kib(64),
             min_fragment_size: ByteSize::kib(16),

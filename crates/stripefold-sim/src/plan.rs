@@ -118,7 +118,7 @@ impl Plan {
             disk_cache_directory: world.generate_bool(0.4).then(|| "/cache".into()),
             disk_cache_size: ByteSize::mib(*world.choose_item(&[2, 32])),
             exclusive_leases: world.generate_bool(0.9),
-            rotating_disks: world.get_seed() % 4 == 3,
+            rotating_disks: Some(world.get_seed() % 4 == 3),
             ..Settings::default()
         };
         let has_owned_trees = overrides.own_children || world.generate_bool(0.3);

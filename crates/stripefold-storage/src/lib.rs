@@ -96,7 +96,8 @@ impl Launcher {
         if store.has_damage {
             damage_time.set(runtime.read_wall_clock().0 as f64 / 1e9);
         }
-        tracing::info!(node = %id, usage.fragment_count, usage.stored_bytes, "opened fragment store");
+        let is_rotating = store.scheduler.is_rotating;
+        tracing::info!(node = %id, usage.fragment_count, usage.stored_bytes, is_rotating, "opened fragment store");
 
         let node =
             Arc::new(Node::new(id, self.config.clone(), self.cluster.clone(), store, damage));
@@ -126,7 +127,10 @@ impl Launcher {
                 witness.clone(),
                 self.platform.disk.clone(),
             )),
-            runtime.spawn_scoped(maintenance::scrub_fragments(node.clone())),
+            runtime.spawn_scoped(maintenance::scrub_fragments(
+                node.clone(),
+                self.platform.disk.clone(),
+            )),
             runtime.spawn_scoped(maintenance::release_slots(node.clone())),
             spawn_scoped_thread(&runtime, "storage-compact", disk_tasks.map(drop)),
         ];

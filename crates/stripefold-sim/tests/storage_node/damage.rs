@@ -134,6 +134,32 @@ fn scrub_verifies_a_new_fragment_within_one_interval() {
 }
 
 #[test]
+fn restarts_do_not_postpone_the_comparison_of_whole_inventories() {
+    const INTERVAL_SECONDS: u64 = 60;
+    run_scenario(
+        |settings| settings.scrub_interval = Duration::from_secs(INTERVAL_SECONDS),
+        async |fixture| {
+            fixture.write_files(40).await;
+            fixture.sleep_seconds(5).await;
+            // The index loses its entries, but keeps their digests, so only a listing finds that.
+            let node = &fixture.nodes[0];
+            node.machine.kill();
+            node.machine
+                .get_disk()
+                .edit_stores(|rows| rows.retain(|key, _| !b"fp".contains(&key[0])));
+            node.start();
+            fixture.sleep_seconds(5).await;
+            assert!(count_damaged_fragments(fixture).await > 0);
+            for _ in 0..4 {
+                node.start();
+                fixture.sleep_seconds(INTERVAL_SECONDS / 3).await;
+            }
+            assert_eq!(count_damaged_fragments(fixture).await, 0);
+        },
+    );
+}
+
+#[test]
 fn client_load_does_not_delay_the_scrub_beyond_its_interval() {
     run_scenario(
         |settings| {

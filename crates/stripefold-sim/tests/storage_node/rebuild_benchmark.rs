@@ -49,7 +49,7 @@ impl Fixture {
             erasure_code: Some("8+3".parse().unwrap()),
             node_out_timeout: Duration::from_secs(2),
             garbage_retention: Duration::from_secs(2),
-            rotating_disks: scenario.rotating_disks,
+            rotating_disks: Some(scenario.rotating_disks),
             segment_size: Settings::default().segment_size,
             inline_limit: Settings::default().inline_limit,
             ..ClusterOptions::default().settings

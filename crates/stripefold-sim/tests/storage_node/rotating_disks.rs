@@ -17,7 +17,7 @@ fn run_rotating_scenario(scenario: impl AsyncFn(&mut Fixture)) {
     run_scenario_on_cluster(
         |options| {
             options.storage_node_count = 7;
-            options.settings.rotating_disks = true;
+            options.settings.rotating_disks = Some(true);
         },
         scenario,
     );

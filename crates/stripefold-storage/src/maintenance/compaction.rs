@@ -119,7 +119,13 @@ async fn compact_segment(node: &Node, number: u64, is_full: bool) -> Result<()> 
         LogPosition { segment: number, offset: 0 }..LogPosition { segment: number + 1, offset: 0 };
     let get_live_bytes =
         || store.index.lock_summary().segments.get(&number).map_or(0, |usage| usage.live_bytes);
+    let mut checkpoint_time = node.runtime.now();
     while get_live_bytes() > 0 {
+        // A large segment takes minutes while clients are active.
+        if node.runtime.now() - checkpoint_time >= CHECKPOINT_INTERVAL {
+            store.index.write_checkpoint().await?;
+            checkpoint_time = node.runtime.now();
+        }
         let entries = store.index.list_positions(
             range.clone(),
             MAX_PLAN_LENGTH,

@@ -4,10 +4,10 @@ use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
-use stripefold_disk::LogPosition;
-use stripefold_platform::{Backoff, Worker};
-use stripefold_protocol::Result;
+use stripefold_disk::{LogPosition, read_record_file, write_record_file};
+use stripefold_platform::{Backoff, Disk, Worker};
 use stripefold_protocol::history::get_timeline;
+use stripefold_protocol::{Result, Timestamp};
 
 use super::sweep::delete_dead_stripes;
 use crate::node::Node;
@@ -19,22 +19,12 @@ const PAGE_BYTES: u64 = 4 << 20;
 /// The scrub pauses while the repair queue has this many new reports.
 const MAX_REPAIR_BACKLOG: usize = 1024;
 const RETRY_DELAY: Duration = Duration::from_secs(1);
+/// Holds the time of the last comparison of whole inventories, so that restarts do not postpone the next.
+const COMPARISON_FILE_NAME: &str = "inventory-time";
 
-pub async fn scrub_fragments(node: Arc<Node>) {
+pub async fn scrub_fragments(node: Arc<Node>, disk: Arc<dyn Disk>) {
     node.wait_until_joined().await;
     let interval = node.cluster.get_settings().scrub_interval;
-    let compare_periodically = async {
-        // The periodic listing does not rely on the digests.
-        let mut should_list_all = false;
-        loop {
-            let timeline = get_timeline(node.cluster.get_map().version);
-            compare_inventories(&node, should_list_all).await;
-            // A map that was rolled back can list slots that this node has given up since.
-            let rollback = node.cluster.wait_for_map(|map| get_timeline(map.version) > timeline);
-            drop(node.runtime.run_with_timeout(interval, rollback).await);
-            should_list_all = true;
-        }
-    };
     let verify_periodically = async {
         loop {
             // A fragment can be first in one cycle, or just miss it, and be last in the next.
@@ -45,10 +35,37 @@ pub async fn scrub_fragments(node: Arc<Node>) {
     };
     futures::future::join3(
         node.store.complete_digests(),
-        compare_periodically,
+        compare_periodically(&node, disk),
         verify_periodically,
     )
     .await;
+}
+
+/// Compares the digests at once. The periodic comparison lists everything, and so does not rely on them.
+async fn compare_periodically(node: &Node, disk: Arc<dyn Disk>) {
+    let (runtime, reader) = (&node.runtime, disk.clone());
+    let read_time = move || read_record_file::<Timestamp>(&*reader, COMPARISON_FILE_NAME);
+    let stored_time = runtime.run_blocking(read_time).await.ok().flatten();
+    // A time in the future is from before a step of the clock.
+    let mut last_time = stored_time.filter(|time| *time <= runtime.read_wall_clock());
+    let (mut worker, mut should_list_all) =
+        (Worker::new(runtime, "record the inventory's time"), false);
+    loop {
+        let timeline = get_timeline(node.cluster.get_map().version);
+        compare_inventories(node, should_list_all).await;
+        let (now, disk) = (runtime.read_wall_clock(), disk.clone());
+        let age = last_time.take().map(|time| now.0.saturating_sub(time.0));
+        if age.is_none() {
+            let write = async move { write_record_file(&*disk, COMPARISON_FILE_NAME, &now).await };
+            worker.record_result(runtime.run_on_thread("storage-scrub", write).await);
+        }
+        let age = Duration::from_nanos(age.unwrap_or(0).clamp(0, u64::MAX.into()) as u64);
+        let delay = node.cluster.get_settings().scrub_interval.saturating_sub(age);
+        // A map that was rolled back can list slots that this node has given up since.
+        let rollback = node.cluster.wait_for_map(|map| get_timeline(map.version) > timeline);
+        drop(runtime.run_with_timeout(delay, rollback).await);
+        should_list_all = true;
+    }
 }
 
 /// Continues the cycle that a restart has interrupted, or runs a new one.

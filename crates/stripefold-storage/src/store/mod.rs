@@ -77,12 +77,13 @@ impl Store {
         let (client_sender, client_queue) = mpsc::channel(CLIENT_QUEUE_LENGTH);
         let (background_sender, background_queue) = mpsc::channel(BACKGROUND_QUEUE_LENGTH);
         let (restore_sender, restore_queue) = mpsc::channel(BACKGROUND_QUEUE_LENGTH);
+        let is_rotating = settings.rotating_disks.unwrap_or_else(|| platform.disk.is_rotating());
         let store = Self {
             index: Arc::new(index),
             segments: log.get_segments().clone(),
             limits: limits.clone(),
             watchdog: Arc::default(),
-            scheduler: DiskScheduler::new(platform.runtime.clone(), settings.rotating_disks),
+            scheduler: DiskScheduler::new(platform.runtime.clone(), is_rotating),
             has_damage,
             runtime: platform.runtime.clone(),
             client_queue: client_sender,

@@ -18,6 +18,9 @@ const ACTIVITY_TIMEOUT: Duration = Duration::from_millis(500);
 const MAINTENANCE_SHARE: f64 = 0.25;
 /// The share of a deferrable task during a rebuild.
 const DEFERRED_SHARE: f64 = 0.01;
+/// A transfer takes about 30 ms. A far longer one has met a stall, which must not be multiplied, because
+/// clients can be waiting for the space of a compaction.
+const MAX_COMPACTION_PAUSE: Duration = Duration::from_secs(1);
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum Priority {
@@ -79,6 +82,18 @@ impl DiskScheduler {
         }
         BackgroundGuard { scheduler: self, priority, start, lock }
     }
+
+    /// The pause that gives a transfer of `duration` its share of the disk's time.
+    fn compute_pause(&self, priority: Priority, duration: Duration, now: Instant) -> Duration {
+        let share = match priority {
+            Priority::Rebuild | Priority::Urgent => 1.0,
+            Priority::Deferrable if now < *self.rebuild_active_until.lock() => DEFERRED_SHARE,
+            _ if now < *self.clients_active_until.lock() => MAINTENANCE_SHARE,
+            _ => 1.0,
+        };
+        let pause = duration.mul_f64(1.0 / share - 1.0);
+        if priority == Priority::Compaction { pause.min(MAX_COMPACTION_PAUSE) } else { pause }
+    }
 }
 
 impl Drop for ClientGuard<'_> {
@@ -106,13 +121,56 @@ impl BackgroundGuard<'_> {
         if lock.map(drop).is_none() {
             return;
         }
-        let now = scheduler.runtime.now();
-        let share = match priority {
-            Priority::Rebuild | Priority::Urgent => return,
-            Priority::Deferrable if now < *scheduler.rebuild_active_until.lock() => DEFERRED_SHARE,
-            _ if now < *scheduler.clients_active_until.lock() => MAINTENANCE_SHARE,
-            _ => return,
-        };
-        scheduler.runtime.sleep((now - start).mul_f64(1.0 / share - 1.0)).await;
+        let runtime = &scheduler.runtime;
+        let end = runtime.now();
+        // The pause ends with the activity that it makes room for.
+        loop {
+            let now = runtime.now();
+            let resume_time = end + scheduler.compute_pause(priority, end - start, now);
+            if resume_time <= now {
+                return;
+            }
+            runtime.sleep_until(resume_time.min(now + ACTIVITY_TIMEOUT)).await;
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use stripefold_sim_platform::Simulation;
+
+    use super::*;
+
+    #[test]
+    fn pause_after_a_stalled_transfer_is_limited_and_ends_with_the_other_activity() {
+        let second = Duration::from_secs(1);
+        for (priority, transfer_duration, expected_pause) in [
+            (Priority::Compaction, second / 10, second * 3 / 10),
+            (Priority::Compaction, 10 * second, MAX_COMPACTION_PAUSE),
+            (Priority::Deferrable, second / 10, second * 3 / 10),
+            (Priority::Deferrable, 10 * second, 4 * second + ACTIVITY_TIMEOUT),
+            (Priority::Urgent, 10 * second, Duration::ZERO),
+        ] {
+            Simulation::new(0).run(async move |world| {
+                let runtime = world.get_runtime();
+                let scheduler = DiskScheduler::new(runtime.clone(), true);
+                let guard = scheduler.begin_background_io(priority).await;
+                runtime.sleep(transfer_duration).await;
+                let end = runtime.now();
+                let run_clients = async {
+                    for _ in 0..=40 {
+                        drop(scheduler.begin_client_io());
+                        runtime.sleep(second / 10).await;
+                    }
+                };
+                let measure_pause = async {
+                    guard.finish().await;
+                    runtime.now() - end
+                };
+                let ((), pause) = futures::join!(run_clients, measure_pause);
+                let expected = expected_pause..=expected_pause * 9 / 8;
+                assert!(expected.contains(&pause), "{pause:?} after {transfer_duration:?}");
+            });
+        }
     }
 }

@@ -250,6 +250,13 @@ ran every query in its own thread. The two changes were measured only together. 
 The second run misses the promised rate although the p99 of whole creates rose by only 10%. The rate control sees only storage requests, whose p99 rose
 more, so it stayed near `min_rebuild_rate`. A higher minimum was not measured.
 
+## A minute on 400 nodes
+
+**Question.** Do 400 nodes sustain 8.4 MB/s per survivor for a minute, from their disks, under client load and through a second loss, at under twice the normal p99?
+One machine cannot answer it: the sources alone move 27 GB/s, which costs about one core per node on these virtual machines. So the smallest cluster has 800 cores for storage.
+
+A minute needs 200 GB of lost data, and a machine holds about 15 GB. So each of the two losses is half of one of 12 racks. A survivor then receives about 35 short slots instead of one long one.
+
 ## Mistakes
 
 - The first scheduler ran retried slots last, so that a failing slot could not interrupt others. But

@@ -45,10 +45,23 @@ Reads alternated between a cluster with and one without repacking. Each was an `
 | The first read of 80 longer files, which also fetches the index | 1 | 1.92 | 1.73 |
 | Later reads of those, three runs | 1 | 2.21, 1.35, 2.00 | 1.05, 1.07, 1.11 |
 
-So the first read of a compressed stripe misses the target of 1.5. Reading an interpolated range beside the index could hide that round trip, for a further disk read.
+So the first read of a compressed stripe misses the target of 1.5. The [next section](#the-first-read-of-a-stripe) is about that.
 
 With frames of 64 KiB, a mount of 0.4.0 read the compressed tree without a difference in 8.5 s, against 5.4 s for a current one, and in 17 s with two storage nodes killed.
-The effect on the latency of a loaded cluster was not measured.
+
+## The first read of a stripe
+
+A short read without the index now also fetches the range around the interpolated position. This is the share of frames within a margin of that position, in 40 libraries and programs:
+
+| User data per stripe | 16 KiB | 32 KiB | 64 KiB | 128 KiB |
+|---|---|---|---|---|
+| 1 MiB | 67% | 85% | 96% | 100% |
+| 4 MiB, the longest | 28% | 50% | 79% | 96% |
+
+The margin is a 24th of the stored length, or about 55 KiB. A miss costs no further round trip, but a third read of a disk. Shorter stripes would predict better and slow rebuilds down. A node cannot
+look the frame up itself, because the index is in the first fragment. An index in the extent would change what a mount of 0.4.0 decodes.
+
+[docs/scale.md](../docs/scale.md#repacking) has the results.
 
 ## Mistakes
 

@@ -20,7 +20,7 @@ from pathlib import Path
 
 STRIPEFOLD = os.environ.get("STRIPEFOLD", Path(__file__).parent / "../../target/release/stripefold")
 SMALL_FILE_COUNT = int(os.environ.get("SMALL_FILE_COUNT", 10_000))
-REPACK_AGE_SECONDS = 20
+REPACK_AGE_SECONDS = 14
 READ_COUNT = 150
 
 
@@ -81,7 +81,7 @@ def measure_client_latency(state):
 def wait_until_repacked(state):
     previous_bytes = None
     while previous_bytes != (previous_bytes := count_repacked_bytes(state)):
-        time.sleep(REPACK_AGE_SECONDS + 5)
+        time.sleep(REPACK_AGE_SECONDS + 2)
 
 
 def drop_caches(state):
@@ -131,7 +131,7 @@ def measure_repacking(tree, states):
     totals = [query_status(state)["stored_bytes"] for state in states]
     for state in states:
         shutil.rmtree(state / "mnt0/tree")
-    time.sleep(10)
+    time.sleep(7)
     for state, total in zip(states, totals):
         rest = query_status(state)["stored_bytes"]
         print(f"Stored bytes per byte, {state.name}: small files {rest / small_bytes:.3f}, tree {(total - rest) / sum(sizes.values()):.3f}")

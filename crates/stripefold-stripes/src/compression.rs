@@ -10,11 +10,28 @@ use zstd::bulk::{Compressor, Decompressor};
 
 /// The user data in one frame, which is what a short read has to decompress.
 const FRAME_LENGTH: u32 = 16 << 10;
+/// The margin of [`estimate_frames`] is this fraction of the stored length.
+const ESTIMATE_MARGIN_DIVISOR: u32 = 24;
 const LEVEL: i32 = 3;
 const VALUE_LENGTH: usize = size_of::<u32>();
 
 pub fn compute_index_length(data_length: u32) -> u32 {
     (1 + data_length.div_ceil(FRAME_LENGTH)) * VALUE_LENGTH as u32
+}
+
+/// A stored range that probably contains the frames of `range`. In build outputs it does so in 3 of
+/// 4 cases (journal/repacking.md).
+pub fn estimate_frames(stripe: &Stripe, range: &Range<u32>) -> Range<u32> {
+    let (stored_length, index_length) =
+        (stripe.get_stored_stripe().length, compute_index_length(stripe.length));
+    let interpolate = |offset: u32| {
+        (u64::from(offset.min(stripe.length)) * u64::from(stored_length) / u64::from(stripe.length))
+            as u32
+    };
+    let margin = stored_length / ESTIMATE_MARGIN_DIVISOR;
+    let start = interpolate(range.start - range.start % FRAME_LENGTH).saturating_sub(margin);
+    let end = interpolate(range.end.next_multiple_of(FRAME_LENGTH)) + index_length + margin;
+    start..end.min(stored_length)
 }
 
 /// Returns `None` unless that saves an eighth of `data`. Fails unless the result decodes to `data`.

@@ -9,7 +9,7 @@ use stripefold_protocol::storage::{
 use stripefold_protocol::*;
 use stripefold_sim::checks::{audit_fragments, check_references, check_usage};
 use stripefold_sim::{SimulatedMount, create_location};
-use stripefold_stripes::{StripeChecker, StripeHealth};
+use stripefold_stripes::{PackStore, StripeChecker, StripeHealth};
 
 use crate::fixture::*;
 use crate::packs::{FILE_LENGTH, TIMEOUT};
@@ -74,6 +74,30 @@ fn text_is_compressed_once_and_random_bytes_are_not_moved() {
             }
             files.push(random_file);
             fixture.assert_contents(&files).await;
+        },
+    );
+}
+
+/// The frames of uniform text are at their estimated offsets, and those of mixed data far from them.
+#[test]
+fn first_short_read_of_a_stripe_is_right_wherever_its_frames_are() {
+    run_repack_test(
+        |_| {},
+        async |fixture, mount| {
+            let uniform = fixture.write_text(&mount, (InodeId::ROOT, "uniform"), 2 * MIB).await;
+            let data = [&vec![0; MIB], &fixture.generate_data(MIB)[..]].concat();
+            let location = create_location(InodeId::ROOT, "mixed");
+            let mixed = (mount.write_file(&location, &data).await.unwrap(), data);
+            for (inode, data) in [uniform, mixed] {
+                let stripe = fixture.wait_until_compressed(inode).await;
+                assert_eq!(stripe.length as usize, data.len());
+                for offset in (0..data.len() - 100).step_by(100_003).chain([data.len() - 100]) {
+                    // A new store has no cached index.
+                    let store = PackStore::new(fixture.cluster.get_admin().clone());
+                    let bytes = store.read_range(stripe, offset as u32, 100).await.unwrap();
+                    assert!(bytes == data[offset..][..100], "offset {offset}");
+                }
+            }
         },
     );
 }

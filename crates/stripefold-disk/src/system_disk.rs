@@ -2,6 +2,7 @@
 
 use std::fs::{self, File, TryLockError};
 use std::io::{self, IoSlice, IoSliceMut};
+use std::num::NonZero;
 use std::os::fd::AsRawFd;
 use std::os::unix::fs::{MetadataExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
@@ -10,7 +11,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use futures::future::BoxFuture;
 use rustix::buffer::spare_capacity;
-use rustix::fs::FallocateFlags;
+use rustix::fs::{Advice, FallocateFlags};
 use rustix::io::{ReadWriteFlags, retry_on_intr};
 use stripefold_platform::{Disk, DiskFile, DiskSpace, KeyValueStore};
 use stripefold_protocol::{Feature, ProtocolVersions};
@@ -26,6 +27,8 @@ const FORMAT_MARKER_PREFIX: &str = "stripefold-format-";
 
 /// A longer write starts the write-back of each part while it copies the next (journal/streams.md).
 const WRITE_BEHIND_LENGTH: usize = 512 << 10;
+/// The kernel shortens one prefetch to the device's longest request, which is usually 1,280 KiB.
+const PREFETCH_LENGTH: usize = 512 << 10;
 
 pub struct SystemDisk {
     path: PathBuf,
@@ -208,6 +211,15 @@ impl DiskFile for SystemFile {
         let slices = &mut [IoSliceMut::new(&mut buffer)];
         let result = rustix::io::preadv2(&self.0, slices, offset, ReadWriteFlags::NOWAIT);
         (result == Ok(length)).then(|| buffer.into())
+    }
+
+    fn prefetch_range(&self, offset: u64, length: usize) {
+        for start in (0..length).step_by(PREFETCH_LENGTH) {
+            let part_length = NonZero::new(PREFETCH_LENGTH.min(length - start) as u64);
+            // The read reports any error.
+            let _ =
+                rustix::fs::fadvise(&self.0, offset + start as u64, part_length, Advice::WillNeed);
+        }
     }
 
     fn write_at(&self, mut offset: u64, buffers: &[Bytes]) -> io::Result<()> {

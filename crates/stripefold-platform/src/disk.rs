@@ -49,6 +49,8 @@ pub trait DiskFile: Send + Sync + 'static {
     fn read_cached_at(&self, _offset: u64, _length: usize) -> Option<Bytes> {
         None
     }
+    /// Starts to load exactly this range, so that its read causes no readahead and is not interrupted.
+    fn prefetch_range(&self, _offset: u64, _length: usize) {}
     fn write_at(&self, offset: u64, buffers: &[Bytes]) -> io::Result<()>;
     /// Reserves space and grows the file to at least `length`.
     fn allocate(&self, length: u64) -> io::Result<()>;

@@ -155,7 +155,7 @@ impl Default for Settings {
             storage_capacity: None,
             segment_size: ByteSize::mib(64),
             scrub_interval: Duration::from_secs(14 * 24 * 3600),
-            min_rebuild_rate: ByteSize::mib(9),
+            min_rebuild_rate: ByteSize::mib(10),
             rotating_disks: None,
 
             inline_limit: ByteSize::kib(64),

@@ -109,7 +109,8 @@ impl Segments {
             |&(offset, length): &(u32, u32)| offset as usize + header_length + length as usize;
         let start = records.iter().map(|record| record.0).min().unwrap_or(0);
         let length = records.iter().map(get_end).max().unwrap_or(0) - start as usize;
-        let identity = self.open_segment(segment)?.0;
+        let (identity, file) = self.open_segment(segment)?;
+        file.prefetch_range(start.into(), length);
         let bytes = self.read_file(LogPosition { segment, offset: start }, 0, length)?;
         let is_sparse = 2 * records.iter().map(|record| record.1 as usize).sum::<usize>() < length;
         let split_record = |&(offset, length): &(u32, u32)| {

@@ -28,6 +28,8 @@ const PERMIT_TIMEOUT_DIVISOR: u32 = 10;
 const MIN_PERMIT_TIMEOUT: Duration = Duration::from_millis(100);
 const MAX_PERMIT_TIMEOUT: Duration = Duration::from_secs(5);
 const MAX_ATTEMPT_COUNT: u32 = 64;
+/// The first refusals only mean that decoders are busy, and must not send their work to a slow node.
+const ATTEMPTS_PER_DOUBLING: f64 = 8.0;
 /// A decode is late after this multiple of the median latency.
 const LATE_FACTOR: u32 = 2;
 const MAX_INITIAL_MEDIAN: Duration = Duration::from_millis(500);
@@ -84,7 +86,8 @@ pub async fn decode_remotely(
         // Two calls to one slow node would both be late.
         candidates.remove(&decoder);
         // The limit grows, because all nodes can have become slower.
-        let max_latency = decoders.get_max_latency() * attempt_count;
+        let growth = (f64::from(attempt_count - 1) / ATTEMPTS_PER_DOUBLING).exp2();
+        let max_latency = decoders.get_max_latency().mul_f64(growth);
         let request = DecodeFragments { node: decoder, target, pulls: pulls.clone(), max_latency };
         let (start, running_pull) = (runtime.now(), decoders.loads.start_pull(runtime, decoder));
         calls.push(async move {
@@ -127,7 +130,10 @@ pub async fn serve_decoding(
         .clamp(MIN_PERMIT_TIMEOUT, MAX_PERMIT_TIMEOUT);
     let permit = runtime.run_with_timeout(timeout, decoders.permits.acquire());
     let _permit = permit.await.map_err(|_| Error::Busy)?;
-    if decoders.loads.estimate_delay(runtime, node.id) > request.max_latency {
+    // A node that has more left to restore than the others needs its link for that.
+    let backlog_factor = node.pacer.get_restore_share().max(1.0);
+    let delay = decoders.loads.estimate_delay(runtime, node.id).mul_f64(backlog_factor);
+    if delay > request.max_latency {
         return Err(Error::Busy);
     }
     let running_pull = decoders.loads.start_pull(runtime, node.id);

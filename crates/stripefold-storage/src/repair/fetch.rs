@@ -20,8 +20,9 @@ use crate::node::Node;
 use crate::store::{Fragment, SlotId, measure_parts};
 
 /// Overlaps the pulls of one batch with the decoding and the sync of others. The limit is per node,
-/// so that the last slot is rebuilt as fast as several.
-pub const BATCH_CONCURRENCY: usize = 8;
+/// so that the last slot is rebuilt as fast as several. With 8, a receiver of four times the mean
+/// bytes could not use its share of the rate (journal/rebuild.md).
+pub const BATCH_CONCURRENCY: usize = 16;
 /// Limits the disk time of a batch whose fragments are scattered.
 const MAX_BATCH_SEEK_COUNT: usize = 32;
 /// A batch that needs more source bytes per restored byte is decoded by one of its sources.

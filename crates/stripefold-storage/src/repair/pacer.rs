@@ -122,6 +122,11 @@ impl Pacer {
         self.state.lock().get_rate_factor(self.runtime.now())
     }
 
+    /// The bytes that this node has left to restore, as a multiple of the mean.
+    pub fn get_restore_share(&self) -> f64 {
+        self.state.lock().restore_share
+    }
+
     /// Waits until `activity` may transfer `length` bytes.
     pub async fn wait_for_budget(&self, activity: Activity, length: u64) {
         // Only the first waiter holds a reservation, so a new rate applies to all others.

@@ -12,7 +12,7 @@ use tokio::sync::{Semaphore, SemaphorePermit};
 use super::quantile::QuantileEstimate;
 
 /// This many pulls reach the default `min_rebuild_rate` at twice `COVERED_LATENCY`.
-const MIN_PULL_COUNT: f64 = 3.0;
+const MIN_PULL_COUNT: f64 = 4.0;
 /// Slower disks and networks get a larger window.
 const COVERED_LATENCY: Duration = Duration::from_millis(10);
 /// Each pull takes its share of these, so that the window can change at any time.

@@ -29,14 +29,15 @@ The [manual](../docs/known-issues.md) lists the open bugs with their tests. This
 | A [rename into a former child](bugs/rename-into-a-former-child.md) | Let a helper walk the child's new path, and repeat the call |
 | A [sticky removal](bugs/sticky-removal-in-a-user-namespace.md) by root in another PID namespace gets `ESTALE` | Assume its capabilities as `find_credentials` does, which would skip the repeated check for user 0 without them |
 | `status` says [`unavailable`](bugs/status-unavailable-during-a-leadership-transfer.md) during transfers | Count a group as leaderless only after 1 s without a report |
-| The rebuild's rate on 400 nodes | The [unlanded](unlanded-work.md) rate control reached 7.8 of 8.4 MB/s |
+| The rebuild's [rate and p99 on 400 nodes](rebuild.md#a-minute-on-400-nodes) | Trace its last slots, and the creates' p99 of 2 s without a fault. Check whether the sweeps after a fast fill stall the shards |
 
 ## Tests that have failed without a known cause
 
 | Test | Failures |
 |---|---|
+| `slow_receiver_does_not_limit_a_rebuild` | [1 of 23 other seeds](rebuild.md#a-slow-receiver-that-decodes), by under 1% of its rate |
 | The simulator's slow-link test | 1 of about 58 other seeds; none of 90 with the window for short uploads |
-| `a_log_is_clustered_despite_crashes_…` | One schedule, which was not replayed after the likely cause was fixed |
+| `a_log_is_clustered_despite_crashes_…` | One schedule before its likely cause was fixed; none of 40 seeds since, whose runs had 2.5 to 2.8 fragments against a limit of 2 |
 | [Seed 466](bugs/untraced-seeds.md) | Its scenario passes, and its cause was never traced |
 | A draft of `concurrent_stores_to_remote_appends_…` | One `ESTALE` from `open` with `O_CREAT`, at a load average of 400 |
 

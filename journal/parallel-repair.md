@@ -59,9 +59,25 @@ Both versions of `fsck` printed the same 423 errors of seven kinds for a cluster
 
 A metadata node was killed during six repairs and six runs of `fsck`. One repair failed with `Connection refused`, and its repetition succeeded. All other runs gave the right result.
 
+## The rest of `fsck`
+
+One thread still scheduled every directory and read every stripe. Each thread now queues the subdirectories of its page on a work-stealing pool, which keeps the walk depth-first without a central queue. The stripes
+of all shards are read concurrently. Six storage nodes and 20 shards, at a load average of over 100, three alternating runs:
+
+| | | Time, s | CPU, s | Main thread, s |
+|---|---|---|---|---|
+| 20,201 empty directories | Before | 3.8, 4.2, 4.5 | 3.1, 2.9, 3.1 | 0.24, 0.23, 0.23 |
+| | After | 2.5, 3.0, 2.4 | 2.6, 2.2, 2.1 | 0.03, 0.02, 0.02 |
+| 18,339 stripes of 1 KiB | Before | 4.1, 5.2, 4.9 | 1.8, 1.9, 1.8 | 0.79, 0.85, 0.79 |
+| | After | 4.8, 4.5, 5.2 | 1.7, 1.5, 1.9 | 0.02, 0.02, 0.02 |
+
+The main thread of an empty cluster takes 0.02 s too, so no serial cost per directory or stripe is left to measure. 400 million directories add 23 minutes of CPU time on 32 cores.
+The stripes take as long as before here, because a small cluster still has 32 in flight.
+
+No check of the data can meet 2 hours. One machine reads 4 PB in 4 days at 100 Gbit/s, and `--quick` needs a seek per fragment: two days for a billion stripes on 400 hard disks.
+The scrub already verifies all fragments on all nodes, so `--metadata-only` skips them.
+
 ## Left
 
-- The serial part of `fsck` can be up to 27 us per directory. With 10 files per directory instead of 250, that alone would be 3 hours.
-- `fsck` reads the stripes on one thread, 32 at a time. That is not in the table, and takes far longer than the namespace at this size.
 - Images, orphans, findings and the application of staged changes are serial. So are the entries of one directory, and the repair of one shard.
-- No timed run had stripes, clones or damage.
+- No timed run had clones or damage.

@@ -180,6 +180,23 @@ with 132 KiB, but the medians of the seconds' p99 were 92, 94 and 104 ms. That w
 
 In the third run the longest create took 786 and 590 ms when the machines were destroyed, against a goal of 100 ms more than normal. That was not traced.
 
+## Figures of 0.2.0 and 0.4.0
+
+In the first two rows (one run each), a second machine was destroyed during the rebuild, under an open loop of creates of 2 KiB to 1 MiB.
+
+| Storage nodes | Duration | MB/s per survivor | p99 |
+|---|---|---|---|
+| 30 on 4 cores each | 39 s | 9.4, or 12 TB on 400 nodes in 54 min (**extrapolated**) | 1.0 to 1.3 times; longest create 786 ms |
+| 13 on 2 cores each, 65% busy | 34 s | 9.2 | **2.7 times** |
+| 400; four losses | 3 to 5 s, mostly fixed delays | **1.5 to 3.1** | **950** and 180 ms in two of them |
+| 20 on one machine; three runs | 24 s | 9.6 to 9.8 | 1.2 to 1.5 times 9 to 10 ms; longest create 43 ms |
+
+Only the last row is from 0.4.0. It used the `dev` profile on an otherwise idle 32-core AMD EPYC, with 24 GiB of files on
+**tmpfs and loopback**, so it shows no contention for disks or links. With `node_out_timeout = "5s"`, a second node was killed
+3 s into the rebuild. The duration runs from the first rebuilt byte to the last. The load was
+`stripefold bench run create --clients 4 --workers 64 --rate 400 --file-size 2KiB --max-file-size 1MiB`. A trial with 4 GiB
+on 16 nodes, on a shared machine at a load average of 30, gave **4.3 MB/s** over 16 s.
+
 ## One rate for the cluster
 
 Measured in the [unlanded tree](unlanded-work.md), and ported from there.
@@ -255,7 +272,40 @@ more, so it stayed near `min_rebuild_rate`. A higher minimum was not measured.
 **Question.** Do 400 nodes sustain 8.4 MB/s per survivor for a minute, from their disks, under client load and through a second loss, at under twice the normal p99?
 One machine cannot answer it: the sources alone move 27 GB/s, which costs about one core per node on these virtual machines. So the smallest cluster has 800 cores for storage.
 
-A minute needs 200 GB of lost data, and a machine holds about 15 GB. So each of the two losses is half of one of 12 racks. A survivor then receives about 35 short slots instead of one long one.
+A minute needs 200 GB of lost data, and a machine holds about 15 GB. So each loss is a part of a rack, and a survivor receives dozens of short slots instead of one long one.
+[docs/scale.md](../docs/scale.md#rebuild) has the load. **The answer on these machines is no.** One run each, with `node_out_timeout` at 5 s:
+
+| Nodes | Code and settings | Lost; duration | MB/s per survivor | p99 of creates; of reads, before and during |
+|---|---|---|---|---|
+| 48 | Floor 9 MiB, 8 batches, window 3 | 31 GB; 90 s | 7.7 | 111, 94 ms; 47, 32 ms |
+| 48 | Six variants of those limits, alternating every 7 s | 38 GB; 98 s | 8.8 | 90, 103 ms; 33, 31 ms |
+| 400 | Floor 10 MiB, 16 batches, window 4; disks reported as 95% full | 230 GB; ended after 140 s | 2.7 | 18 to 30 s, 44 to 57 s; not recorded |
+| 400 | The same with `storage_capacity`, and `garbage_retention` at 30 min | 268 GB; 121 s | 6.3; 7.6 for the first 99.6% | 2.2, 1.8 s; 51, 165 ms |
+
+**48 nodes.** We expected the window or the decoders to be the limit. Timers showed that a batch waited 250 to 470 ms for the pacer, and 40 to 110 ms for its decoder. But with 12 racks, a
+group that had lost two slots had only the halves of those two racks left. Five receivers got four to five times the mean, reached 35 to 50 MB/s with 8 batches, and the others kept to their smaller shares.
+So the cluster reached 81% of its floor. The floor, the batches and the window were raised together, and the variants were too short to separate their gains.
+
+**400 nodes, first run.** The virtual disks report 252 GB, of which 24 are free. So the fill took all but about 20 nodes over the 95% from which a node receives no slot, and those 20 received nearly everything.
+Creates took tens of seconds even before the first loss. That began 60 s after the fill's start, when the sweeps first asked the shards about its 4 million fragments, but we did not prove that cause.
+
+**400 nodes, second run.** The rate stayed at 8.2 to 8.8 MB/s, which is 81% of the floor again. The median machine was 53% busy, but a tenth lost over 27% of their CPU time to their hosts, one read from its disk in 32 ms, and two
+disks hung for 10 s. The last 114 slots, with 1.2 GB, took 22 s; the logs do not show why. The creates' p99 of 2 s without any fault was not traced either. The budget allowed no third run.
+
+## A slow receiver that decodes
+
+`slow_receiver_does_not_limit_a_rebuild` failed on 4 of 21 seeds. A trace showed that the slow node spent 6 of its 8 s decoding for others. It took two batches before it knew its latency. Later, each `Busy` of a
+healthy decoder had raised the batch's limit by a whole multiple, until the slow node qualified. In MB/s per survivor; the test needs 0.476:
+
+| Step | Seeds | Mean | Lowest |
+|---|---|---|---|
+| Before | 21 | 0.54 | 0.44 |
+| The limit doubles only every 8 attempts | 12 | 0.60 | 0.50 |
+| With 16 batches instead of 8 | 12 | 0.60 | 0.46 |
+| A node multiplies its latency by its share of the remaining bytes | 23 | 0.62 | 0.48 |
+| A node's first decode runs alone; removed again | 24 | 0.57 | 0.44 |
+
+The test still fails on about one seed in 24, by under 1%. The 400 nodes ran without the last two steps.
 
 ## Mistakes
 

@@ -72,7 +72,52 @@ unclustered end can exceed the deleted files. With 3,400 MiB, the same seed gave
 Data is written 2.4 times in these runs, against 1.02. Clustering reads each fragment with a seek unless it is still cached. At a quarter of the disk's time that is
 about 4 MB/s for fragments of 120 KB, so an existing full disk needs about a month, or 9 days without clients. Both are computed.
 
+## Results with a floor of 9 MiB and 8 batches
+
+| Simulated disks | Busy with clients | MB/s per survivor | p99 of cold reads; of creates |
+|---|---|---|---|
+| Rotating, default settings; one seed | 27% | **2.4** | **4.3; 5.3 times** |
+| With `rotating_disks`; three seeds | 27% | **8.2**, 8.5, 8.5 | 1.4 to 1.9; 1.6 to 1.8 times |
+| The same; two seeds | 16% | 8.9, 9.2 | 1.7 to 1.9; **2.1 to 2.5 times** |
+| No disk limit, 10 Gbit/s; one seed | | **24.9** over 11 s, while the rate rises from its minimum | 1.1; 1.0 times |
+
 ## Throttled devices
 
-`scripts/bench-rebuild` confirms the reads: 11.5 per MiB instead of 37. It cannot confirm the latency. The kernel's throttle admits 15 I/Os per 100 ms and
-then stalls all others, so the p99 of every rebuild is about 100 ms, with or without the setting. It also limits reads, writes and bytes separately, which is more lenient than a disk.
+The real devices were loop devices under the kernel's throttle, on a shared machine at a load average of 50. That throttle stalls requests for up to 100 ms.
+
+| Throttled devices | MB/s per survivor | Reads per rebuilt MiB | p99 of creates |
+|---|---|---|---|
+| 0.4.0; two runs | **3.9, 4.1** | 33, 37 | **33 to 94 ms** |
+| With `rotating_disks`, `dev` profile; two runs of 12 and 8 s | **6.5**, 8.6 | 11.0, 11.5 | **35 and 26 to 111 ms** |
+
+They confirm the reads, but not the latency. The throttle admits 15 I/Os per 100 ms and then stalls all others, so the p99 of every rebuild is about 100 ms. It also has no seeks, and
+limits reads, writes and bytes separately, which is more lenient than a disk.
+
+## Emulated disks
+
+`scripts/rotating-disk.c` replaced the throttle. It has the simulator's timing, below the real kernel, ext4 and index. One run each, with disks that clients keep 25 to 30% busy; the load average was 70 to 110, except in the last row:
+
+| Change | MB/s per survivor; from 10% to 90% | Bytes read per byte |
+|---|---|---|
+| None | 3.8; 5.2 | 8.8 |
+| A span is prefetched with `POSIX_FADV_WILLNEED`, so that it causes no readahead | 4.1; 4.8 | 8.1 |
+| And restored fragments are synced per 4 MiB instead of 2. Not kept: a trace showed only 0.8% of the disk's time saved | 4.6; 5.4 | 8.0 |
+| The log is clustered after the fill instead of during it; 16 batches | 4.6; 5.6 | 8.6 |
+| The same on 8 reserved cores | 5.4; 6.1 | 8.1 |
+
+Only the bytes are beyond the noise. With a readahead of 8 MiB, which our virtual disks have, they were 10.2 before the prefetch.
+
+The simulator is too optimistic. A trace of the last row has these shares of a disk's time:
+
+| | Without a rebuild | At 5.4 MB/s | At 8.4 MB/s, extrapolated |
+|---|---|---|---|
+| Clients' reads | 12% | 10% | 10% |
+| Seeks of writes | 11% | 22% | 28% |
+| Seeks of the rebuild's reads | | 14% | 21% |
+| Transfers | 0% | 26% | 40% |
+| Sum | 23% | 72% | 99% |
+
+Each sync is two seeks on ext4, because an append commits the journal. The rest of the time went to checksums and thread switches between two transfers, and to the end of the rebuild, which reads the load's own unclustered files.
+Left to try: verify a span while the next one is read, and prewrite segments for the rebuild, so that a sync needs no commit.
+
+A clustering that runs during writes of 100 MB/s leaves runs of only 2 MiB, one per plan, and never joins them. A hard disk cannot take both at that rate.

@@ -24,7 +24,7 @@ const LOAD_CHECK_INTERVAL: Duration = Duration::from_millis(50);
 
 pub(crate) struct PollingPolicy {
     /// Tokio's epoll instance. Polling it by `yield_now` would wake another worker each time.
-    /// Found at its first use, since a runtime for disk I/O alone has none.
+    /// Without polling it is found at its first use, since a runtime for disk I/O alone has none.
     reactor: OnceLock<Option<OwnedFd>>,
     handle: Handle,
     poll_duration: Duration,
@@ -75,8 +75,13 @@ fn find_reactor(handle: &Handle) -> io::Result<OwnedFd> {
 
 impl PollingPolicy {
     pub fn new(handle: &Handle, poll_duration: Duration) -> Self {
+        // The search takes longer once the process has many sockets.
+        let reactor = match poll_duration.is_zero() {
+            true => OnceLock::new(),
+            false => OnceLock::from(find_reactor(handle).ok()),
+        };
         Self {
-            reactor: OnceLock::new(),
+            reactor,
             handle: handle.clone(),
             poll_duration,
             core_count: std::thread::available_parallelism().map_or(1, usize::from),

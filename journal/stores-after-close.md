@@ -22,6 +22,7 @@ and the second would hang. A lock can protect any file, so none passes on while 
 
 An independent test, run by a model, lost stores in an outage of 8 s during which another mount wrote to the file. Their merge has to read the page, and a read in a known outage
 fails with a plain `EIO`, which counted as permanent. So did the deadline of repeated merges. Both now delay the stores.
+Under a shared range lock, the [claim](shared-memory.md) of the pages kept the error of an outage, and dropped them too. Each commit now repeats such a claim.
 
 ## Failed writes
 

@@ -16,6 +16,7 @@ use stripefold_stripes::RewriteDeadline;
 
 use super::batch::{Change, convert_changes};
 use super::file::{File, FileState};
+use super::page_claim::Claim;
 use super::page_merge::MergeLease;
 use super::permissions::PermissionChange;
 use super::stored_data::{StoredData, is_committable};
@@ -183,7 +184,8 @@ impl File {
             Box::pin(self.context.metadata.sessions.check_grant(self.id.get_shard())).await?;
         }
         let changes = commit.parts.iter().flat_map(|part| &part.changes);
-        try_join_all(Vec::from_iter(changes.filter_map(Change::find_claim))).await?;
+        let claims = changes.filter_map(Change::find_claim).map(Claim::wait_for_grant);
+        try_join_all(Vec::from_iter(claims)).await?;
         let (deadline, mut refusal_count, mut lease) = (self.context.compute_deadline(), 0, None);
         loop {
             match self.send_parts(commit, lease.take()).await {

@@ -21,10 +21,9 @@ pub(super) fn is_temporary(error: &Error) -> bool {
 }
 
 impl Batch {
-    /// A claim keeps its first result.
-    fn has_failed_claim(&self) -> bool {
+    fn has_refused_claim(&self) -> bool {
         let mut claims = self.changes.iter().filter_map(Change::find_claim);
-        claims.any(|claim| claim.peek().is_some_and(Result::is_err))
+        claims.any(|claim| claim.is_refused())
     }
 
     /// Stores that were accepted beyond the window can wait, so they leave the reserve to other writes.
@@ -69,7 +68,7 @@ impl File {
             && metadata.sessions.find_fence().is_none();
         let mut failed_batches = Vec::new();
         for mut batch in std::mem::take(&mut state.batches) {
-            if !(can_delay && batch.outlasts_outage && !batch.has_failed_claim()) {
+            if !(can_delay && batch.outlasts_outage && !batch.has_refused_claim()) {
                 if batch.outlasts_outage && !is_discarded {
                     self.context.record_shutdown_error(error);
                 }

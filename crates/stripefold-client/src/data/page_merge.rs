@@ -8,8 +8,7 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use futures::future::Shared;
-use stripefold_platform::BoxFuture;
+
 use stripefold_protocol::timing::Tunable;
 use stripefold_protocol::{Errno, Error, Result};
 use xxhash_rust::xxh3::xxh3_64;
@@ -20,14 +19,12 @@ use super::changed_ranges::ChangedRanges;
 use super::commit::Part;
 use super::file::{File, FileState};
 use super::overlay::ChangePosition;
+use super::page_claim::Claim;
 
 /// Divides the page size of every kernel.
 pub(crate) const PAGE_LENGTH: usize = 4096;
 /// Doubles with each refusal. During it, each busy writer makes the one commit that waits for the lease.
 const MIN_MERGE_DELAY: Tunable = Tunable::from_millis(1);
-
-/// The request with which a mapping's pages are claimed as shared memory.
-type Claim = Shared<BoxFuture<'static, Result<()>>>;
 
 /// What the bytes of a write-back were before the stores.
 #[derive(Clone, Debug)]

@@ -17,7 +17,7 @@ use tokio::sync::{RwLock, RwLockReadGuard};
 use super::page_bases::PageWrite;
 use super::{OpenFiles, OpenHandle, OpenInode};
 use crate::FileHandle;
-use crate::data::{PAGE_LENGTH, WriteBase, align_to_pages};
+use crate::data::{Claim, PAGE_LENGTH, WriteBase, align_to_pages};
 
 const MAX_RECENT_LOADS: usize = 16;
 
@@ -490,11 +490,13 @@ impl OpenFiles {
     async fn buffer_pages(&self, handle: &OpenHandle, offset: u64, data: &[u8]) -> Result<()> {
         let (inode, bases) = (&handle.inode, &self.0.page_bases);
         let (open_files, id, length) = (self.clone(), inode.id, data.len() as u64);
-        let claim = async move { open_files.check_mapped_write(id, offset, length).await };
-        let claim = claim.boxed().shared();
+        let claim = Claim::new(move || {
+            let open_files = open_files.clone();
+            async move { open_files.check_mapped_write(id, offset, length).await }.boxed()
+        });
         // No signal ends the kernel's wait for a write-back, so only the commit waits for the shard.
-        if self.get_runtime().poll_then_spawn(claim.clone().map(drop)) {
-            claim.clone().await?;
+        if self.get_runtime().poll_then_spawn(claim.get_first_attempt().map(drop)) {
+            claim.get_first_attempt().await?;
         }
         let min_version = inode.mappings.min_page_version.load(SeqCst);
         let leased_version = self.get_leased_version(inode);

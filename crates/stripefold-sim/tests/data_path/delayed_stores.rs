@@ -176,6 +176,28 @@ fn stores_outlast_an_outage_in_which_their_merge_cannot_read() {
 }
 
 #[test]
+fn stores_under_a_range_lock_outlast_an_outage_that_fails_their_claim() {
+    run_test(
+        1,
+        |_| {},
+        async |fixture| {
+            let (client, (inode, handle)) =
+                (&fixture.writer, map_and_close_file(fixture, 100).await);
+            let lock = FileLock::for_range(LockMode::Shared, 9999, 9999);
+            client.set_lock(handle, lock).await.unwrap();
+            let (data, nodes) =
+                (fixture.generate_data(100), fixture.cluster.get_nodes(NodeKind::Metadata));
+            nodes.iter().for_each(|node| node.machine.kill());
+            client.get_open_files().write_back_pages(handle, 0, &data).await.unwrap();
+            fixture.world.sleep(OUTAGE_DURATION).await;
+            nodes.iter().for_each(|node| node.start());
+            fixture.world.sleep(2 * fixture.cluster.get_settings().request_timeout).await;
+            fixture.assert_content(inode, &data).await;
+        },
+    );
+}
+
+#[test]
 fn delayed_stores_do_not_undo_a_later_rewrite_of_another_client() {
     run_test(
         1,

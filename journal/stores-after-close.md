@@ -68,6 +68,9 @@ The kernel ignores the result of an unmount. So the process stays until the stor
 Before, a loss between `SIGTERM` and the last commit left the status at 0. `workspace run` ignored a failed commit unless writes were lost, so it
 could publish a job's results while its stores were only delayed.
 
+`sync PATH`, `tree release` and the rename of a directory had the same defect: they waited only for the operation log, so another mount read zeros in a
+finished job's output. They now save the stores of the files below their directory, or fail. Waiting for all stores of the mount would let one job's full disk fail the others.
+
 At first `SIGTERM` dropped the delayed stores, so that an outage could not block a shutdown. But the sender of that signal has its own limit, such as systemd's 90 s before
 `SIGKILL`, and a storage node often returns within it. So the first signal now waits like an unmount, and only a second one drops them.
 

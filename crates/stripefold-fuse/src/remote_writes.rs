@@ -100,7 +100,7 @@ impl Adapter {
         self.client.get_open_files().revalidate_data(inode, RevalidationCause::Read).await
     }
 
-    /// See [`stripefold_client::Client::lease_mapped_pages`].
+    /// See [`stripefold_client::OpenFiles::lease_mapped_pages`].
     pub fn register_page_invalidation(self: &Arc<Self>) {
         let adapter = Arc::downgrade(self);
         self.client.get_open_files().set_page_invalidation(move |inode| {

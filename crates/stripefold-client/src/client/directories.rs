@@ -179,8 +179,10 @@ impl Client {
         Ok(stream.entries[index..].iter().take(max_count).cloned().collect())
     }
 
-    /// `fsync`. Saves all changes that this client has made under write leases.
-    pub async fn sync_directory(&self, _directory: InodeId) -> Result<()> {
+    /// `fsync`. Saves all changes that this client has made under write leases, and its stores to closed
+    /// mappings below `directory`.
+    pub async fn sync_directory(&self, directory: InodeId) -> Result<()> {
+        self.0.files.save_stores_below(directory).await?;
         self.0.metadata.log.sync_logs().await
     }
 
@@ -195,6 +197,9 @@ impl Client {
         directory: InodeId,
         change: OwnershipChange,
     ) -> Result<()> {
+        if matches!(change, OwnershipChange::Release) {
+            self.0.files.save_stores_below(directory).await?;
+        }
         self.0.metadata.mutations.change_ownership(directory, change).await
     }
 

@@ -38,14 +38,7 @@ impl Client {
             (*uid, *gid) = (whiteout.uid, whiteout.gid);
         }
         let metadata = &self.0.metadata;
-        let source_shard = metadata.cache.locate_name(source_directory, source_name).shard;
-        // A file that is renamed before it is closed appears under its new name with its data.
-        let guess = metadata.cache.access_shard(source_shard, |cache| {
-            cache.get_last_known_entry(source_directory, source_name)
-        });
-        OptionFuture::from(guess.map(|entry| self.0.files.commit(entry.inode)))
-            .await
-            .transpose()?;
+        self.commit_renamed_data(names[0]).await?;
         self.commit_linked_file(target_directory, target_name).await;
         self.load_fallback_quotas(names[1]).await;
         self.check_renamed_names(names).await?;
@@ -92,6 +85,20 @@ impl Client {
         let replaced_id = unnamed.map(|inode| inode.id).or(replaced_id);
         self.0.files.record_removed_name(target_directory, replaced_id);
         Ok(replaced)
+    }
+
+    /// A file that is renamed before it is closed appears under its new name with its data, and a directory
+    /// with the stores to the closed mappings below it.
+    async fn commit_renamed_data(&self, (directory, name): (InodeId, &Name)) -> Result<()> {
+        let (cache, files) = (&self.0.metadata.cache, &self.0.files);
+        let shard = cache.locate_name(directory, name).shard;
+        match cache.access_shard(shard, |cache| cache.get_last_known_entry(directory, name)) {
+            Some(entry) if entry.kind == FileKind::Directory => {
+                files.save_stores_below(entry.inode).await
+            }
+            Some(entry) => files.commit(entry.inode).await,
+            None => Ok(()),
+        }
     }
 
     /// Fails with `EPERM` for a rename from or to the snapshot directory.

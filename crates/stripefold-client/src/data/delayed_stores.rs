@@ -5,6 +5,7 @@ use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 
+use futures::future::join_all;
 use stripefold_protocol::{Errno, Error, InodeId, Result};
 
 use super::batch::{Batch, Change};
@@ -176,6 +177,19 @@ impl Files {
         while let Some(file) = self.0.list_files().iter().find(|file| file.has_unsaved_stores()) {
             drop(file.commit().await);
         }
+    }
+
+    /// Saves the stores to closed mappings of the files below `directory`, for which no `close` has waited.
+    pub async fn save_stores_below(&self, directory: InodeId) -> Result<()> {
+        let save_file = |file: Arc<File>| async move {
+            match self.0.metadata.list_file_ancestors(file.id).await {
+                Ok(ancestors) if !ancestors.contains(&directory) => Ok(()),
+                _ => file.save_changes().await,
+            }
+        };
+        let files = self.0.list_files().into_iter().filter(|file| file.has_unsaved_stores());
+        let saves: Vec<_> = files.map(save_file).collect();
+        join_all(saves).await.into_iter().collect()
     }
 
     /// See [`Context::shutdown_error`].

@@ -6,9 +6,11 @@ use std::time::Duration;
 use bytesize::ByteSize;
 use futures::future::join;
 use stripefold_client::{Client, FileHandle};
-use stripefold_protocol::metadata::{AttributeChanges, FileLock, LockMode};
+use stripefold_protocol::metadata::{
+    AttributeChanges, FileLock, LockMode, NewInode, OwnershipChange, RenameMode,
+};
 use stripefold_protocol::usage::Usage;
-use stripefold_protocol::{Errno, InodeId, NodeKind, Settings};
+use stripefold_protocol::{Errno, FileKind, InodeId, NodeKind, Settings};
 use stripefold_sim::{ClusterOptions, create_location};
 
 use crate::fixture::*;
@@ -76,6 +78,48 @@ fn outage_fails_calls_and_delays_stores() {
                 fixture.assert_content(inode, &data).await;
                 assert!(!client.get_open_files().is_open_for_writing(inode));
                 client.fsync(open_file(client, inode).await).await.unwrap();
+            },
+        );
+    }
+}
+
+#[test]
+fn sync_release_and_rename_of_a_directory_wait_for_the_stores_below_it() {
+    for call_name in ["sync", "release", "rename"] {
+        run_test(
+            1,
+            |_| {},
+            async |fixture| {
+                let (client, data) = (&fixture.writer, fixture.generate_data(MIB));
+                let create_directory = async |parent, name: &str| {
+                    let (_, name) = create_location(parent, name);
+                    let inode = NewInode::new(FileKind::Directory, 0o755, 0, 0);
+                    client.make_node(parent, &name, inode).await.unwrap().attributes.inode.id
+                };
+                let tree = create_directory(InodeId::ROOT, "tree").await;
+                let other_directory = create_directory(InodeId::ROOT, "other").await;
+                client.change_ownership(tree, OwnershipChange::Own).await.unwrap();
+                let (job, name) = create_location(create_directory(tree, "job").await, "output");
+                let new_inode = NewInode::new(FileKind::Regular, 0o644, 0, 0);
+                let (entry, open) = client.create(job, &name, new_inode).await.unwrap();
+                let (inode, handle) = (entry.attributes.inode.id, open.handle);
+                load_and_close_file(client, inode, handle, MIB).await;
+                Outage::Storage.begin_fault(fixture);
+                client.get_open_files().write_back_pages(handle, 0, &data).await.unwrap();
+                let (_, name) = create_location(tree, "job");
+                let end_job = async || match call_name {
+                    "sync" => client.sync_directory(tree).await,
+                    "release" => client.change_ownership(tree, OwnershipChange::Release).await,
+                    _ => {
+                        client.rename(tree, &name, InodeId::ROOT, &name, RenameMode::Replace).await
+                    }
+                };
+                assert_eq!(end_job().await.map_err(|error| error.to_errno()), Err(Errno::Io));
+                client.sync_directory(other_directory).await.unwrap();
+                Outage::Storage.end_fault(fixture);
+                fixture.world.sleep(fixture.cluster.get_settings().request_timeout).await;
+                end_job().await.unwrap();
+                fixture.assert_content(inode, &data).await;
             },
         );
     }

@@ -100,7 +100,7 @@ Commit `77d3f135` and these changes, with thin LTO, alternated three times at th
 |---|---|---|
 | Each `unlink` and `rmdir` waits for its commit | 1,244 commits. The deletion took 3.7 s, and 0.2 s with the former setting `unowned_write_back` | None. Only an owned tree can return earlier without the loss that 0.4.0 fixed |
 | `tar` as root calls `fchown` and `fchmod`, and each waited for a commit | 3 commits per file | A `chown` to the present owners, under a lease, joins the data: 2 commits |
-| The assembler reads its output through `O_RDWR`, which leases the file's data | 2 commits and a query per object, of which the release delays no call | None. The directory's lease could imply that lease |
+| The assembler reads its output through `O_RDWR`, which leases the file's data | 2 commits and a query per object, of which the release delays no call | In an owned tree, the lease is [logged](tool-latency.md#the-assemblers-data-lease) |
 
 With its defaults on an idle VM, in three alternating runs against commit `50c3cfaa`, the job took 15.5 s (15.1-15.7) instead of 17.2 s (17.1-18.4), nearly all
 in the `tar` step: 4.7 s instead of 6.4 s. **That misses the 10.6 s of 0.3.0.** Its 4,000 serial commits in `tar` and 3,000 in `rm` take 1.1 ms each.

@@ -62,6 +62,12 @@ entries and its renewals, a poll, and at the next job's `mkdir` a revocation. Th
 | With ample space, a round of space reports lasts 200 ms per node | 0.31, then 0.10 |
 | The two entries of a pack wait for a client's entry | They were 0.1 entries per create. The messages did not fall beyond the noise |
 
+## Together
+
+Three alternating runs against 0.4.0 are in [performance.md](../docs/performance.md). At 2,000 creates per second, a create took 4.8 ms and 25.0 packets, against
+4.6 to 4.9 ms and 25.3 or 25.4 packets before these changes. So **they gain nothing measurable there**, where 15 of the packets are the three client requests and their Raft messages.
+The closed loop made 7,958 creates per second against 7,556, with a p99 of 166 ms against 138. The gain of the farm job has not been measured on many machines.
+
 ## Not built
 
 | Option | Reason |
@@ -75,5 +81,6 @@ entries and its renewals, a poll, and at the next job's `mkdir` a revocation. Th
 
 ## Wrong guesses
 
-- **That the closed loop had stopped gaining.** Its runs differ by a third with the disk's state, and the earlier three were probably among the slow ones.
+- **That a quarter less CPU time at 2,000 per second is a quarter more throughput.** Most of it came from fewer messages, which a saturated cluster batches anyway. There a create takes
+  2.9 ms instead of 3.4, and runs differ by more than that with the disk's state.
 - **That refused leases of the output directories caused the terms.** Removing those terms changed no count.

@@ -36,6 +36,8 @@ const MARGIN_HALF_LIFE: Tunable = Tunable::from_secs(5);
 /// The peak gap shrinks by this factor per bulk response, so that false alarms are a share of
 /// the requests at any rate.
 const PEAK_DECAY_FACTOR: f64 = 0.999;
+/// A longer gap is due to a queue, and not to a retransmission.
+const MIN_CONGESTED_GAP: Tunable = Tunable::from_millis(250);
 const PEAK_HALF_LIFE: Tunable = Tunable::from_secs(30);
 /// Stalls on three nodes within this time are attributed to overload and not to disks.
 const STALL_WINDOW: Tunable = Tunable::from_secs(10);
@@ -194,7 +196,10 @@ impl HedgePolicy {
         } else {
             INITIAL_GAP_LIMIT.get_value()
         };
-        latency.max(2 * self.peak_gap.get_estimate(PEAK_HALF_LIFE.get_value(), now))
+        let peak_gap = self.peak_gap.get_estimate(PEAK_HALF_LIFE.get_value(), now);
+        // Such a gap grows with the other clients of a node, and the next node can have several times as many.
+        let excess = peak_gap.saturating_sub(MIN_CONGESTED_GAP.get_value());
+        latency.max(2 * peak_gap + (2 * excess).min(MAX_MARGIN.get_value()))
     }
 
     pub fn record_gap(&mut self, gap: Duration, now: Instant) {

@@ -103,8 +103,10 @@ impl NodeState {
     }
 
     fn start_silence(&mut self, start: Instant) {
-        let has_bulk_requests = self.suspicion.is_none() && self.count_bulk_requests() > 0;
-        let bulk_class = self.last_bulk_class.filter(|_| has_bulk_requests);
+        // A probe that outlasts its bulk request still waits in the same queue.
+        let is_bulk = self.count_bulk_requests() > 0
+            || self.silence.is_some_and(|previous| previous.bulk_class.is_some());
+        let bulk_class = self.last_bulk_class.filter(|_| is_bulk && self.suspicion.is_none());
         self.silence = Some(Silence { start, bulk_class, suspicion_time: None });
     }
 }

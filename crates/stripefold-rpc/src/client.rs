@@ -195,6 +195,15 @@ impl RpcClient {
             .unwrap_or_default()
     }
 
+    /// Returns only if a connection attempt to `address` is pending, and a second one succeeds. After a
+    /// partition, the first waits for its next retransmission.
+    pub(crate) async fn wait_for_second_connection(&self, address: &Address) {
+        let is_pending = self.find_connection(address).is_some_and(|first| first.is_connecting());
+        if !is_pending || self.0.dialer.connect(address).await.is_err() {
+            std::future::pending().await
+        }
+    }
+
     /// The shortest call on the present connection to `address`.
     pub fn get_min_round_trip(&self, address: &Address) -> Option<Duration> {
         self.find_connection(address)?.get_min_round_trip()

@@ -120,6 +120,10 @@ impl ClientConnection {
         reconnect_time.unwrap_or_default() - self.runtime.now()
     }
 
+    pub fn is_connecting(&self) -> bool {
+        self.output.lock().is_none() && self.state.lock().closure.is_none()
+    }
+
     pub fn needs_replacement(&self) -> bool {
         let state = self.state.lock();
         state.closure.as_ref().is_some_and(|closure| self.runtime.now() >= closure.reconnect_time)

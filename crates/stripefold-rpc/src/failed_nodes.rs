@@ -90,12 +90,19 @@ async fn probe_node(
     // Until then a call gets the error of an earlier connection attempt.
     runtime.sleep(rpc.get_reconnect_delay(&node.address)).await;
     let probe_time = runtime.now();
-    let result = match node.kind {
-        NodeKind::Storage => rpc.call(&node.address, &ProbeStorage, timeout).await.map(drop),
-        NodeKind::Metadata => {
-            let request = GetClusterMap { known_version: u64::MAX, should_wait: false };
-            rpc.call(&node.address, &request, timeout).await.map(drop)
+    let probe = async {
+        match node.kind {
+            NodeKind::Storage => rpc.call(&node.address, &ProbeStorage, timeout).await.map(drop),
+            NodeKind::Metadata => {
+                let request = GetClusterMap { known_version: u64::MAX, should_wait: false };
+                rpc.call(&node.address, &request, timeout).await.map(drop)
+            }
         }
+    };
+    let result = tokio::select! {
+        biased;
+        () = rpc.wait_for_second_connection(&node.address) => Ok(()),
+        result = probe => result,
     };
     match result {
         // A connection that stays silent also ends with this error.

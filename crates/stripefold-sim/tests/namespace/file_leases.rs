@@ -1,7 +1,7 @@
 //! The short leases of files in directories that grant no lease.
 
 use stripefold_client::{OpenOptions, RevalidationCause};
-use stripefold_protocol::metadata::AttributeChanges;
+use stripefold_protocol::metadata::{AttributeChanges, OwnershipChange};
 use stripefold_protocol::timing::FILE_LEASE_TERM;
 
 use crate::busy_directories::run_busy_scenarios;
@@ -108,6 +108,8 @@ fn write_lease_starts_after_the_leases_of_its_files() {
     check_change_after(
         |_| {},
         async |scenario, directory| {
+            // Only an owner logs the change, whose reply cannot wait for the file's lease.
+            scenario.a.client.change_ownership(directory, OwnershipChange::Own).await.unwrap();
             for index in 0..5 {
                 create_files(&scenario.a, directory, &index.to_string(), 1).await;
             }

@@ -85,6 +85,25 @@ fn log_is_replayed_once_after_other_mounts_have_read_and_changed_other_names() {
     }
 }
 
+/// The partitions end at different times within a connection attempt.
+#[test]
+fn first_call_after_a_long_partition_succeeds() {
+    run_write_back_scenario(async |scenario @ Scenario { cluster, a, .. }| {
+        let network = cluster.get_world().get_network();
+        for round in 0..4 {
+            network.isolate_machine(&a.machine);
+            let location = create_location(ROOT, round.to_string());
+            for _ in 0..3 {
+                a.lookup(&location).await.ok();
+                scenario.sleep(LEASE_TERM + Duration::from_millis(round * 90)).await;
+            }
+            a.lookup(&location).await.unwrap_err();
+            network.heal_partitions();
+            assert_eq!(a.lookup(&location).await, Ok(None));
+        }
+    });
+}
+
 /// `a` logs a `chmod` of the first file and an unlink of the others, and `b` then runs `conflict`.
 fn check_conflict(conflict: impl AsyncFn(&SimulatedMount, &[Location], InodeId) -> Result<()>) {
     run_write_back_scenario(async |scenario @ Scenario { cluster, a, b }| {

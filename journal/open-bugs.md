@@ -8,7 +8,6 @@ The [manual](../docs/known-issues.md) lists the open bugs with their tests. This
 |---|---|
 | `drop_locked_page` [takes a sleeping invalidation](write-back-rule.md#timeouts-and-proc) for one that waits for the writer, against I11 | `FUSE_NOTIFY_RETRIEVE` shows whether the page is loaded |
 | A READ fails beside a remote truncation and a local `ZERO_RANGE`, copy or extending `pwrite` | Keep holes and writes in the [append log](write-back-rule.md#reads-beside-appends-and-remote-truncations) too |
-| A saturated storage node looks silent before its first response | `queue_of_over_a_second_…` shows it on 1 of 32 seed offsets |
 | Stores to a closed mapping [wait uninterruptibly](stores-after-close.md) beyond the write buffer, against promise 4 | A local spill file would only move the limit. Refusing page faults does not bound them |
 | A [cached read returns zeros](bugs/read-during-remote-truncation-returns-zeros.md) while another mount truncates and appends | Let the kernel model preempt a thread before it zeroes the page, and repeat the second attempt there |
 | A [capture](bugs/capture-of-a-collected-import.md) loses a removed import in each attempt | Hold a lazy directory's image when its record arrives |
@@ -46,7 +45,6 @@ The [manual](../docs/known-issues.md) lists the open bugs with their tests. This
 | Check | Repair |
 |---|---|
 | The healthy test of the kernel model does not require a repeated change, which only 1 of 12 seeds has | [Two other tests](bugs/weakened-checks.md) require one |
-| Ten mutants were adapted to owned trees and to the write-back rule, and not run since. Three now need a fault longer than `session_timeout` | Run `scripts/check-mutants` |
 | `kernel-files` gives half of its steps to shared files | Run both kinds per step |
 | No test checks the cleanup after `SIGTERM` with callers in another PID namespace | A test beside the one with `SIGKILL` |
 

@@ -22,6 +22,9 @@ refusal too, which made one call in twelve take 1 s.
 Failed nodes were at first remembered for 60 s, although nothing probed them once the leader was found. A mount that was cut off 17 s after an outage
 failed after 1.3 s. They are now forgotten when the last search that concerns them ends, and a timeout counts only from the shard's last answer.
 
+After a partition, a probe waited behind the pending connection attempt, whose packets were lost, and timed out before their retransmission. So the first call after
+the return failed in 12 of 60 seeds of a replay test. A probe now also opens a second connection while the first is pending, and closes it with the probe.
+
 ## Result
 
 One run each on a loaded machine, with two of three metadata nodes down:

@@ -34,6 +34,20 @@ The miss is a queue of over a second in front of a single node. A client cannot 
 - Not built: a frame that cancels a request. Few requests are abandoned now, and a response in a socket buffer stays there.
 - Not built: a limit of concurrent handshakes. Silent peers would hold its slots.
 
+## Gaps that differ between nodes
+
+At 0.18 MB/s per node, 8 of 48 seeds sent 1.05 to 1.10 times the bytes, and the others 1.02. A reader had seen gaps of 0.9 s, so its limit was 1.8 s, and the next node had
+twice as many readers. Each such suspicion decodes a whole stripe.
+
+| Change | Suspicions in three of those seeds | Bytes |
+|---|---|---|
+| None | 33, 53, 21 | 1.05, 1.10, 1.09 |
+| A probe of a cache node's holder counts as a bulk request (wrong guess, not kept) | 33, 53, 21 | The same |
+| And a probe stays a bulk request after the response that it has queued behind | 1, 3, 2 | The same: those nodes had no further request |
+| The latter, and the part of a gap above 250 ms counts four times, not twice | 0, 0, 0 | 1.02 each, also in three more of the eight |
+
+The last step delays the hedge for a paused node by up to 2 s, but only on a network that has just had such gaps.
+
 ## Hot fragments
 
 With a random choice among sqrt(C) cache nodes, the holder needs to know C, and the fetches add 10% at 100 readers.

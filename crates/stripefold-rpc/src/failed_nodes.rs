@@ -4,6 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures::FutureExt;
 use futures::future::join_all;
 use parking_lot::Mutex;
 use stripefold_platform::Instant;
@@ -66,7 +67,8 @@ impl FailedNodes {
             let failure = self.failures.lock().get(id).copied();
             let failure = match map.nodes.get(id) {
                 Some(_) if failure.is_some_and(|failure| failure.probe_time > start) => failure,
-                Some(node) => probe_node(cluster, node, failure).await,
+                // Without the box, callers' futures exceed the compiler's recursion limit.
+                Some(node) => probe_node(cluster, node, failure).boxed().await,
                 None => None,
             };
             match failure {

@@ -296,6 +296,7 @@ impl Adapter {
         range: Range<u64>,
         mode: AllocateMode,
     ) -> Result<()> {
+        self.record_holder_handle(inode, request_id, handle);
         let is_hole = matches!(mode, AllocateMode::PunchHole | AllocateMode::ZeroRange);
         let is_extension = matches!(mode, AllocateMode::Extend | AllocateMode::ZeroRange);
         if is_hole {

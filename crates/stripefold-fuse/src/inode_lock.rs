@@ -95,6 +95,7 @@ impl Adapter {
         self.update_size(inode, |kernel| {
             kernel.confirm_reply(is_write);
             kernel.changes.holder_count += 1;
+            kernel.changes.holder_handle = None;
             kernel.changes.unlocked_loads.clear();
             (kernel.changes.holder, kernel.changes.write_end) = (Some(holder), 0);
             if !is_write && !kernel.changes.can_lower {

@@ -10,6 +10,7 @@ use std::sync::{Arc, Weak};
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
+use stripefold_client::FileHandle;
 use stripefold_coherence::KernelId;
 use stripefold_protocol::{FileKind, Inode, InodeId, Timestamp};
 use tokio::sync::Notify;
@@ -41,6 +42,8 @@ pub struct SizeChanges {
     /// Rises with each reply or notification that can change the size.
     pub version: u64,
     pub holder: Option<LockHolder>,
+    /// The handle through which the last holder has truncated or allocated. Its call ends before the RELEASE.
+    pub holder_handle: Option<FileHandle>,
     /// Counts the requests that have held the inode lock.
     pub holder_count: u64,
     pub lock_helper: LockHelper,
@@ -303,6 +306,24 @@ impl Adapter {
             if thread_id != 0
                 && kernel.changes.reply.is_some_and(|reply| reply.thread_id == thread_id)
             {
+                kernel.confirm_reply(false);
+            }
+        })
+    }
+
+    /// Call during `request_id`, which holds the inode lock and keeps `handle` open until it has zeroed its range.
+    pub fn record_holder_handle(&self, inode: InodeId, request_id: u64, handle: FileHandle) {
+        self.access_size(inode, |kernel| {
+            if kernel.is_lock_holder(request_id) {
+                kernel.changes.holder_handle = Some(handle);
+            }
+        })
+    }
+
+    /// Call for the RELEASE of `handle`. Otherwise a much later page load could still wait for that zeroing.
+    pub fn confirm_handle_reply(&self, inode: InodeId, handle: FileHandle) {
+        self.update_size(inode, |kernel| {
+            if kernel.changes.holder_handle.take_if(|used| *used == handle).is_some() {
                 kernel.confirm_reply(false);
             }
         })

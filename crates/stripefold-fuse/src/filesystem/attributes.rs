@@ -65,12 +65,16 @@ impl RequestHandler {
         let size_access =
             (is_truncation && !has_handle).then_some((id, RootAccess::Mode(WRITE_ACCESS)));
         let is_ftruncate = is_truncation && has_handle;
+        let handle = is_ftruncate.then_some(FileHandle(fields.fh));
         let call = call
             .with_accesses(|_| (!is_ftruncate).then_some((id, RootAccess::Attributes(changes))));
         let has_owner_check = !is_truncation && changes != AttributeChanges::default();
         let changes =
             AttributeChanges { should_clear_setid: fields.should_clear_setid(), ..changes };
         respond!(call.with_accesses(|_| size_access), |adapter| {
+            if let Some(handle) = handle {
+                adapter.record_holder_handle(id, request_id, handle);
+            }
             let apply = |owners, is_outside_group| {
                 let mode = changes
                     .mode

@@ -158,6 +158,7 @@ impl RequestHandler {
             return self.send_reply(header, Bytes::new());
         }
         self.0.opening_files.lock().remove(&get_file_id(header));
+        self.0.confirm_handle_reply(get_file_id(header), handle);
         let call = self.begin_call(Opcode::Release, header).with_gate(Some(Gate::Transfers));
         respond!(call, |adapter| adapter.client.release(handle).await)
     }

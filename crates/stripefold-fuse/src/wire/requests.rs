@@ -107,7 +107,7 @@ pub struct GetattrIn {
 pub struct SetattrIn {
     valid: u32,
     _padding: u32,
-    _fh: u64,
+    pub fh: u64,
     size: u64,
     _lock_owner: u64,
     atime: i64,

@@ -521,6 +521,41 @@ fn write_that_waits_for_the_page_of_a_store_keeps_a_remote_append() {
     }
 }
 
+/// No request has held the inode lock since the call that has zeroed the stored bytes.
+#[test]
+fn store_beside_an_extending_write_is_saved_after_an_earlier_open_has_zeroed_its_page() {
+    for seed in 0..8 {
+        Simulation::new(seed).run(|world| async move {
+            let cluster = SimulatedCluster::start(&world, ClusterOptions::default()).await;
+            let mount = cluster.with_kernel(Some(KernelOptions::HEALTHY)).add_mount("mount").await;
+            let [thread, writer] = [(); 2].map(|()| Thread::new(mount.get_kernel()));
+            let path = Path::new(&mount.get_kernel().root, "file");
+            let file = thread.open_file(&path, libc::O_RDWR | libc::O_CREAT).await.unwrap();
+            thread.write_range(&file, 0, &[1; 100]).await.unwrap();
+            thread.map_file(&file).await;
+            match seed % 2 {
+                0 => writer.truncate_file(&file, 200).await,
+                _ => writer.allocate_range(&file, 50..100, true).await,
+            }
+            .unwrap();
+            let size = [200, 100][seed as usize % 2];
+            assert!(thread.store_range(&file, size - 1, &[2]).await.unwrap());
+            thread.close_file(file).await.unwrap();
+            world.sleep(Duration::from_millis(100)).await;
+
+            let file = thread.open_file(&path, libc::O_RDWR).await.unwrap();
+            thread.map_file(&file).await;
+            let write_byte = async {
+                world.sleep(Duration::from_micros(1)).await;
+                writer.write_range(&file, 5000, &[4]).await
+            };
+            futures::try_join!(thread.store_range(&file, size - 2, &[3]), write_byte).unwrap();
+            thread.sync_file(&file).await.unwrap();
+            assert_eq!(thread.read_range(&file, size - 2..size).await.unwrap(), [3, 2]);
+        });
+    }
+}
+
 #[test]
 fn slow_truncation_fails_no_store_beside_a_remote_overwrite() {
     for seed in 0..4 {

@@ -20,6 +20,12 @@ second, for any age below a day.
 The wait between passes was first four times a pass's whole duration. A pass that waited 20 to 30 s for the session of a dead mount then postponed the next
 by two minutes, which failed a test once. Now only rounds of requests count, each for at most 1 s.
 
+## Kept workspaces
+
+A pass removed 20 of 20 old sources of a running `workspace run --keep` job, which exited with 0: such a workspace was a plain clone, and the walk skips only temporary trees.
+It now gets a record in the log entry that creates its name. Two designs with a second request were rejected. A record that follows a plain clone lets a pass
+run in between, and a temporary tree that is then marked as kept is removed if its mount dies in between.
+
 ## The rate
 
 The target is 50,000 files/s. A pass over 200,000 imported files in one shard removed 150,000 in 10.7, 11.6 and 10.9 s, on 8 cores of a busy machine. Its profile showed three causes.

@@ -288,7 +288,7 @@ fn list_operation_accesses(operation: &Operation) -> Option<Vec<Access>> {
         Operation::CreateTemporaryTree(TemporaryTree { directory, creator, .. }, content) => {
             let mut accesses = match &**content {
                 TreeContent::EmptyDirectory(inode) => list_creation_accesses(*directory, inode),
-                TreeContent::Image(tree, options) => {
+                TreeContent::Image(tree, options) | TreeContent::KeptImage(tree, options) => {
                     list_clone_accesses(*directory, tree, options)?
                 }
             };

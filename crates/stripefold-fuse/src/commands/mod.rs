@@ -48,7 +48,7 @@ pub use self::snapshots::{
     CreateSnapshot, CreateSnapshotFrom, DeleteSnapshot, FindSnapshot, ListScheduleFailures,
     ListSnapshots, OpenSnapshot, SetSnapshotSchedule,
 };
-pub use self::temporary_trees::{CreateTemporaryTree, RemoveTemporaryTree};
+pub use self::temporary_trees::{CreateKeptTree, CreateTemporaryTree, RemoveTemporaryTree};
 pub use self::usage::{ReportQuotaUsage, ReportUsage, SetQuota};
 pub use self::watches::{ReadWatchBatch, WaitForPath};
 pub use self::write_watches::{CommitWatchedTree, WatchWrites};
@@ -93,6 +93,7 @@ fn register_commands(server: &mut CommandServer) {
     server.register_command::<CreateSnapshotFrom>();
     server.register_command::<FindSnapshot>();
     server.register_command::<CreateTemporaryTree>();
+    server.register_command::<CreateKeptTree>();
     server.register_command::<RemoveTemporaryTree>();
     server.register_command::<InspectLayer>();
     server.register_command::<ReleaseLayer>();

@@ -10,7 +10,9 @@ use futures::channel::oneshot;
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
-use stripefold_client::{AbandonedChange, DirectoryHandle, TreeWatcher, WriteWatch};
+use stripefold_client::{
+    AbandonedChange, DirectoryHandle, TemporaryTreeHandle, TreeWatcher, WriteWatch,
+};
 use stripefold_coherence::KernelId;
 use stripefold_platform::{BoxFuture, Instant};
 use stripefold_protocol::{
@@ -64,7 +66,10 @@ pub struct SavedChannel {
     is_writable: bool,
     command: Option<SavedCommand>,
     #[serde(default, skip_serializing_if = "Option::is_none")]
-    temporary_tree: Option<(KernelId, stripefold_client::TemporaryTreeHandle)>,
+    temporary_tree: Option<(KernelId, TemporaryTreeHandle)>,
+    /// Not in `temporary_tree`, so that no release can take it for a tree to remove.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    kept_tree: Option<TemporaryTreeHandle>,
     /// With whether the workspace is detached.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     job_guard: Option<(JobGuard, bool)>,
@@ -91,6 +96,7 @@ struct Channel {
     is_writable: AtomicBool,
     is_admin: AtomicBool,
     command: tokio::sync::Mutex<Option<RunningCommand>>,
+    kept_tree: OnceLock<TemporaryTreeHandle>,
     job_guard: OnceLock<GuardRegistration>,
     write_watch: OnceLock<Arc<WriteWatch>>,
     watcher: Arc<Mutex<Option<TreeWatcher>>>,
@@ -98,8 +104,19 @@ struct Channel {
 
 impl Channel {
     fn new(directory: InodeId, token: DirectoryToken) -> Self {
-        let (is_writable, is_admin, command, job_guard, write_watch, watcher) = Default::default();
-        Self { directory, token, is_writable, is_admin, command, job_guard, write_watch, watcher }
+        let (is_writable, is_admin, command, kept_tree, job_guard, write_watch, watcher) =
+            Default::default();
+        Self {
+            directory,
+            token,
+            is_writable,
+            is_admin,
+            command,
+            kept_tree,
+            job_guard,
+            write_watch,
+            watcher,
+        }
     }
 }
 
@@ -169,6 +186,10 @@ impl CommandServer {
         self.find_channel(&token.0).map(|channel| channel.directory)
     }
 
+    pub(super) fn set_kept_tree(&self, token: DirectoryToken, tree: TemporaryTreeHandle) {
+        self.find_channel(&token.0).inspect(|channel| drop(channel.kept_tree.set(tree)));
+    }
+
     pub(super) fn set_job_guard(&self, token: DirectoryToken, guard: GuardRegistration) {
         self.find_channel(&token.0).inspect(|channel| drop(channel.job_guard.set(guard)));
     }
@@ -227,6 +248,7 @@ impl CommandServer {
             token: channel.token,
             is_writable: channel.is_writable.load(Relaxed),
             temporary_tree: self.temporary_trees.lock().get(&channel.token).cloned(),
+            kept_tree: channel.kept_tree.get().cloned(),
             job_guard: channel.job_guard.get().and_then(GuardRegistration::save_state),
             write_watch: (channel.write_watch.get())
                 .map(|watch| SavedWatch { first_loss: watch.find_possible_loss() }),
@@ -266,6 +288,9 @@ impl CommandServer {
             self.channels.lock().insert(handle, channel.into());
             if let Some((kernel_id, tree)) = saved.temporary_tree {
                 adapter.keep_temporary_tree((token, kernel_id), tree);
+            }
+            if let Some(tree) = saved.kept_tree {
+                adapter.renew_kept_tree(token, tree);
             }
             if let Some((guard, is_detached)) = saved.job_guard {
                 let guards = adapter.invalidator.get_job_guards();

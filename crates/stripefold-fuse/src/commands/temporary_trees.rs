@@ -1,4 +1,5 @@
-//! Temporary trees. The mount renews each one while its creator's channel is open, and then removes it.
+//! Temporary trees. The mount renews each one while its creator's channel is open, and then removes it,
+//! unless it is a kept tree.
 
 use std::sync::Arc;
 
@@ -9,7 +10,7 @@ use serde::{Deserialize, Serialize};
 use stripefold_client::TemporaryTreeHandle;
 use stripefold_coherence::KernelId;
 use stripefold_protocol::metadata::{NewInode, TemporaryTree, TreeContent};
-use stripefold_protocol::{EXECUTE_ACCESS, FileKind, Name, WRITE_ACCESS};
+use stripefold_protocol::{EXECUTE_ACCESS, Feature, FileKind, Name, WRITE_ACCESS};
 
 use super::clone::{CloneSource, prepare_clone};
 use super::{CommandContext, DirectoryToken, MountCommand};
@@ -50,6 +51,33 @@ impl MountCommand for CreateTemporaryTree {
     }
 }
 
+/// Creates a clone that expiry passes skip while this channel is open, and that stays afterwards.
+/// Replies false and creates nothing if the cluster does not support policies yet.
+#[derive(Serialize, Deserialize)]
+pub struct CreateKeptTree {
+    pub name: Name,
+    pub source: CloneSource,
+}
+
+impl MountCommand for CreateKeptTree {
+    type Reply = bool;
+    const NAME: &'static str = "create-kept-tree";
+    const IS_MUTATING: bool = true;
+
+    async fn execute(self, context: &CommandContext) -> Result<bool> {
+        if !context.client.get_cluster().get_map().supports(Feature::Policies) {
+            return Ok(false);
+        }
+        let (image, options, _writer) = prepare_clone(context, self.source).await?;
+        let content = TreeContent::KeptImage(image.into(), options);
+        let (directory, creator) = (context.directory, context.credentials.clone());
+        let tree = TemporaryTree { directory, name: self.name, creator };
+        let handle = context.client.get_trees().create_temporary_tree(tree, content).await?;
+        context.adapter.renew_kept_tree(context.token, handle);
+        Ok(true)
+    }
+}
+
 /// Removes the tree of another channel at once. It runs on the tree's parent.
 #[derive(Serialize, Deserialize)]
 pub struct RemoveTemporaryTree(pub DirectoryToken);
@@ -67,6 +95,22 @@ impl MountCommand for RemoveTemporaryTree {
 }
 
 impl Adapter {
+    pub(super) fn renew_kept_tree(
+        self: &Arc<Self>,
+        token: DirectoryToken,
+        handle: TemporaryTreeHandle,
+    ) {
+        self.commands.set_kept_tree(token, handle.clone());
+        let adapter = self.clone();
+        self.client.get_runtime().spawn(async move {
+            let trees = adapter.client.get_trees();
+            let is_channel_open = || adapter.commands.find_directory(token).is_some();
+            trees.renew_tree_while(&handle, is_channel_open).await;
+            // After a failure, the timeout drops the record.
+            drop(trees.forget_temporary_tree(&handle).await);
+        });
+    }
+
     pub(super) fn keep_temporary_tree(
         self: &Arc<Self>,
         (token, directory): (DirectoryToken, KernelId),

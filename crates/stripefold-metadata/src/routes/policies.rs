@@ -36,7 +36,7 @@ pub fn add_policy_routes(routes: &mut Routes<'_>) {
         |leader, _, FindTemporaryTrees { roots, .. }| async move {
             let find_roots = move |reader: Reader<'_>| {
                 let trees = &reader.state.temporary_trees;
-                Ok(roots.iter().copied().filter(|root| trees.find_tree(*root).is_some()).collect())
+                Ok(roots.iter().copied().filter(|root| trees.has_record(*root)).collect())
             };
             Ok(leader.query_in_background(find_roots).await?.value)
         },

@@ -19,6 +19,9 @@ pub struct TemporaryTree {
 pub enum TreeContent {
     EmptyDirectory(NewInode),
     Image(Box<ImageTree>, AttachOptions),
+    /// Like `Image`, but the timeout drops only the record, which hides the tree from expiry passes.
+    /// Needs [`crate::Feature::Policies`].
+    KeptImage(Box<ImageTree>, AttachOptions),
 }
 
 /// Restarts the timeout. `shard` has created the name. Fails with `NotFound` after the removal.

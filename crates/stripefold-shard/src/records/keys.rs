@@ -47,6 +47,7 @@ pub enum Prefix {
     OwnedLeases = 91,
     AutomaticLeases = 92,
     TemporaryTrees = 238,
+    KeptTrees = 239,
     CloneTimes = 57,
     Policies = 58,
     PolicyRemovalIndex = 59,

@@ -26,6 +26,7 @@ pub struct TreeCreation {
 enum NewRoot {
     Directory(NewInode),
     Attachment(Box<NewAttachment>),
+    KeptAttachment(Box<NewAttachment>),
 }
 
 impl TreeCreation {
@@ -36,7 +37,7 @@ impl TreeCreation {
             NewRoot::Directory(inode) => {
                 Workflow::MakeDirectory { directory, name, inode, home_shard }
             }
-            NewRoot::Attachment(attachment) => {
+            NewRoot::Attachment(attachment) | NewRoot::KeptAttachment(attachment) => {
                 Workflow::AttachImage { name, attachment, home_shard }
             }
         }
@@ -46,16 +47,23 @@ impl TreeCreation {
 define_tables! {
     pub struct TemporaryTrees {
         by_root: Table<InodeId, TemporaryTree> = TemporaryTrees,
+        /// The trees that outlast their records. None of them is in `by_root`.
+        kept_roots: Table<InodeId, ()> = KeptTrees,
     }
 }
 
 impl TemporaryTrees {
-    pub fn find_tree(&self, root: InodeId) -> Option<&TemporaryTree> {
+    pub fn has_record(&self, root: InodeId) -> bool {
+        self.by_root.contains_key(&root) || self.kept_roots.contains_key(&root)
+    }
+
+    /// Returns `None` for a kept tree.
+    pub fn find_removable_tree(&self, root: InodeId) -> Option<&TemporaryTree> {
         self.by_root.get(&root)
     }
 
     pub fn list_roots(&self) -> Vec<InodeId> {
-        self.by_root.keys().copied().collect()
+        self.by_root.keys().chain(self.kept_roots.keys()).copied().collect()
     }
 }
 
@@ -65,7 +73,8 @@ pub(crate) fn start_temporary_tree(
     content: TreeContent,
 ) -> Result<Workflow> {
     check_name_not_reserved(tree.directory, &tree.name)?;
-    if applier.state.temporary_trees.by_root.len() >= MAX_TEMPORARY_TREE_COUNT {
+    let trees = &applier.state.temporary_trees;
+    if trees.by_root.len() + trees.kept_roots.len() >= MAX_TEMPORARY_TREE_COUNT {
         return Err(Errno::NoSpace.into());
     }
     let root =
@@ -80,6 +89,9 @@ pub(crate) fn start_temporary_tree(
             TreeContent::Image(image, options) => NewRoot::Attachment(
                 attachments::prepare_attachment(applier, tree.directory, *image, options)?,
             ),
+            TreeContent::KeptImage(image, options) => NewRoot::KeptAttachment(
+                attachments::prepare_attachment(applier, tree.directory, *image, options)?,
+            ),
         };
     let home_shard = placement::choose_home_shard(applier, tree.directory, &tree.name);
     Ok(Workflow::CreateTemporaryTree(Box::new(TreeCreation { tree, root, home_shard })))
@@ -90,11 +102,12 @@ pub(crate) fn update_temporary_trees(applier: &mut Applier, workflow: Workflow, 
     match workflow {
         Workflow::CreateTemporaryTree(creation) => {
             if let Some(root) = effects.entries.iter().find_map(|change| change.entry) {
-                applier.state.temporary_trees.by_root.insert(
-                    applier.store,
-                    root.inode,
-                    creation.tree,
-                );
+                let trees = &mut applier.state.temporary_trees;
+                if matches!(creation.root, NewRoot::KeptAttachment(_)) {
+                    trees.kept_roots.insert(applier.store, root.inode, ());
+                } else {
+                    trees.by_root.insert(applier.store, root.inode, creation.tree);
+                }
             }
         }
         Workflow::RemoveTree { root, .. } => forget_temporary_tree(applier, root),
@@ -104,4 +117,5 @@ pub(crate) fn update_temporary_trees(applier: &mut Applier, workflow: Workflow, 
 
 pub(crate) fn forget_temporary_tree(applier: &mut Applier, root: InodeId) {
     applier.state.temporary_trees.by_root.remove(applier.store, root);
+    applier.state.temporary_trees.kept_roots.remove(applier.store, root);
 }

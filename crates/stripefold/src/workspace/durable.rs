@@ -5,11 +5,12 @@ use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
-use stripefold_fuse::commands::{CommandChannel, CommitWatchedTree, WatchWrites};
+use stripefold_fuse::commands::{CommandChannel, CommitWatchedTree, CreateKeptTree, WatchWrites};
 use stripefold_protocol::metadata::OwnershipChange;
 
 use super::Workspace;
 use super::temporary_tree::TemporaryTree;
+use crate::refusals::add_refused_path;
 use crate::snapshot::TreeReference;
 use crate::tree::{change_ownership, clone_reference};
 
@@ -21,15 +22,23 @@ pub struct DurableWorkspace {
     watch: CommandChannel,
     /// `None` if the workspace is kept.
     temporary_tree: Option<TemporaryTree>,
+    /// Has run [`CreateKeptTree`]. Expiry passes skip the workspace while it is open.
+    _kept_tree: Option<CommandChannel>,
 }
 
 impl DurableWorkspace {
     pub fn create(snapshot: &TreeReference, path: &Path, is_kept: bool) -> Result<Self> {
-        let temporary_tree = match is_kept {
-            true => clone_reference(snapshot, path, None).map(|()| None),
-            false => TemporaryTree::create(path, Some(snapshot)).map(Some),
-        }?;
-        Self::open_clone(path, temporary_tree)
+        if !is_kept {
+            return Self::open_clone(path, Some(TemporaryTree::create(path, Some(snapshot))?));
+        }
+        let (source, _source_channel) = snapshot.open_source()?;
+        let (channel, name) = CommandChannel::open_parent(path)?;
+        let reply = channel.run_command_if_supported(&CreateKeptTree { name, source });
+        // During an upgrade, the mount or the cluster can lack kept trees.
+        if reply.map_err(|error| add_refused_path(error, &snapshot.path))? != Some(true) {
+            clone_reference(snapshot, path, None)?;
+        }
+        Ok(Self { _kept_tree: Some(channel), ..Self::open_clone(path, None)? })
     }
 
     /// The clone is in the temporary directory `parent`, which other users cannot search.
@@ -45,7 +54,7 @@ impl DurableWorkspace {
         let (root, watch) = (File::open(path)?, CommandChannel::open_directory(path)?);
         watch.run_command(&WatchWrites, drop)?;
         let root_inode = root.metadata()?.ino();
-        Ok(Self { path: path.into(), root, root_inode, watch, temporary_tree })
+        Ok(Self { path: path.into(), root, root_inode, watch, temporary_tree, _kept_tree: None })
     }
 }
 

@@ -39,7 +39,7 @@ impl Trees<'_> {
                 *inode = self.client.apply_inheritance(tree.directory, inode.clone()).await?;
                 (self.client.reserve_name_quota(*directory, name, Usage::ONE_INODE).await?, None)
             }
-            TreeContent::Image(image, _) => {
+            TreeContent::Image(image, _) | TreeContent::KeptImage(image, _) => {
                 self.client.reserve_clone_quota(*directory, name, image).await?
             }
         };
@@ -95,6 +95,11 @@ impl Trees<'_> {
             Err(Error::Posix(Errno::NotFound | Errno::Stale)) => {}
             result => return result.map(drop),
         }
+        self.forget_temporary_tree(handle).await
+    }
+
+    /// Makes it an ordinary tree.
+    pub async fn forget_temporary_tree(self, handle: &TemporaryTreeHandle) -> Result<()> {
         let request = ForgetTemporaryTree(handle.renewal);
         match self.client.0.metadata.sessions.query_shard(handle.renewal.shard, &request).await {
             // A restricted client has no access to a tree that has been removed.

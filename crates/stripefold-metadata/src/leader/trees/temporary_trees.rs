@@ -24,7 +24,12 @@ impl Leader {
     pub async fn renew_temporary_tree(self: &Arc<Self>, root: InodeId) -> Result<Versioned<()>> {
         self.trees.unrenewed_counts.lock().remove(&root);
         self.query(move |reader| {
-            reader.state.temporary_trees.find_tree(root).map(|_| ()).ok_or(Errno::NotFound.into())
+            reader
+                .state
+                .temporary_trees
+                .has_record(root)
+                .then_some(())
+                .ok_or(Errno::NotFound.into())
         })
         .await
     }
@@ -69,9 +74,10 @@ impl Leader {
         {
             return Ok(());
         }
-        let Some(tree) = self.read(|reader| reader.state.temporary_trees.find_tree(root).cloned())
-        else {
-            return Ok(());
+        let tree =
+            self.read(|reader| reader.state.temporary_trees.find_removable_tree(root).cloned());
+        let Some(tree) = tree else {
+            return self.propose(Command::ForgetTemporaryTree(root)).await.map(drop);
         };
         let mut result = context.mutate_shard(self.shard, tree.build_removal(root)).await;
         if let Err(Error::DirectorySplit { partitions, .. }) = &result {

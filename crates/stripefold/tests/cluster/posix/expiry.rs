@@ -4,6 +4,7 @@ use std::fs;
 use std::io::Read;
 
 use super::support::*;
+use super::workspaces::run_fixture;
 use crate::harness::{TestCluster, run_command, wait_until};
 
 const LIST_FILES: &str = "find . -type f | sort";
@@ -98,6 +99,12 @@ fn eviction_takes_unused_files_before_a_new_clone_and_only_the_excess_of_that() 
         stripefold policy run cache > /dev/null
         ls cache; ls cache/clone | wc -l"#;
     assert_eq!(run_cli_script(&cluster.get_mountpoint(0), script), "clone\n2");
+}
+
+#[test]
+fn pass_skips_a_kept_workspace_until_its_job_ends_or_dies() {
+    let builder = TestCluster::configure().with_setting("lease_term=1s");
+    run_fixture(&builder.with_setting("session_timeout=2s").start(), "kept_expiry", "");
 }
 
 #[test]

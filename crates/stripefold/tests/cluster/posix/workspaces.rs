@@ -6,7 +6,7 @@ use super::support::{require_root, run_cli_script, run_script};
 use crate::harness::{TestCluster, create_directory, wait_until};
 
 /// Runs the script `name` in a new directory on mount 0, after the command prefix `launcher`.
-fn run_fixture(cluster: &TestCluster, name: &str, launcher: &str) {
+pub(super) fn run_fixture(cluster: &TestCluster, name: &str, launcher: &str) {
     let fixtures =
         Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/cluster/posix/fixtures/workspaces");
     let local_directory = create_directory();

@@ -129,11 +129,19 @@ impl Decoder {
 
     /// Computes `blocks` of a fragment, one run of blocks with the same valid sources at a time.
     fn recover(&self, fragment_index: u8, blocks: Range<u32>) -> Result<Vec<u8>> {
-        let selections: Vec<_> = blocks.clone().map(|block| self.select_sources(block)).collect();
+        let is_target =
+            |index: &usize| self.sources[*index].fragment.fragment_index == fragment_index;
+        // A block that is valid in the fragment itself needs no other source.
+        let select_inputs = |block| {
+            let mut copies = (0..self.sources.len()).filter(is_target);
+            let copy = copies.find(|index| self.is_valid(&self.sources[*index], block));
+            copy.map_or_else(|| self.select_sources(block), |index| vec![index])
+        };
+        let selections: Vec<_> = blocks.clone().map(select_inputs).collect();
         let mut output = Vec::with_capacity(blocks.len() * BLOCK_SIZE as usize);
         let mut first_block = blocks.start;
         for run in selections.chunk_by(|left, right| left == right) {
-            if run[0].len() < self.stripe.data_count.into() {
+            if run[0].len() < self.stripe.data_count.into() && !run[0].iter().any(is_target) {
                 return Err(Error::Unavailable(format!(
                     "block {first_block} of stripe {} is valid in {} fragments, but {} are required",
                     self.stripe.id,

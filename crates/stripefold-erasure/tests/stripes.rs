@@ -116,6 +116,21 @@ fn data_fragments_are_slices_of_the_input() {
 }
 
 #[test]
+fn valid_block_of_a_corrupt_fragment_needs_no_other_source() {
+    let stripe = create_stripe((4, 2), 8 * BLOCK_SIZE);
+    let mut payloads = encode_payloads(&stripe);
+    let mut flip_bit = |index: usize, block| {
+        payloads[index][BlockLayout::locate(&stripe, block, 1).unwrap().data.start] ^= 1;
+    };
+    flip_bit(0, 0);
+    (1..4).for_each(|index| flip_bit(index, 1));
+    let decoder = create_decoder(&stripe, &payloads, &[0, 1, 2, 3, 4, 5], 0..2);
+    assert_eq!(decoder.count_missing_sources(), 1);
+    assert_eq!(decoder.decode_data(0).unwrap(), create_data(2 * BLOCK_SIZE));
+    assert!(matches!(decoder.decode_data(1), Err(Error::Unavailable(_))));
+}
+
+#[test]
 fn block_is_invalid_at_any_other_address() {
     // With k = 1, fragments 0 and 1 have the same bytes.
     let stripe = create_stripe((1, 2), 2 * BLOCK_SIZE);

@@ -61,7 +61,18 @@ A short read without the index now also fetches the range around the interpolate
 The margin is a 24th of the stored length, or about 55 KiB. A miss costs no further round trip, but a third read of a disk. Shorter stripes would predict better and slow rebuilds down. A node cannot
 look the frame up itself, because the index is in the first fragment. An index in the extent would change what a mount of 0.4.0 decodes.
 
-[docs/scale.md](../docs/scale.md#repacking) has the results.
+Runs of `experiments/repacking/measure.py` on 8 cores of a busy machine, in their order. Reads are relative to a cluster without repacking, and the p99 to the time before it:
+
+| Estimate | Random byte of the build: median; mean | Random file of it: median; mean | p99 of creates; of reads |
+|---|---|---|---|
+| With | 1.21; 1.32 | 1.08; 1.10 | 1.28; 1.17 |
+| Without | 1.46; 1.44 | 1.15; 1.22 | 1.19; 1.00 |
+| With | 1.36; 1.27 | 1.50; 1.24 | 0.26; 1.36 |
+| Without | 1.38; 1.16 | 1.60; 1.32 | 1.39; 1.30 |
+| With | 1.34; 1.68 | 0.88; 1.60 | 1.66; 1.23 |
+
+So the gain is about 0.1 in the median, and hardly above the noise. The disks were in memory and the round trip was that of loopback; we expect more where a read waits longer.
+The earlier 1.73 was measured at optimization level 1. The repacking moved 8 MB/s and shared its 8 cores with the clients.
 
 ## Mistakes
 

@@ -33,6 +33,8 @@ pub(crate) struct Mappings {
     pub handle_count: AtomicUsize,
     /// The kernel has filled a page since the first such open, which drops all pages.
     has_pages: AtomicBool,
+    /// Set from the first such open until a request through such a handle shows that it has dropped them.
+    pub is_drop_pending: Mutex<bool>,
     /// Each page of the kernel includes the commits up to this data version.
     pub min_page_version: AtomicU64,
     /// Held for writing while a direct change is applied and recorded.
@@ -97,6 +99,7 @@ impl Mappings {
         Self {
             handle_count: AtomicUsize::new(0),
             has_pages: true.into(),
+            is_drop_pending: Mutex::default(),
             min_page_version: inode.data_version.into(),
             ordering: RwLock::default(),
             stale_ranges: Mutex::default(),
@@ -201,6 +204,7 @@ impl OpenFiles {
         handle.inode.readers.record_reader();
         handle.file.allow_mapping();
         let mappings = &handle.inode.mappings;
+        let mut is_drop_pending = mappings.is_drop_pending.lock();
         let is_first = !handle.is_mappable.swap(true, SeqCst)
             && mappings.handle_count.fetch_add(1, SeqCst) == 0;
         if is_first {
@@ -208,7 +212,8 @@ impl OpenFiles {
             handle.inode.readers.record_dropped_pages(handle.inode.readers.get_padded_count());
             mappings.min_page_version.fetch_max(handle.file.get_data_version(), SeqCst);
         }
-        Ok(!is_first)
+        *is_drop_pending |= is_first;
+        Ok(!*is_drop_pending)
     }
 
     /// The thread `thread_id` has opened `handle`, which allows a writable mapping.

@@ -217,6 +217,9 @@ impl OpenFiles {
         if let Some(data_version) = handle.unconfirmed_version.lock().take() {
             self.0.metadata.page_cache.confirm_open(handle.inode.id, data_version);
         }
+        if handle.is_mappable.load(Ordering::SeqCst) {
+            *handle.inode.mappings.is_drop_pending.lock() = false;
+        }
         Ok(handle)
     }
 

@@ -461,6 +461,23 @@ fn slow_load_has_the_cached_write_that_has_made_its_page_doubtful() {
     );
 }
 
+/// The kernel drops the pages only after the reply to the first open.
+#[test]
+fn concurrent_open_keeps_no_page_from_before_the_file_was_mappable() {
+    run_test(
+        1,
+        |_| {},
+        async |fixture| {
+            let (client, (inode, _)) = (&fixture.writer, fixture.write_file(100).await);
+            let files = client.get_open_files();
+            let first_handle = open_mappable_file(client, inode).await;
+            assert_eq!(files.allow_mapping(open_file(client, inode).await), Ok(false));
+            files.load_pages(0, first_handle, 0, 4 * KIB).await.unwrap();
+            assert_eq!(files.allow_mapping(open_file(client, inode).await), Ok(true));
+        },
+    );
+}
+
 #[test]
 fn uncommitted_write_back_adds_no_zeros_to_a_truncated_file() {
     run_test(

@@ -117,6 +117,8 @@ Renewing the lease before the acknowledgement would spare the pages before the l
   `EIO` in 4 of 9 runs of a test under load. A notification whose thread sleeps in two samples now counts as applied. That rests on `/proc`; without it the truncation waits and fails.
 - **Sending a handler's notifications one after another on its thread.** A cached append stalled for `request_timeout` in 2 of 9 runs under load, and in none of 563 once the others
   went to the pool first. The cause is inferred from the code, since no stack of the stall was captured.
+- **Letting only a file's first `O_RDWR` open drop the pages.** The kernel does that after the reply, so a second open could map a page whose copy was older. With one mount on starved cores,
+  that failed a store in 5 of 975 rounds of four threads, and in none of 2,715 once such an open dropped the pages too.
 - **Zeroing the padding in each write-back of the kernel model.** That lost cached writes in 1 of 24 seeds. Linux 7.3 lost none of 3,990 beside `sync_file_range`.
 
 ## Telling a deadlock from a slow thread

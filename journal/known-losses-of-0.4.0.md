@@ -29,3 +29,18 @@ Parts that ended otherwise are **open**, and are in the [known issues](../docs/k
 | 25 | Half of a rename | Right | `target_is_visible_after_…`, `source_is_absent_once_…` |
 | 27 | A moved directory appears empty; a move into a former child | Right, or `ESTALE` without an effect; an error without an effect | `moved_directory_outlasts_…`; [design](names-and-owners.md) |
 | 34 | `--squash-root` | Error for `exec`. For `stat`, proof that only refusing cached names to all users prevents it, which is not done | [Reasons](names-and-owners.md#not-changed) |
+
+## The black-box checker
+
+Each of its 14 tests ran for 60 s on two mounts, three to seven at a time, in a release build with the data in tmpfs. The machine's load average was above 100.
+`splice` returns stale bytes in each setting, as the manual allows, and is left out here.
+
+| Setting | Checks | Wrong | Refused in `same_bytes`, `store_beside_extension` | In the other tests |
+|---|---|---|---|---|
+| 8 reserved cores | 767,477 | 0 | 1,939 of 1,939; 332 of 386 | 0 |
+| 4 shared cores | 337,981 | 0 | 520 of 520; 203 of 231 | 1, in `random_race_two_mounts` |
+| The constants of the adapter, the coherence crate and the client divided by 100 | 433,803 | 0 | 284 of 284; 173 of 220 | 0 |
+
+Earlier runs found [a wrong size](bugs/late-observation-restored-a-size.md) and a [false error](write-back-rule.md#what-failed), which are fixed. With the divided constants,
+`random_model_two_mounts` also had one refusal in 2,736 rounds that the mount did not log. It was not traced. A store beyond the kernel's size within a second of another mount's
+extension gives such a `SIGBUS`.

@@ -1,6 +1,6 @@
 # A late observation restored the size from before a truncation
 
-Found by a black-box checker, with the mount's time constants divided by 100 and a load average above 100: in 3 of about 3,500 rounds of random changes from two mounts,
+Found by a black-box checker, with the mount's time constants divided by 100 and a load average above 100: in 3 of several thousand rounds of random changes from two mounts,
 a new `open` read the file only up to an earlier size, and kept doing so. No constant decides it. The shorter ones only start more helpers.
 
 **Cause**, from a trace of the mount's record of the kernel's size. A helper read 10,511 before the caller of a truncation had applied 3,350. The next

@@ -121,6 +121,28 @@ A patch with a `Test:` line runs that test instead. The model of the kernel catc
 
 The script catches all 46 patches. `unfenced-takeover` had so little context that it applied to the wrong function after a refactoring, which the test of the patches cannot notice.
 
+### The run for 0.5.0
+
+A build per patch would have taken hours on a busy machine. Each patch changes only function bodies, so a script put all 80 into one build, in which a variable
+selects the body. 76 failed their check, `unfenced-takeover` among them. The patches with a `Test:` line failed a test that passes without them.
+
+| Patch | Why it survived | Repair |
+|---|---|---|
+| `write-lease-ignores-file-lease` | Its test had relied on `unowned_write_back`, and logged no change any more | The test owns the directory |
+| `apply-late-operation`, `skip-refused-operation` | No seed failed in 5 minutes of CPU time each. A write lease now rarely ends before its session | They name the scenarios that catch them |
+| `compact-overwritten-range` | Compaction now reads each extent from its own stripe, so 42 of 75 seeds only wasted space | It expects `packing` or `overhead` |
+
+## The searches for 0.5.0
+
+| Commit | Seeds | Failures |
+|---|---|---|
+| `c86ff1ef` | A few hundred, not counted | Seed 169: a snapshot got `EBUSY` from the automatic tree of a paused mount. It now waits like other calls |
+| `8a9b4935` | 500, and 60 upgrades that then set `--own-children` | Two had a [false `EIO`](bugs/stale-hole-refused-a-store.md). In one, a pack of 45 bytes kept 5 bytes that no linked file uses |
+| Just before `f8beb4be` | 360, and 470 of `kernel-files` with `appends` | None |
+
+The last two rows used that combined build without a mutant, so their odd seeds scale other constants than a plain build does. The pack's ninth file had probably been removed
+while a kernel cached it. A move would then free nothing, which the `[overhead]` check does not consider. That is not confirmed.
+
 ## Seed searches
 
 With the kernel model, tree leases and snapshot charges, 1 of 300 seeds failed: a clone that was attached after the deletion of its snapshot

@@ -1,6 +1,6 @@
 # A finished truncation refused a later store
 
-**Found by** 2 of about 300 simulator seeds, in which `fsync` got `EIO` on a file that only one mount had written.
+**Found by** 2 of 560 simulator seeds, in which `fsync` got `EIO` on a file that only one mount had written.
 
 **Cause.** The caller of an extending `ftruncate` or of a hole zeroes pages after its reply, so the mount remembers that range until the next request under the inode lock.
 A program that only stores and closes sends none. After the next `open`, a page fault found stored bytes in that range and waited for the lock. An extending `write` held it and waited

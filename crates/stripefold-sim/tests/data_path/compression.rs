@@ -85,7 +85,8 @@ fn first_short_read_of_a_stripe_is_right_wherever_its_frames_are() {
         |_| {},
         async |fixture, mount| {
             let uniform = fixture.write_text(&mount, (InodeId::ROOT, "uniform"), 2 * MIB).await;
-            let data = [&vec![0; MIB], &fixture.generate_data(MIB)[..]].concat();
+            // Both halves compress, because repacking decides by a sample from one of them.
+            let data = [&vec![0; MIB], &uniform.1[..MIB]].concat();
             let location = create_location(InodeId::ROOT, "mixed");
             let mixed = (mount.write_file(&location, &data).await.unwrap(), data);
             for (inode, data) in [uniform, mixed] {

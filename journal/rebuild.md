@@ -290,7 +290,7 @@ So the cluster reached 81% of its floor. The floor, the batches and the window w
 Creates took tens of seconds even before the first loss. That began 60 s after the fill's start, when the sweeps first asked the shards about its 4 million fragments, but we did not prove that cause.
 
 **400 nodes, second run.** The rate stayed at 8.2 to 8.8 MB/s, which is 81% of the floor again. The median machine was 53% busy, but a tenth lost over 27% of their CPU time to their hosts, one read from its disk in 32 ms, and two
-disks hung for 10 s. The last 114 slots, with 1.2 GB, took 22 s; the logs do not show why. The creates' p99 of 2 s without any fault was not traced either. The budget allowed no third run.
+disks hung for 10 s. The last 114 slots, with 1.2 GB, took 22 s; the logs do not show why. The creates' p99 of 2 s without any fault was not traced either. There was no third run.
 
 ## A slow receiver that decodes
 

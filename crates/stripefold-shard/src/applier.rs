@@ -29,6 +29,7 @@ pub(crate) struct Applier<'a> {
     pub is_format_1: bool,
     pub has_early_moves: bool,
     pub has_changed_ranges: bool,
+    pub has_policies: bool,
     pub busy_shards: &'a [ShardId],
 
     /// The cache on whose behalf the entry changes data.
@@ -55,6 +56,7 @@ impl<'a> Applier<'a> {
             is_format_1: false,
             has_early_moves: false,
             has_changed_ranges: false,
+            has_policies: false,
             busy_shards: &[],
 
             cache: CacheId::default(),

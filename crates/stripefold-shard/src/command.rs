@@ -42,6 +42,9 @@ pub struct TimedCommand {
     /// The cluster supports [`stripefold_protocol::Feature::ChangedRanges`].
     #[serde(skip)]
     pub has_changed_ranges: bool,
+    /// The cluster supports [`stripefold_protocol::Feature::Policies`].
+    #[serde(skip)]
+    pub has_policies: bool,
     /// New trees avoid these.
     #[serde(skip)]
     pub busy_shards: Option<Arc<[ShardId]>>,

@@ -150,7 +150,14 @@ impl ShardState {
     fn execute_command(
         &mut self,
         index: u64,
-        TimedCommand { time, command, has_early_moves, has_changed_ranges, busy_shards }: TimedCommand,
+        TimedCommand {
+            time,
+            command,
+            has_early_moves,
+            has_changed_ranges,
+            has_policies,
+            busy_shards,
+        }: TimedCommand,
         store: &mut GroupStore,
         is_format_1: bool,
     ) -> Result<Output> {
@@ -167,6 +174,7 @@ impl ShardState {
             is_format_1,
             has_early_moves,
             has_changed_ranges,
+            has_policies,
             busy_shards,
             ..Applier::new(self, store, index)
         };

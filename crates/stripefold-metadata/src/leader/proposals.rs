@@ -74,11 +74,18 @@ impl Leader {
     ) -> impl Future<Output = Result<Output>> + Send + use<> {
         let time = self.node.clock.choose_time_after(observed_time);
         let map = self.cluster.get_map();
-        let [has_early_moves, has_changed_ranges] =
-            [Feature::EarlyMoves, Feature::ChangedRanges].map(|feature| map.supports(feature));
+        let [has_early_moves, has_changed_ranges, has_policies] =
+            [Feature::EarlyMoves, Feature::ChangedRanges, Feature::Policies]
+                .map(|feature| map.supports(feature));
         let busy_shards = self.node.busy_shards.find_shards(self.runtime.now());
-        let command =
-            TimedCommand { time, command, has_early_moves, has_changed_ranges, busy_shards };
+        let command = TimedCommand {
+            time,
+            command,
+            has_early_moves,
+            has_changed_ranges,
+            has_policies,
+            busy_shards,
+        };
         let proposal = self.is_current().then(|| self.executor.execute(command, urgency));
         let leader = self.clone();
         let completion = async move {

@@ -65,7 +65,7 @@ fn build_clone_time_key(root: InodeId) -> Vec<u8> {
 }
 
 /// The attachments that one query or step has met, which saves a scan of the store for each further inode.
-/// By root, the first id and the time, unless no pass has recorded one.
+/// By root, the first id and the time, unless none is recorded yet.
 #[derive(Default)]
 pub(crate) struct CloneTimes(BTreeMap<InodeId, (u64, Option<Timestamp>)>);
 
@@ -211,11 +211,16 @@ pub(crate) fn record_policy_clocks(
     Ok(())
 }
 
+pub(crate) fn write_clone_time(applier: &mut Applier, root: InodeId) {
+    applier.store.put_new(build_clone_time_key(root), encode(&applier.time));
+}
+
+/// For attachments from before the cluster supported policies.
 pub(crate) fn record_clone_times(applier: &mut Applier, roots: Vec<InodeId>) -> Result<()> {
     for root in roots {
         if CloneTimes::default().find_clone_time(&applier.get_reader(), root)? == Some((root, None))
         {
-            applier.store.put_new(build_clone_time_key(root), encode(&applier.time));
+            write_clone_time(applier, root);
         }
     }
     Ok(())

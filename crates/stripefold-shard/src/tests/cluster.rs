@@ -55,6 +55,7 @@ impl TestCluster {
             command,
             has_early_moves: true,
             has_changed_ranges: true,
+            has_policies: true,
             busy_shards: None,
         };
         let (output, write_set) =

@@ -11,8 +11,8 @@ use crate::applier::Applier;
 use crate::data::stripes::{decode_count, encode_count};
 use crate::namespace::inodes::InodeRecord;
 use crate::namespace::leases::tree_leases::{Attachment, TreeRecord, build_tree_key};
-use crate::namespace::placement;
 use crate::namespace::placement::{PRIVATE_TREE_INODE_COUNT, PrivateTree};
+use crate::namespace::{placement, policies};
 use crate::records::garbage_queues::ImageResource;
 use crate::records::keys::{Prefix, build_encoded_key};
 use crate::records::reader::Reader;
@@ -84,6 +84,9 @@ pub(crate) fn create_attachment(
         let range = tree.directory.range.clone();
         let record = TreeRecord { attachment: pin, first_id: ids.start, range };
         applier.store.put_new(build_tree_key(ids.end - 1), encode(&record));
+        if applier.has_policies {
+            policies::write_clone_time(applier, InodeId(ids.end - 1));
+        }
     }
     let mut materializer = Materializer::new(applier, pin, attachment, private_tree, ids);
     let entry = materializer.create_directory(parent, tree.root, tree.directory);

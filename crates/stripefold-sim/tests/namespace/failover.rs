@@ -90,16 +90,14 @@ fn slow_node_loses_its_shards_and_regains_them_later() {
             for index in 0.. {
                 create_files(a, directory, &index.to_string(), 64).await;
                 scenario.sleep(Duration::from_millis(50)).await;
-                // An election can take the shards first. They return until the node is excluded.
-                let warnings = async || cluster.get_status().await.map(|status| status.warnings);
-                if count_led_shards().await == 0
-                    && warnings().await.iter().flatten().any(|warning| warning.contains("slow"))
-                {
+                if count_led_shards().await == 0 {
                     break;
                 }
                 assert!(scenario.now() - start < Duration::from_secs(10));
             }
             network.set_link_rate(machine, 1 << 30);
+            let warnings = cluster.get_status().await.unwrap().warnings;
+            assert!(warnings.iter().any(|warning| warning.contains("slow")), "{warnings:?}");
             scenario.sleep(Duration::from_secs(70)).await;
             assert_eq!(count_led_shards().await, 2);
         });

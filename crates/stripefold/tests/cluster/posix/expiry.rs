@@ -108,6 +108,18 @@ fn pass_skips_a_kept_workspace_until_its_job_ends_or_dies() {
 }
 
 #[test]
+fn eviction_takes_an_unused_clone_before_files_that_were_written_after_it() {
+    let cluster = TestCluster::start();
+    let script = r#"mkdir cache source
+        head -c 1000 /dev/zero > source/file; stripefold tree clone source cache/clone
+        head -c 1000 /dev/zero > cache/new
+        stripefold policy set cache --max-bytes 1500 > /dev/null
+        stripefold policy run cache > /dev/null
+        find cache -type f"#;
+    assert_eq!(run_cli_script(&cluster.get_mountpoint(0), script), "cache/new");
+}
+
+#[test]
 fn pass_has_only_the_permissions_of_its_setter_needs_root() {
     require_root();
     let cluster = TestCluster::start();

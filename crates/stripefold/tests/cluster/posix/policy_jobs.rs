@@ -5,7 +5,6 @@ use std::io;
 use std::os::unix::fs::{MetadataExt, PermissionsExt, symlink};
 use std::path::Path;
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::SeqCst};
-use std::time::{Duration, Instant};
 
 use super::support::*;
 use super::write_back::stop_process;
@@ -53,7 +52,7 @@ fn run_job(cluster: &TestCluster, name: &str, inject_fault: impl FnOnce()) -> io
             while !is_stopping.load(SeqCst) {
                 run_round(&job, round_count.load(SeqCst))?;
                 round_count.fetch_add(1, SeqCst);
-                std::thread::sleep(Duration::from_millis(5));
+                std::thread::sleep(std::time::Duration::from_millis(5));
             }
             Ok(())
         });
@@ -77,22 +76,6 @@ fn start_cluster() -> TestCluster {
     cluster
 }
 
-/// Like `stripefold wait`, but ignores the storage nodes. Another failure before that could leave no quorum.
-fn wait_for_metadata_replicas(cluster: &TestCluster) {
-    // Longer than the time for which a replica that is behind still counts as redundancy.
-    const STABLE_PERIOD: Duration = Duration::from_millis(2500);
-    let mut last_problem_time = Instant::now();
-    wait_until("each Raft group has all its replicas", || {
-        let status = cluster.get_status();
-        if status.nodes.is_empty()
-            || status.problems.iter().any(|text| text.contains("Raft groups"))
-        {
-            last_problem_time = Instant::now();
-        }
-        last_problem_time.elapsed() >= STABLE_PERIOD
-    });
-}
-
 #[test]
 fn job_outlasts_a_storage_node_and_each_metadata_node() {
     let cluster = start_cluster();
@@ -101,9 +84,8 @@ fn job_outlasts_a_storage_node_and_each_metadata_node() {
         // One of them leads the job's shard.
         for name in ["metadata-0", "metadata-1", "metadata-2"] {
             cluster.kill_process(name);
-            std::thread::sleep(Duration::from_secs(1));
+            std::thread::sleep(std::time::Duration::from_secs(1));
             cluster.start_process(name);
-            wait_for_metadata_replicas(&cluster);
         }
     };
     run_job(&cluster, "job", kill_nodes).unwrap();

@@ -300,3 +300,58 @@ impl Readers {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use std::sync::{Barrier, mpsc};
+
+    use rustix::net::{AddressFamily, SocketFlags, SocketType, socketpair};
+
+    use super::*;
+    use crate::wire::InHeader;
+
+    const THREAD_COUNT: usize = 4;
+    /// The handler of this request ends only when all threads are in such a handler.
+    const BLOCKING_OPCODE: u32 = opcodes::LOOKUP;
+
+    #[test]
+    fn parked_threads_replace_blocked_handlers_and_exit_with_the_connection() {
+        let (device, kernel) =
+            socketpair(AddressFamily::UNIX, SocketType::SEQPACKET, SocketFlags::CLOEXEC, None)
+                .unwrap();
+        let tokio = tokio::runtime::Runtime::new().unwrap();
+        let runtime = Runtime::from_tokio(tokio.handle().clone());
+        let (connection, poll_duration) =
+            (Arc::new(Connection(device)), Duration::from_micros(100));
+        let readers = Readers::new(runtime, connection, THREAD_COUNT, poll_duration).unwrap();
+        let barrier = Barrier::new(THREAD_COUNT);
+        let (reply_sender, replies) = mpsc::channel();
+        let handle_request = |request: Request| {
+            if request.header.opcode == BLOCKING_OPCODE {
+                barrier.wait();
+            }
+            reply_sender.send(()).unwrap();
+            None
+        };
+        let send_request = |kernel: &OwnedFd, opcode: u32| {
+            let mut message = [0; size_of::<InHeader>()];
+            message[4..8].copy_from_slice(&opcode.to_ne_bytes());
+            rustix::io::write(kernel, &message).unwrap();
+        };
+        std::thread::scope(|scope| {
+            // Unlike `/dev/fuse`, a closed socket gives an empty message, which is an error.
+            scope.spawn(|| drop(readers.serve_requests(&handle_request)));
+            for _ in 0..3 {
+                (0..THREAD_COUNT).for_each(|_| send_request(&kernel, BLOCKING_OPCODE));
+                assert_eq!(replies.iter().take(THREAD_COUNT).count(), THREAD_COUNT);
+                while readers.state.lock().parked_indexes.len() < THREAD_COUNT - 1 {
+                    send_request(&kernel, opcodes::GETATTR);
+                    replies.recv().unwrap();
+                    std::thread::sleep(Duration::from_millis(1));
+                }
+            }
+            drop(kernel);
+        });
+        assert!(readers.state.lock().parked_indexes.is_empty());
+    }
+}

@@ -44,3 +44,8 @@ Each of its 14 tests ran for 60 s on two mounts, three to seven at a time, in a 
 Earlier runs found [a wrong size](bugs/late-observation-restored-a-size.md) and a [false error](write-back-rule.md#what-failed), which are fixed. With the divided constants,
 `random_model_two_mounts` also had one refusal in 2,736 rounds that the mount did not log. It was not traced. A store beyond the kernel's size within a second of another mount's
 extension gives such a `SIGBUS`.
+
+## The scripts of the earlier bugs
+
+Of 106 scripts, 96 give the right result. Five fail with 0.4.0 too, and three need the binary of 0.2.0. Two no longer reach their check, and give the right result once they
+allow for that: a store under a lost lock now gets `SIGBUS`, since the mount is fenced, and a leader with damaged memory now exits and has to be restarted.

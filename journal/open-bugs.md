@@ -8,6 +8,7 @@ The [manual](../docs/known-issues.md) lists the open bugs with their tests. This
 |---|---|
 | `drop_locked_page` [takes a sleeping invalidation](write-back-rule.md#timeouts-and-proc) for one that waits for the writer, against I11 | `FUSE_NOTIFY_RETRIEVE` shows whether the page is loaded |
 | A READ fails beside a remote truncation and a local `ZERO_RANGE`, copy or extending `pwrite` | Keep holes and writes in the [append log](write-back-rule.md#reads-beside-appends-and-remote-truncations) too |
+| A hidden rename holds both directory locks in a GETATTR, so no helper can invalidate the name that it waits for. Seed 3 of `Mixed` at `8844e886` waited 558 ms, until `SHORT_NAME_TIMEOUT`; 23 other seeds stayed under 280 ms | `resolve_deadlock` fails a hidden caller's GETATTR only if the wait has no bound, since that can fail an `fstat`. Find evidence that the caller is in a rename |
 | Stores to a closed mapping [wait uninterruptibly](stores-after-close.md) beyond the write buffer, against promise 4 | A local spill file would only move the limit. Refusing page faults does not bound them |
 | A [cached read returns zeros](bugs/read-during-remote-truncation-returns-zeros.md) while another mount truncates and appends | Let the kernel model preempt a thread before it zeroes the page, and repeat the second attempt there |
 | A [capture](bugs/capture-of-a-collected-import.md) loses a removed import in each attempt | Hold a lazy directory's image when its record arrives |
@@ -35,6 +36,7 @@ The [manual](../docs/known-issues.md) lists the open bugs with their tests. This
 | Test | Failures |
 |---|---|
 | `slow_receiver_does_not_limit_a_rebuild` | [1 of 23 other seeds](rebuild.md#a-slow-receiver-that-decodes), by under 1% of its rate |
+| `slow_node_loses_its_shards_…` | 1 of 40 seed offsets: the node had lost its shards before the warning, probably to an election |
 | The simulator's slow-link test | 1 of about 58 other seeds; none of 90 with the window for short uploads, and none of 60 more |
 | A seed's [`[overhead]` check](long-test-runs.md#the-searches-for-050) | 1 of 500. Probably a removed file that a kernel still caches shares the pack |
 | `a_log_is_clustered_despite_crashes_…` | One schedule before its likely cause was fixed; none of 40 seeds since, whose runs had 2.5 to 2.8 fragments against a limit of 2 |
@@ -46,6 +48,7 @@ The [manual](../docs/known-issues.md) lists the open bugs with their tests. This
 | Check | Repair |
 |---|---|
 | The healthy test of the kernel model does not require a repeated change, which only 1 of 12 seeds has | [Two other tests](bugs/weakened-checks.md) require one |
+| Random seeds no longer catch `apply-late-operation` and `skip-refused-operation`; only scenario tests do | Longer faults in the seeds with owned trees |
 | `kernel-files` gives half of its steps to shared files | Run both kinds per step |
 | No test checks the cleanup after `SIGTERM` with callers in another PID namespace | A test beside the one with `SIGKILL` |
 

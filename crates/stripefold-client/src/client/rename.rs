@@ -38,7 +38,7 @@ impl Client {
             (*uid, *gid) = (whiteout.uid, whiteout.gid);
         }
         let metadata = &self.0.metadata;
-        self.commit_renamed_data(names[0]).await?;
+        self.commit_renamed_data(names, mode).await?;
         self.commit_linked_file(target_directory, target_name).await;
         self.load_fallback_quotas(names[1]).await;
         self.check_renamed_names(names).await?;
@@ -87,18 +87,37 @@ impl Client {
         Ok(replaced)
     }
 
-    /// A file that is renamed before it is closed appears under its new name with its data, and a directory
-    /// with the stores to the closed mappings below it.
-    async fn commit_renamed_data(&self, (directory, name): (InodeId, &Name)) -> Result<()> {
-        let (cache, files) = (&self.0.metadata.cache, &self.0.files);
+    /// A file that is renamed before it is closed appears under its new name with its data.
+    async fn commit_renamed_data(
+        &self,
+        names: [(InodeId, &Name); 2],
+        mode: RenameMode,
+    ) -> Result<()> {
+        let (cache, files, (directory, name)) = (&self.0.metadata.cache, &self.0.files, names[0]);
         let shard = cache.locate_name(directory, name).shard;
-        match cache.access_shard(shard, |cache| cache.get_last_known_entry(directory, name)) {
-            Some(entry) if entry.kind == FileKind::Directory => {
-                files.save_stores_below(entry.inode).await
-            }
-            Some(entry) => files.commit(entry.inode).await,
-            None => Ok(()),
+        let entry = cache.access_shard(shard, |cache| cache.get_last_known_entry(directory, name));
+        let file = entry.filter(|entry| entry.kind != FileKind::Directory);
+        OptionFuture::from(file.map(|entry| files.commit(entry.inode))).await.transpose()?;
+        let moved_count = if mode == RenameMode::Exchange { 2 } else { 1 };
+        let remaining_names = &names[usize::from(file.is_some())..moved_count];
+        if !remaining_names.is_empty() && files.has_unsaved_stores() {
+            Box::pin(self.save_moved_stores(remaining_names)).await?;
         }
+        Ok(())
+    }
+
+    /// A moved file or directory appears under its new name with the stores to its closed mappings.
+    async fn save_moved_stores(&self, names: &[(InodeId, &Name)]) -> Result<()> {
+        for (directory, name) in names {
+            if let LookupReply::Found(entry) = self.lookup(*directory, name).await? {
+                let Inode { id, kind, .. } = *entry.attributes.inode;
+                match kind {
+                    FileKind::Directory => self.0.files.save_stores_below(id).await?,
+                    _ => self.0.files.commit(id).await?,
+                }
+            }
+        }
+        Ok(())
     }
 
     /// Fails with `EPERM` for a rename from or to the snapshot directory.

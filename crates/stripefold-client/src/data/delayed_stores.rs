@@ -179,6 +179,10 @@ impl Files {
         }
     }
 
+    pub fn has_unsaved_stores(&self) -> bool {
+        self.0.list_files().iter().any(|file| file.has_unsaved_stores())
+    }
+
     /// Saves the stores to closed mappings of the files below `directory`, for which no `close` has waited.
     pub async fn save_stores_below(&self, directory: InodeId) -> Result<()> {
         let save_file = |file: Arc<File>| async move {

@@ -85,7 +85,7 @@ fn outage_fails_calls_and_delays_stores() {
 
 #[test]
 fn sync_release_and_rename_of_a_directory_wait_for_the_stores_below_it() {
-    for call_name in ["sync", "release", "rename"] {
+    for call_name in ["sync", "release", "rename", "exchange"] {
         run_test(
             1,
             |_| {},
@@ -110,6 +110,10 @@ fn sync_release_and_rename_of_a_directory_wait_for_the_stores_below_it() {
                 let end_job = async || match call_name {
                     "sync" => client.sync_directory(tree).await,
                     "release" => client.change_ownership(tree, OwnershipChange::Release).await,
+                    "exchange" => {
+                        let (root, other_name) = create_location(InodeId::ROOT, "other");
+                        client.rename(root, &other_name, tree, &name, RenameMode::Exchange).await
+                    }
                     _ => {
                         client.rename(tree, &name, InodeId::ROOT, &name, RenameMode::Replace).await
                     }

@@ -49,6 +49,8 @@ The [manual](../docs/known-issues.md) lists the open bugs with their tests. This
 |---|---|
 | The healthy test of the kernel model does not require a repeated change, which only 1 of 12 seeds has | [Two other tests](bugs/weakened-checks.md) require one |
 | Random seeds no longer catch `apply-late-operation` and `skip-refused-operation`; only scenario tests do | Longer faults in the seeds with owned trees |
+| The mutant `compact-overwritten-range` counts as caught by `[overhead]`, which 1 of 500 seeds fails without it | Fix that failure |
+| Upgrade seeds with owned trees sync each new name, also before the upgrade | Sync only after the activation |
 | `kernel-files` gives half of its steps to shared files | Run both kinds per step |
 | No test checks the cleanup after `SIGTERM` with callers in another PID namespace | A test beside the one with `SIGKILL` |
 

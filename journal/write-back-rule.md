@@ -147,7 +147,8 @@ These are the durations that the adapter and the coherence crate have gained sin
 |---|---|
 | `BLOCKED_LOCK_TIMEOUT` | A READ takes a path that is right without the lock. It is now a `Tunable`, so the simulator varies it |
 | `STALL_TIMEOUT` | The call fails. A tenth and a third of it only lead to that path |
-| `LOCKED_PAGE_POLL_INTERVAL`, `DEADLOCK_POLL_INTERVAL`, `HELPER_POLL_INTERVAL`, `MIN_POLL_INTERVAL`, `MAX_POLL_INTERVAL`, `MAX_BLOCKING_DURATION` | The wait continues |
+| `LOCKED_PAGE_POLL_INTERVAL` | The wait continues. After two expiries, `/proc` can make a range doubtful, which ends in an error |
+| `DEADLOCK_POLL_INTERVAL`, `HELPER_POLL_INTERVAL`, `MIN_POLL_INTERVAL`, `MAX_POLL_INTERVAL`, `MAX_BLOCKING_DURATION` | The wait continues |
 | `ADOPTION_TIMEOUT`, `FIRST_HELPER_TIMEOUT` | Calls start before a preparation has ended that each of them repeats |
 | `MAX_REPETITION_DURATION`, `MAX_IDLE_PARKING_DURATION` | A thread ends or wakes |
 | `RECEIVE_TIMEOUT` | The command fails |

@@ -39,6 +39,7 @@ The [manual](../docs/known-issues.md) lists the open bugs with their tests. This
 | `slow_node_loses_its_shards_…` | 1 of 40 seed offsets: the node had lost its shards before the warning, probably to an election |
 | The simulator's slow-link test | 1 of about 58 other seeds; none of 90 with the window for short uploads, and none of 60 more |
 | A seed's [`[overhead]` check](long-test-runs.md#the-searches-for-050) | 1 of 500. Probably a removed file that a kernel still caches shares the pack |
+| Seeds 249, 301, 690 and 512 of the first 700 or so at `2c1ce78d` | The first three leave a pack or stripe too sparse for 180 s. In the last, a step of `Trees` gets `EBUSY` beside owned trees. None is traced |
 | `a_log_is_clustered_despite_crashes_…` | One schedule before its likely cause was fixed; none of 40 seeds since, whose runs had 2.5 to 2.8 fragments against a limit of 2 |
 | [Seed 466](bugs/untraced-seeds.md) | Its scenario passes, and its cause was never traced |
 | A draft of `concurrent_stores_to_remote_appends_…` | One `ESTALE` from `open` with `O_CREAT`, at a load average of 400 |
@@ -50,6 +51,7 @@ The [manual](../docs/known-issues.md) lists the open bugs with their tests. This
 | The healthy test of the kernel model does not require a repeated change, which only 1 of 12 seeds has | [Two other tests](bugs/weakened-checks.md) require one |
 | Random seeds no longer catch `apply-late-operation` and `skip-refused-operation`; only scenario tests do | Longer faults in the seeds with owned trees |
 | The mutant `compact-overwritten-range` counts as caught by `[overhead]`, which 1 of 500 seeds fails without it | Fix that failure |
+| `hidden_callers_in_an_owned_tree_…` leaves its stalling seed to an expected-failure test. That seed passed at `c86ff1ef`, and whether stalls have become more frequent is unknown | Fix the stall, and merge the tests |
 | Upgrade seeds with owned trees sync each new name, also before the upgrade | Sync only after the activation |
 | `kernel-files` gives half of its steps to shared files | Run both kinds per step |
 | No test checks the cleanup after `SIGTERM` with callers in another PID namespace | A test beside the one with `SIGKILL` |

@@ -8,7 +8,7 @@ The [manual](../docs/known-issues.md) lists the open bugs with their tests. This
 |---|---|
 | `drop_locked_page` [takes a sleeping invalidation](write-back-rule.md#timeouts-and-proc) for one that waits for the writer, against I11 | `FUSE_NOTIFY_RETRIEVE` shows whether the page is loaded |
 | A READ fails beside a remote truncation and a local `ZERO_RANGE`, copy or extending `pwrite` | Keep holes and writes in the [append log](write-back-rule.md#reads-beside-appends-and-remote-truncations) too |
-| A hidden rename holds both directory locks in a GETATTR, so no helper can invalidate the name that it waits for. Seed 3 of `Mixed` at `8844e886` waited 558 ms, until `SHORT_NAME_TIMEOUT`; 23 other seeds stayed under 280 ms | `resolve_deadlock` fails a hidden caller's GETATTR only if the wait has no bound, since that can fail an `fstat`. Find evidence that the caller is in a rename |
+| A hidden rename holds both directory locks in a GETATTR. That waits for the target of an earlier rename without a thread id, which `can_precede_dentry` keeps from the helpers, until `SHORT_NAME_TIMEOUT`. Walks of the other directory wait for a purge behind its lock. Seed 3 of `Mixed` takes 558 ms | Find evidence that the earlier rename is applied. Let overdue walks verify names even if they cannot hold the lock |
 | Stores to a closed mapping [wait uninterruptibly](stores-after-close.md) beyond the write buffer, against promise 4 | A local spill file would only move the limit. Refusing page faults does not bound them |
 | A [cached read returns zeros](bugs/read-during-remote-truncation-returns-zeros.md) while another mount truncates and appends | Let the kernel model preempt a thread before it zeroes the page, and repeat the second attempt there |
 | A [capture](bugs/capture-of-a-collected-import.md) loses a removed import in each attempt | Hold a lazy directory's image when its record arrives |
@@ -51,7 +51,7 @@ The [manual](../docs/known-issues.md) lists the open bugs with their tests. This
 | The healthy test of the kernel model does not require a repeated change, which only 1 of 12 seeds has | [Two other tests](bugs/weakened-checks.md) require one |
 | Random seeds no longer catch `apply-late-operation` and `skip-refused-operation`; only scenario tests do | Longer faults in the seeds with owned trees |
 | The mutant `compact-overwritten-range` counts as caught by `[overhead]`, which 1 of 500 seeds fails without it | Fix that failure |
-| `hidden_callers_in_an_owned_tree_…` leaves its stalling seed to an expected-failure test. That seed passed at `c86ff1ef`, and whether stalls have become more frequent is unknown | Fix the stall, and merge the tests |
+| `hidden_callers_in_an_owned_tree_…` was weakened, against the rule for failing tests: it runs seed 4 in place of seed 3, whose expected-failure test accepts any stall. It may hide a regression: 0 of 48 seeds exceeded 300 ms at `c86ff1ef`, and 8 of 120 at `8844e886`, one of them 500 ms | Bisect that rate, fix the stall, and restore the seeds |
 | Upgrade seeds with owned trees sync each new name, also before the upgrade | Sync only after the activation |
 | `kernel-files` gives half of its steps to shared files | Run both kinds per step |
 | No test checks the cleanup after `SIGTERM` with callers in another PID namespace | A test beside the one with `SIGKILL` |

@@ -37,6 +37,7 @@ The [manual](../docs/known-issues.md) lists the open bugs with their tests. This
 |---|---|
 | `slow_receiver_does_not_limit_a_rebuild` | [1 of 23 other seeds](rebuild.md#a-slow-receiver-that-decodes), by under 1% of its rate |
 | `slow_node_loses_its_shards_…` | 1 of 40 seed offsets: the node had lost its shards before the warning, probably to an election |
+| `cold_files_shrink_…` | Once in a full run: 120 s after the kills, the stored bytes were not between 3 and 4 MiB. The test does not print them, and the logs have no error. None of 64 further runs |
 | The simulator's slow-link test | 1 of about 58 other seeds; none of 90 with the window for short uploads, and none of 60 more |
 | A seed's [`[overhead]` check](long-test-runs.md#the-searches-for-050) | 1 of 500. Probably a removed file that a kernel still caches shares the pack |
 | Seeds 249, 301, 690 and 512 of the first 700 or so at `2c1ce78d` | The first three leave a pack or stripe too sparse for 180 s. In the last, a step of `Trees` gets `EBUSY` beside owned trees. None is traced |

@@ -2,3 +2,66 @@
 
 **Question.** With 2,000 mounts and 400 storage nodes, where does the time of the farm job go, while logs stream and a storage machine dies and is rebuilt?
 And at which load does the cluster stop following? One machine holds about 100 mounts, and its tiers share their cores, so it shows neither the hot spots that 2,000 mounts make nor a tier's own limit.
+
+## Method
+
+20 metadata machines of 8 cores, 400 storage nodes on 50 machines of 4 cores in 25 racks, and 2,000 real mounts on 80 machines of 6 cores. The settings are the defaults, except
+for `node_out_timeout` of 5 s, so that the rebuild begins during the jobs, and a `storage_capacity`. The nodes hold 59 GB, not petabytes.
+Each mount runs one job of `bench farm`, and appends to a log with an `fsync` once per second. Two seconds after the start, all 8 nodes of one storage machine are stopped.
+Each machine's `/proc` counters were read once per second, and the metrics of all nodes and mounts around each round. Every byte was verified, and no job failed.
+
+The network is a tunnel that runs on the machines' cores. Its round trip is 2 ms when idle. The hosts take 5 to 12% of the average machine's CPU time, and up to 63% of one's.
+
+**The limit is about 1.2 s**, the greatest of three counts:
+
+| Bound | Count | Time |
+|---|---|---|
+| One job's serial steps | 102 durable changes of two round trips and a sync of 0.5 ms; 190 reads of one round trip; 1,800 FUSE requests of 20 us | 0.9 s |
+| Network | 1.8 MB read and three copies of 0.9 MB written per job, or 9 GB, at 7.5 GB/s. That is the best rate that we reached, not a proven maximum | 1.2 s |
+| CPU | An estimated 1 ms per change and 50 ms for the rest of a job, on 840 cores | 0.4 s |
+
+## Before the changes
+
+Commit `d3fe7e2c`, one round. Times are seconds from the common start.
+
+| | Half had finished | 90% | The last | Mean duration | What it waited for, per job |
+|---|---|---|---|---|---|
+| Clone | 0.3 | 0.5 | 1.1 | 0.32 | Lookups in one shard that all jobs share |
+| Read 150 inputs | 2.0 | 2.8 | 5.3 | 1.74 | 166 reads of fragments: typically under 5 ms, the slowest 1% over 100 ms |
+| Write 20 objects | 2.8 | 3.9 | 6.6 | 0.83 | A create: 15 ms on average, under 50 ms for 99%. A `close`: fragments, then a commit, 24 ms |
+| Publish them | 4.6 | 5.5 | 10.0 | 1.70 | The same, two lookups of 5 ms, and a rename: 30 ms on average, under 100 ms for 99% |
+| Wait for another job | 5.0 | 5.9 | 10.1 | 0.54 | A job on the next machine |
+| Verify its objects | 5.2 | 6.1 | 11.5 | 0.26 | 20 lookups and reads |
+| Remove; **the whole job** | **5.3** | **6.2** | **11.6** | 0.06 | **4.4 times the limit. The long tail is 5.4 s** |
+| The rounds before and after, without a fault | 5.6; 5.8 | 6.7; 6.4 | 11.8; 9.8 | | |
+| The first round, on new mounts and without logs | 10.5 | 12.0 | 15.2 | | The clone takes 2.1 s, and the reads 3.1 s |
+| The rebuild of 1.6 GB | | | About 14 | | `node_out_timeout`, then about 6 s of work |
+| An append to a log | | | | | Typically 16 ms, the slowest 1% 173 ms, the longest 1.1 s |
+| **Up to the 90%, share of the cores' time** | **Computing** | **Sending** | **Other kernel work** | **Taken by the host** | **Idle** |
+| Metadata machines | 15% | 9% | 9% | 10% | 58%. Their disks were 26% busy |
+| Storage machines | 18% | 12% | 7% | 6% | 57%. Their disks were 28% busy |
+| Client machines | 29% | 7% | 1% | 8% | 54%, while each job waited for one request |
+
+Computing is the time of Stripefold's processes and the jobs, with their system calls. Sending is the tunnel and the interrupts.
+
+**The machines mostly waited.** Of a job's 5.5 s, 2.0 s were 113 mutations, of which the leaders took about three quarters, and their syncs 3%. Reads took 1.4 s, and 92 lookups at leaders 0.5 s.
+So the work goes into fewer and shorter round trips, not into CPU time.
+
+**The last ones had slower machines, or waited for those.** Of the last 200 jobs, 75 ran on the three machines whose hosts took 50 to 62% of their CPU time. Another 75 ran on the three machines that wait for those jobs' objects.
+The same three were slow in every round. The dead storage machine did not show. A file system cannot move a job, so this tail is the scheduler's to repeat.
+
+## Harder loads
+
+The same cluster and commit, one run each.
+
+| Load | Result | Cause |
+|---|---|---|
+| 2,000 jobs through `workspace run` | **24.1 s** | 3,040 `GetPartitionReport` per job: [each `stat` of a shared directory](#stat-of-a-hot-directory) asked 40 shards |
+| 4,000 mounts, half of them new | 12.4 s; 90% at 15.2 s; the last at 28.7 s | The reads take 4.9 s, beside 800,000 TLS handshakes |
+| 8,000 workers create files of 16 KiB | 53,600/s; 62,000 to 70,000/s from the third to the eighth second | The storage machines are 67% busy, and the others 45% |
+| Its first second, in 4 new directories | **1,100 creates** | One shard has all four until they split |
+| With a rename from a random name | 18,900/s | |
+| An open loop of 16,000 creates/s | Median 26 ms; the slowest 1% 0.2 to 0.4 s after the first 3 s | |
+| Streams, written; read | 4.4; 7.5 GB/s | The storage machines are 56% and 31% busy |
+| 2,000 mounts start | The storage machines are 48% busy for 20 s | Each mount connects to each node |
+| All of these | 190 exclusions of slow storage nodes in 4 minutes, and up to 87 map versions per round | |

@@ -259,7 +259,9 @@ impl Publication {
         let rename_output = |staging: &TemporaryTree, flags| {
             rustix::fs::renameat_with(CWD, staging.path.join(STAGED_NAME), CWD, &self.target, flags)
         };
-        let staging = match output {
+        // Called before the rename, since the path can pass through the name that it replaces.
+        let open_parent = || File::open(self.target.with_file_name("."));
+        let (staging, parent) = match output {
             StagedOutput::UnnamedFile(file) => {
                 let (path, flags) = (get_descriptor_path(&file), AtFlags::SYMLINK_FOLLOW);
                 let link_file = |target: &Path| rustix::fs::linkat(CWD, &path, CWD, target, flags);
@@ -269,14 +271,12 @@ impl Publication {
                 }
                 let staging = create_staging_directory(&self.target)?;
                 link_file(&staging.path.join(STAGED_NAME))?;
-                // The path can pass through the symlink that it replaces.
-                let parent = File::open(self.target.with_file_name("."))?;
+                let parent = open_parent()?;
                 rename_output(&staging, RenameFlags::empty())?;
-                // In an owned tree, the rename of a file is written back.
-                parent.sync_all()?;
-                staging
+                (staging, parent)
             }
             StagedOutput::Directory(staging) => {
+                let parent = open_parent()?;
                 let result = match rename_output(&staging, RenameFlags::NOREPLACE) {
                     Err(Errno::EXIST) if self.target.symlink_metadata()?.is_dir() => {
                         rename_output(&staging, RenameFlags::EXCHANGE)
@@ -288,9 +288,11 @@ impl Publication {
                     Err(Errno::ACCESS) => self.rename_read_only_directory(&staging)?,
                     result => result?,
                 }
-                staging
+                (staging, parent)
             }
         };
+        // In an owned tree, the rename is written back.
+        parent.sync_all()?;
         if let Err(error) = staging.remove_now() {
             print_message(format_args!("warning: {error:#}"));
         }

@@ -53,6 +53,15 @@ fn faults_leave_whole_targets_and_no_workspace() {
     run_fixture(&builder.with_setting("session_timeout=2s").with_mounts(3).start(), "faults", "");
 }
 
+/// The removal of the staging directory saves the rename too, but its failure is only a warning.
+#[test]
+fn each_renamed_target_is_synced() {
+    let cluster = TestCluster::start();
+    run_fixture(&cluster, "owned_targets", "");
+    let series = "stripefold_fuse_request_seconds_count{operation=\"fsyncdir\"}";
+    wait_until("each rename has its sync", || cluster.read_metric("mount-0", series) == 3.0);
+}
+
 #[test]
 fn directory_is_published_inside_an_earlier_target() {
     run_fixture(&TestCluster::start(), "nested_targets", "");

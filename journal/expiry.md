@@ -10,7 +10,7 @@ after `find` read its times. The alternatives below were rejected from the code,
 | Waiting for revocations | Once, after the locks are released | In each step: one dead mount would block moves and lookups for a lease term |
 | The order of eviction | A histogram of at most 65,536 buckets, and a second walk | A heap of the oldest files: a walk per heap size. An index by atime: a write for each recorded read |
 | Wrong clocks | A clock per policy that is bounded by monotonic time | The median of the nodes' clocks alone: it follows a wrong NTP server. A limit on the share of files per pass: it only delays the loss, and blocks a wanted cleanup |
-| Clones | The first pass that sees a clone records a time | The ctime of its files: a clone keeps those of its source, which was a wrong guess at first. The ctime of its root: each removal there would renew all other files |
+| Clones | The first pass that sees a clone records a time | The ctime of its files: a clone keeps those of its source, which was a wrong guess at first. The ctime of its root: each removal there would renew all other files. A time under the root's id: it was deleted with the root, although `tree clone` into an existing directory removes that at once, so a pass deleted such a clone. The key is now the attachment |
 
 The policy's clock also follows a jump back. Otherwise the files that are written while the clocks are a year behind would be due as soon as they are corrected.
 

@@ -168,8 +168,7 @@ pub enum Command {
     ChangePolicy(Box<stripefold_protocol::metadata::ChangePolicy>, InodeId),
     /// Each with the policy's directory, and the log index at which it was set.
     RecordPolicyClocks(Vec<(InodeId, u64, PolicyClock)>),
-    /// The roots of attachments.
-    RecordCloneTimes(Vec<InodeId>),
+    RecordCloneTimes(Vec<stripefold_protocol::image::PinId>),
     ExpireFiles(Box<ExpiryBatch>),
 }
 

@@ -78,7 +78,7 @@ pub(crate) fn dispatch_command(applier: &mut Applier, command: Command) -> Resul
         Command::ForgetTemporaryTree(root) => temporary_trees::forget_temporary_tree(applier, root),
         Command::ChangePolicy(request, top) => policies::change_policy(applier, *request, top)?,
         Command::RecordPolicyClocks(clocks) => policies::record_policy_clocks(applier, clocks)?,
-        Command::RecordCloneTimes(roots) => policies::record_clone_times(applier, roots)?,
+        Command::RecordCloneTimes(pins) => policies::record_clone_times(applier, pins)?,
         Command::ExpireFiles(batch) => expiry::start_expiry(applier, batch)?,
         Command::RecordAccesses(accesses) => access_times::record_accesses(applier, accesses)?,
         Command::DeleteDetachedNames { end } => deletion::delete_detached_names(applier, end)?,

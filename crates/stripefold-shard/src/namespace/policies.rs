@@ -1,20 +1,22 @@
 //! The policies of the directories whose home is this shard. See docs/design/expiry.md.
 
 use std::collections::BTreeMap;
+use std::collections::btree_map::Entry;
 
 use serde::{Deserialize, Serialize};
+use stripefold_protocol::image::{InodeBatch, PinId};
 use stripefold_protocol::metadata::{
     ChangePolicy, FileTimes, InodeDescription, Policy, PolicyRule,
 };
 use stripefold_protocol::{
-    DirectoryFlag, EXECUTE_ACCESS, Errno, Error, FileKind, Inode, InodeId, READ_ACCESS, Result,
-    Timestamp, encode,
+    DirectoryFlag, EXECUTE_ACCESS, Errno, Error, FileKind, InodeId, READ_ACCESS, Result, Timestamp,
+    encode,
 };
 
 use crate::applier::Applier;
-use crate::namespace::inodes;
+use crate::namespace::inodes::{self, InodeRecord};
 use crate::namespace::leases::write_leases;
-use crate::records::keys::{Prefix, build_key};
+use crate::records::keys::{Prefix, build_encoded_key};
 use crate::records::reader::Reader;
 use crate::records::store::{collect_reads, define_tables};
 
@@ -59,56 +61,50 @@ impl Policies {
     }
 }
 
-/// Its value is a time by which the attachment at `root` existed. Its inodes have those of the image.
-fn build_clone_time_key(root: InodeId) -> Vec<u8> {
-    build_key(Prefix::CloneTimes, &[root.0], &[])
+/// Its value is a time by which the attachment existed. Its inodes have the times of the image, and can
+/// outlive its root, so the key lasts as long as the attachment.
+fn build_clone_time_key(attachment: PinId) -> Vec<u8> {
+    build_encoded_key(Prefix::CloneTimes, attachment)
 }
 
-/// The attachments that one query or step has met, which saves a scan of the store for each further inode.
-/// By root, the first id and the time, unless none is recorded yet.
+/// The attachments that one query or step has met, which saves a read for each further inode.
+/// The time is `None` unless one is recorded.
 #[derive(Default)]
-pub(crate) struct CloneTimes(BTreeMap<InodeId, (u64, Option<Timestamp>)>);
+pub(crate) struct CloneTimes(BTreeMap<PinId, Option<Timestamp>>);
 
 impl CloneTimes {
-    /// The root of the attachment that `id` is from, and its time.
-    fn find_clone_time(
-        &mut self,
-        reader: &Reader<'_>,
-        id: InodeId,
-    ) -> Result<Option<(InodeId, Option<Timestamp>)>> {
-        if let Some((root, (first_id, time))) = self.0.range(id..).next()
-            && *first_id <= id.0
-        {
-            return Ok(Some((*root, *time)));
-        }
-        let Some((root, tree)) = reader.find_tree_record(id)? else { return Ok(None) };
-        let time = reader.store.get_record(&build_clone_time_key(root))?;
-        self.0.insert(root, (tree.first_id, time));
-        Ok(Some((root, time)))
-    }
-
     pub(crate) fn read_file_times(
         &mut self,
         reader: &Reader<'_>,
-        inode: &Inode,
+        record: &InodeRecord,
     ) -> Result<FileTimes> {
-        let clone = self.find_clone_time(reader, inode.id)?;
-        let clone_time = clone.map(|(_, time)| time.unwrap_or(Timestamp(i128::MAX)));
-        Ok(FileTimes::from_inode(inode, clone_time))
+        let Some(InodeBatch { attachment, .. }) = record.batch else {
+            return Ok(FileTimes::from_inode(&record.inode, None));
+        };
+        let time = match self.0.entry(attachment) {
+            Entry::Occupied(entry) => *entry.get(),
+            Entry::Vacant(entry) => {
+                *entry.insert(reader.store.get_record(&build_clone_time_key(attachment))?)
+            }
+        };
+        Ok(FileTimes::from_inode(&record.inode, time.or(Some(Timestamp(i128::MAX)))))
     }
 }
 
 impl Reader<'_> {
-    /// Also returns the roots of those attachments of `ids` for which no pass has recorded a time.
-    pub fn describe_inodes(
-        &self,
-        ids: &[InodeId],
-    ) -> Result<(Vec<InodeDescription>, Vec<InodeId>)> {
+    /// Also returns those attachments of `ids` for which no pass has recorded a time.
+    pub fn describe_inodes(&self, ids: &[InodeId]) -> Result<(Vec<InodeDescription>, Vec<PinId>)> {
         let mut clone_times = CloneTimes::default();
         let descriptions =
             collect_reads(ids.iter().map(|id| self.describe_inode(*id, &mut clone_times)))?;
-        let undated_clones = clone_times.0.into_iter().filter(|(_, (_, time))| time.is_none());
-        Ok((descriptions, undated_clones.map(|(root, _)| root).collect()))
+        let mut undated_attachments = Vec::new();
+        for (attachment, time) in clone_times.0 {
+            // Damage can leave an inode without its attachment, which then never gets a time.
+            if time.is_none() && self.has_attachment(attachment)? {
+                undated_attachments.push(attachment);
+            }
+        }
+        Ok((descriptions, undated_attachments))
     }
 
     fn describe_inode(
@@ -116,16 +112,17 @@ impl Reader<'_> {
         id: InodeId,
         clone_times: &mut CloneTimes,
     ) -> Result<InodeDescription> {
-        // The time of a clone is due as soon as a pass meets any of its inodes.
-        clone_times.find_clone_time(self, id)?;
-        let Some(inode) = self.read_inode(id)?.filter(|inode| inode.link_count > 0) else {
+        let record = self.find_materialized_inode(id)?;
+        let Some(record) = record.filter(|record| record.inode.link_count > 0) else {
             return Ok(InodeDescription::Ignored);
         };
+        // The time of a clone is due as soon as a pass meets any of its inodes.
+        let (times, inode) = (clone_times.read_file_times(self, &record)?, &record.inode);
         Ok(match inode.kind {
             FileKind::Regular => InodeDescription::File {
                 uid: inode.uid,
                 bytes: inode.allocated_bytes,
-                times: clone_times.read_file_times(self, &inode)?,
+                times,
                 is_open: self.state.pins.is_pinned(id),
             },
             FileKind::Directory => InodeDescription::Directory {
@@ -211,24 +208,25 @@ pub(crate) fn record_policy_clocks(
     Ok(())
 }
 
-pub(crate) fn write_clone_time(applier: &mut Applier, root: InodeId) {
-    applier.store.put_new(build_clone_time_key(root), encode(&applier.time));
+pub(crate) fn write_clone_time(applier: &mut Applier, attachment: PinId) {
+    applier.store.put_new(build_clone_time_key(attachment), encode(&applier.time));
 }
 
 /// For attachments from before the cluster supported policies.
-pub(crate) fn record_clone_times(applier: &mut Applier, roots: Vec<InodeId>) -> Result<()> {
-    for root in roots {
-        if CloneTimes::default().find_clone_time(&applier.get_reader(), root)? == Some((root, None))
+pub(crate) fn record_clone_times(applier: &mut Applier, attachments: Vec<PinId>) -> Result<()> {
+    for attachment in attachments {
+        if applier.get_reader().has_attachment(attachment)?
+            && applier.store.get(&build_clone_time_key(attachment))?.is_none()
         {
-            write_clone_time(applier, root);
+            write_clone_time(applier, attachment);
         }
     }
     Ok(())
 }
 
-pub(crate) fn delete_clone_time(applier: &mut Applier, root: InodeId) -> Result<()> {
-    if applier.store.get(&build_clone_time_key(root))?.is_some() {
-        applier.store.delete(build_clone_time_key(root));
+pub(crate) fn delete_clone_time(applier: &mut Applier, attachment: PinId) -> Result<()> {
+    if applier.store.get(&build_clone_time_key(attachment))?.is_some() {
+        applier.store.delete(build_clone_time_key(attachment));
     }
     Ok(())
 }

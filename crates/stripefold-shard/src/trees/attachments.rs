@@ -84,9 +84,9 @@ pub(crate) fn create_attachment(
         let range = tree.directory.range.clone();
         let record = TreeRecord { attachment: pin, first_id: ids.start, range };
         applier.store.put_new(build_tree_key(ids.end - 1), encode(&record));
-        if applier.has_policies {
-            policies::write_clone_time(applier, InodeId(ids.end - 1));
-        }
+    }
+    if applier.has_policies {
+        policies::write_clone_time(applier, pin);
     }
     let mut materializer = Materializer::new(applier, pin, attachment, private_tree, ids);
     let entry = materializer.create_directory(parent, tree.root, tree.directory);
@@ -134,5 +134,6 @@ pub(crate) fn remove_attachment(applier: &mut Applier, pin: PinId) -> Result<Opt
     let attachment = applier.get_reader().find_attachment(pin)?;
     applier.store.delete(build_encoded_key(Prefix::Attachments, pin));
     unreadable_images::unmark_attachment(applier, pin)?;
+    policies::delete_clone_time(applier, pin)?;
     Ok(attachment.map(|attachment| attachment.image))
 }

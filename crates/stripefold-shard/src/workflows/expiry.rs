@@ -363,10 +363,11 @@ fn check_expired_file(
     clone_times: &mut CloneTimes,
     file: &ExpiredFile,
 ) -> Result<()> {
-    let inode = applier.get_reader().get_inode(file.inode)?.inode;
-    if !checks.cutoffs.is_due(&clone_times.read_file_times(&applier.get_reader(), &inode)?) {
+    let record = applier.get_reader().get_inode(file.inode)?;
+    if !checks.cutoffs.is_due(&clone_times.read_file_times(&applier.get_reader(), &record)?) {
         return Err(Errno::Stale.into());
     }
+    let inode = record.inode;
     if applier.state.pins.is_pinned(inode.id) {
         return Err(Errno::Busy.into());
     }

@@ -168,11 +168,11 @@ impl Leader {
         loop {
             let inodes = inodes.clone();
             let describe_inodes = move |reader: Reader<'_>| reader.describe_inodes(&inodes);
-            let (descriptions, roots) = self.query_in_pool(describe_inodes).await?.value;
-            if roots.is_empty() {
+            let (descriptions, attachments) = self.query_in_pool(describe_inodes).await?.value;
+            if attachments.is_empty() {
                 return Ok(descriptions);
             }
-            self.propose(Command::RecordCloneTimes(roots)).await?;
+            self.propose(Command::RecordCloneTimes(attachments)).await?;
         }
     }
 

@@ -16,7 +16,6 @@ use stripefold_protocol::{InodeId, Result, encode};
 
 use crate::applier::Applier;
 use crate::namespace::leases::read_leases;
-use crate::namespace::policies;
 use crate::records::keys::{Prefix, build_key, parse_key};
 use crate::records::reader::Reader;
 
@@ -194,7 +193,6 @@ pub(crate) fn delete_tree_record(
     changes.iter().for_each(|ids| applier.store.delete(build_change_key(ids.end - 1)));
     if changes.len() < max_count {
         applier.store.delete(key);
-        policies::delete_clone_time(applier, root)?;
     }
     Ok(changes.len())
 }

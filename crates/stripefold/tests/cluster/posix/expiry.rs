@@ -89,6 +89,22 @@ fn least_recently_used_files_go_first_and_a_new_clone_is_not_unused() {
 }
 
 #[test]
+fn files_of_a_new_clone_are_not_unused_after_its_root_is_purged() {
+    let cluster = TestCluster::configure().with_setting("garbage_retention=1s").start();
+    let [a, b] = cluster.get_mounts();
+    let script =
+        "mkdir -p cache source/objects; touch -d '30 days ago' cache/old source/objects/file
+        stripefold tree clone source clone; mv clone/objects cache/";
+    run_cli_script(&a, script);
+    let root = open_with_flags(&a.join("clone"), libc::O_PATH);
+    fs::remove_dir(b.join("clone")).unwrap();
+    wait_until("the root of the clone is purged", || root.metadata().is_err());
+    let script = "stripefold policy set cache --expire-unused 14d > /dev/null
+        stripefold policy run cache > /dev/null; find cache -type f";
+    assert_eq!(run_cli_script(&a, script), "cache/objects/file");
+}
+
+#[test]
 fn eviction_takes_unused_files_before_a_new_clone_and_only_the_excess_of_that() {
     let cluster = TestCluster::start();
     let script = r#"mkdir cache source

@@ -1,8 +1,8 @@
 //! Descriptors for which the kernel sends no OPEN, after the removal of their inode.
 
-use std::fs::{self, File};
+use std::fs;
 use std::os::fd::AsRawFd;
-use std::os::unix::fs::{MetadataExt, OpenOptionsExt};
+use std::os::unix::fs::MetadataExt;
 use std::path::Path;
 use std::process::Command;
 
@@ -10,10 +10,6 @@ use stripefold_protocol::InodeId;
 
 use super::support::*;
 use crate::harness::{EXECUTABLE, TestCluster, create_directory, run_command, wait_until};
-
-fn open_with_flags(path: &Path, flags: i32) -> File {
-    File::options().read(true).custom_flags(flags).open(path).unwrap()
-}
 
 fn start_cluster() -> TestCluster {
     TestCluster::configure().with_setting("garbage_retention=2s").start()

@@ -3,6 +3,7 @@
 use std::fmt::Debug;
 use std::fs::{self, File};
 use std::io;
+use std::os::unix::fs::OpenOptionsExt;
 use std::path::{Path, PathBuf};
 use std::process::Command;
 use std::sync::atomic::{AtomicBool, Ordering};
@@ -15,6 +16,10 @@ impl TestCluster {
     pub fn get_mounts(&self) -> [PathBuf; 2] {
         [0, 1].map(|index| self.get_mountpoint(index))
     }
+}
+
+pub fn open_with_flags(path: &Path, flags: i32) -> File {
+    File::options().read(true).custom_flags(flags).open(path).unwrap()
 }
 
 /// A command that runs `script` in `directory` and stops at the first failure.

@@ -44,12 +44,23 @@ pub fn merge_reports(paths: &[PathBuf]) -> Result<FarmReport> {
     Ok(merged)
 }
 
-fn print_percentiles(label: &str, seconds: impl Iterator<Item = f64>) -> Result<()> {
+fn format_percentiles(seconds: impl Iterator<Item = f64>, percents: [usize; 3]) -> String {
     let mut seconds: Vec<_> = seconds.collect();
     seconds.sort_by(f64::total_cmp);
-    let Some(slowest) = seconds.last() else { return Ok(()) };
-    let [median, p99] = [50, 99].map(|percent| seconds[seconds.len() * percent / 100]);
-    Ok(writeln!(stdout(), "{label:<14}{median:>9.2}{p99:>9.2}{slowest:>9.2}")?)
+    let get_value =
+        |percent: usize| seconds[(seconds.len() * percent / 100).min(seconds.len() - 1)];
+    percents.map(|percent| format!("{:>9.2}", get_value(percent))).concat()
+}
+
+/// Each span is the start and the end of a step, in seconds from the start of all jobs.
+fn print_spans(label: &str, spans: impl Iterator<Item = (f64, f64)> + Clone) -> Result<()> {
+    if spans.clone().next().is_some() {
+        let durations =
+            format_percentiles(spans.clone().map(|(start, end)| end - start), [50, 99, 100]);
+        let ends = format_percentiles(spans.map(|(_, end)| end), [50, 90, 100]);
+        writeln!(stdout(), "{label:<14}{durations}{ends}")?;
+    }
+    Ok(())
 }
 
 fn print_counts(label: &str, counts: &Counts, job_count: f64) -> Result<()> {
@@ -67,13 +78,17 @@ impl FarmReport {
     /// Fails if a job has failed.
     pub fn print_summary(&self) -> Result<()> {
         let (jobs, counters) = (&self.jobs, &self.counters);
-        writeln!(stdout(), "{:<14}   median      p99  slowest", format!("{} jobs, s", jobs.len()))?;
+        let title = format!("{} jobs, s", jobs.len());
+        writeln!(stdout(), "{title:<14}   median      p99  slowest  50% end  90% end last end")?;
         for (index, (name, _)) in STEPS.iter().enumerate() {
-            let seconds = jobs.iter().filter_map(|job| job.step_seconds.get(index));
-            print_percentiles(name, seconds.copied())?;
+            let spans = jobs.iter().filter_map(|job| {
+                let start: f64 = job.step_seconds.iter().take(index).sum();
+                Some((start, start + job.step_seconds.get(index)?))
+            });
+            print_spans(name, spans)?;
         }
         let complete_jobs = jobs.iter().filter(|job| job.error.is_none());
-        print_percentiles("whole job", complete_jobs.map(|job| job.step_seconds.iter().sum()))?;
+        print_spans("whole job", complete_jobs.map(|job| (0.0, job.step_seconds.iter().sum())))?;
         // The nodes count the jobs of all generators.
         if self.generator_indexes.len() == usize::from(self.generator_count) {
             let job_count = jobs.len() as f64;

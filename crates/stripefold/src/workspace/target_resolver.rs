@@ -7,7 +7,7 @@ use std::os::unix::fs::MetadataExt;
 use std::path::{Component, Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
-use rustix::fs::{Mode, OFlags};
+use rustix::fs::{AtFlags, CWD, FileType, Mode, OFlags, StatxFlags};
 use rustix::io::Errno;
 use stripefold_fuse::commands::{CommandChannel, LocateDirectory};
 
@@ -93,7 +93,8 @@ impl<'a> TargetResolver<'a> {
             self.check_mount(&staging_sibling.with_file_name("."))?;
         }
 
-        let (index, parent_inode) = (self.parents.len(), parent.current_path.metadata()?.ino());
+        let index = self.parents.len();
+        let (_, parent_inode) = read_identity(&parent.current_path, AtFlags::empty())?;
         let indexes = self.target_indexes.entry(name.into()).or_default();
         indexes.entry(parent_inode).or_default().push(index);
         self.parents.push(parent.clone());
@@ -185,17 +186,18 @@ impl<'a> TargetResolver<'a> {
                     let parent = walk.get_directory();
                     let entry = self.find_child(parent, name)?;
                     // The path of an output can be the link of a descriptor.
-                    let metadata = match entry.output_index == parent.output_index {
-                        true => entry.current_path.symlink_metadata(),
-                        false => entry.current_path.metadata(),
-                    }?;
+                    let flags = match entry.output_index == parent.output_index {
+                        true => AtFlags::SYMLINK_NOFOLLOW,
+                        false => AtFlags::empty(),
+                    };
+                    let (file_type, _) = read_identity(&entry.current_path, flags)?;
                     walk.has_entered_output |= entry.output_index.is_some();
-                    if metadata.is_symlink() {
+                    if file_type.is_symlink() {
                         walk.symlink_count += 1;
                         ensure!(walk.symlink_count <= MAX_SYMLINK_COUNT, Errno::LOOP);
                         self.walk_path(walk, &entry.current_path.read_link()?)?;
                     } else {
-                        ensure!(metadata.is_dir(), Errno::NOTDIR);
+                        ensure!(file_type.is_dir(), Errno::NOTDIR);
                         walk.directories.push(entry);
                     }
                 }
@@ -227,6 +229,14 @@ impl<'a> TargetResolver<'a> {
         }
         Ok(None)
     }
+}
+
+/// Returns the type and the inode number. Neither changes, so the kernel need not ask for the
+/// times, which take a request to each partition of a shared directory.
+fn read_identity(path: &Path, flags: AtFlags) -> std::io::Result<(FileType, u64)> {
+    let mask = StatxFlags::TYPE | StatxFlags::INO;
+    let status = rustix::fs::statx(CWD, path, flags | AtFlags::STATX_DONT_SYNC, mask)?;
+    Ok((FileType::from_raw_mode(status.stx_mode.into()), status.stx_ino))
 }
 
 /// If the working directory has no path, replaces the leading `..` components of `target` with the

@@ -65,3 +65,15 @@ The same cluster and commit, one run each.
 | Streams, written; read | 4.4; 7.5 GB/s | The storage machines are 56% and 31% busy |
 | 2,000 mounts start | The storage machines are 48% busy for 20 s | Each mount connects to each node |
 | All of these | 190 exclusions of slow storage nodes in 4 minutes, and up to 87 map versions per round | |
+
+## `stat` of a hot directory
+
+`workspace run` resolved each target's path twice, with two `stat` calls of its directory each time. The times of a split directory are in all its partitions, and a hot one has no leases. So 20 targets cost 80 times 38 requests.
+100 mounts had not shown it, since their directories hardly split, over few shards. `mkdir -p`, `test -d` and `os.makedirs` do the same, so both ends changed.
+
+| Option | Result |
+|---|---|
+| The command asks only for the type and the inode number, with `AT_STATX_DONT_SYNC` | Chosen. It then needs no report |
+| One leader gathers the reports for all clients that wait | Chosen. 100 simulated mounts that each `mkdir` and `stat` 12 times on 20 shards sent 4,166 requests instead of 24,020 |
+| Any node gathers, as for `statfs` | Not built. 20 nodes that each ask 40 shards without a pause send nearly as many requests as the clients did |
+| Reuse a result for some milliseconds | Rejected: a `stat` must show each completed change. A variant that reused the running round fenced a mount in the test, because a report was older than its own change |

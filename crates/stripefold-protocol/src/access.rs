@@ -143,6 +143,7 @@ pub fn list_accesses(request: &impl Request) -> Option<Vec<Access>> {
         FindSnapshot => vec![Inode(InodeId::ROOT, Search)],
         FindSnapshotTree => vec![Inode(request.0.root, Search)],
         WaitForRevocations | GetPartitionReport => vec![Inode(request.directory, Inspect)],
+        GatherPartitionReports => vec![Inode(request.directory, Inspect)],
         GetInodes => request.inodes.iter().map(|inode| Inode(*inode, FindQuota)).collect(),
         GetExtents | GetXattrs | GetErasureVersion => vec![Inode(request.inode, Read)],
         ListChangedRanges => vec![Inode(request.inode, Read)],

@@ -39,6 +39,8 @@ pub enum Feature {
     LoggedDataLeases,
     /// The workflow that renames a file into a partition of another shard with two serial commits.
     EarlyMoves,
+    /// `GatherPartitionReports`.
+    GatheredReports,
 }
 
 impl Feature {

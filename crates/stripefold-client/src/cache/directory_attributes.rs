@@ -137,6 +137,11 @@ impl ShardCache {
         }
     }
 
+    /// True for a while after a report or a refused lease has shown that other clients change `id`.
+    pub fn was_directory_hot(&self, id: InodeId) -> bool {
+        self.context.refusals.has_refusal(LeaseKey::Contents(id))
+    }
+
     /// Delays the next background request for the times of `id`, whose leases the shards would refuse.
     pub fn record_hot_directory(&mut self, id: InodeId) {
         self.context.refusals.record_refusal(LeaseKey::Contents(id), self.now);

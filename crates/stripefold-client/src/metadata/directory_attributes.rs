@@ -3,12 +3,13 @@
 //! A path walk needs only the mode and owner, so it stays local while other clients change the entries.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use futures::future::try_join_all;
 use stripefold_protocol::metadata::{
-    GetPartitionReport, HotThreshold, LeaseKey, PartitionAttributes,
+    GatherPartitionReports, GetPartitionReport, HotThreshold, LeaseKey, PartitionAttributes,
 };
-use stripefold_protocol::{CacheId, Errno, Inode, InodeId, Result, ShardId};
+use stripefold_protocol::{CacheId, Errno, Feature, Inode, InodeId, Result, ShardId};
 
 use super::Metadata;
 use crate::{AttributeReply, Validity};
@@ -16,6 +17,8 @@ use crate::{AttributeReply, Validity};
 /// Partitions are asked in growing batches, since the first few show a hot directory.
 const FIRST_BATCH_LENGTH: usize = 8;
 const BATCH_GROWTH_FACTOR: usize = 4;
+/// After it the client asks the partitions itself.
+const GATHER_TIMEOUT: Duration = Duration::from_secs(1);
 
 struct Report {
     inode: Option<Arc<Inode>>,
@@ -25,8 +28,7 @@ struct Report {
 
 fn is_hot(inode: &Inode, reports: &[Report]) -> bool {
     let writers = reports.iter().flat_map(|report| &report.recent_writers);
-    HotThreshold::GENERAL.is_reached(writers.clone())
-        || !inode.partitions.is_empty() && HotThreshold::SPLIT.is_reached(writers)
+    HotThreshold::is_hot(writers, !inode.partitions.is_empty())
 }
 
 impl Metadata {
@@ -84,8 +86,7 @@ impl Metadata {
             return Ok(self.cache.access_shard(home_shard, |cache| cache.overlay_directory(inode)));
         }
         let mut reports = Vec::new();
-        let mut inode = match self.cache.find_inode(id).filter(|inode| !inode.partitions.is_empty())
-        {
+        let inode = match self.cache.find_inode(id).filter(|inode| !inode.partitions.is_empty()) {
             Some(inode) => inode,
             None => {
                 reports.push(self.fetch_report(home_shard, id).await?);
@@ -110,18 +111,41 @@ impl Metadata {
         let cache_id = self.cache.get_cache_id().0 as u16;
         shards.sort_by_key(|shard| shard.0 ^ cache_id);
         let mut remaining_shards = &shards[..];
-        let mut batch_length = if needs_times { shards.len() } else { FIRST_BATCH_LENGTH };
+        let was_hot = self.cache.access_shard(home_shard, |cache| cache.was_directory_hot(id));
+        let mut batch_length = FIRST_BATCH_LENGTH;
+        let mut can_gather = self.context.cluster.get_map().supports(Feature::GatheredReports);
         while !remaining_shards.is_empty() && (needs_times || !is_hot(&inode, &reports)) {
+            let should_gather = needs_times && (was_hot || is_hot(&inode, &reports));
+            if should_gather && can_gather && remaining_shards.len() > FIRST_BATCH_LENGTH {
+                if let Some((partitions, is_hot)) = self.gather_reports(&inode).await? {
+                    return Ok(self.complete_directory(inode, Some(&partitions), is_hot));
+                }
+                can_gather = false;
+            }
             let batch;
             (batch, remaining_shards) =
                 remaining_shards.split_at(batch_length.min(remaining_shards.len()));
             reports.extend(
                 try_join_all(batch.iter().map(|shard| self.fetch_report(*shard, id))).await?,
             );
-            batch_length *= BATCH_GROWTH_FACTOR;
+            batch_length =
+                if needs_times { shards.len() } else { batch_length * BATCH_GROWTH_FACTOR };
         }
+        partitions.extend(reports.iter().map(|report| report.attributes));
+        let is_complete = !inode.partitions.is_empty() && remaining_shards.is_empty();
+        let is_hot = is_hot(&inode, &reports);
+        Ok(self.complete_directory(inode, is_complete.then_some(&partitions), is_hot))
+    }
 
-        if is_hot(&inode, &reports) {
+    /// Merges the attributes of all `partitions`, and requests the leases that would keep them valid.
+    fn complete_directory(
+        &self,
+        mut inode: Arc<Inode>,
+        partitions: Option<&[PartitionAttributes]>,
+        is_hot: bool,
+    ) -> Arc<Inode> {
+        let (id, home_shard) = (inode.id, inode.id.get_shard());
+        if is_hot {
             self.cache.access_shard(home_shard, |cache| cache.record_hot_directory(id));
         } else {
             for &shard in &inode.partitions {
@@ -129,12 +153,43 @@ impl Metadata {
             }
         }
         self.cache.access_shard(home_shard, |cache| cache.request_inode_leases(&inode));
-        if !inode.partitions.is_empty() && remaining_shards.is_empty() {
-            partitions.extend(reports.iter().map(|report| report.attributes));
-            Arc::make_mut(&mut inode).merge_partitions(&partitions);
+        if let Some(partitions) = partitions {
+            Arc::make_mut(&mut inode).merge_partitions(partitions);
             self.context.clock.observe_time(inode.ctime);
         }
-        Ok(inode)
+        inode
+    }
+
+    /// Gets the attributes of all partitions with one request, and whether the directory is hot.
+    /// Returns `None` if that fails.
+    async fn gather_reports(
+        &self,
+        inode: &Inode,
+    ) -> Result<Option<(Vec<PartitionAttributes>, bool)>> {
+        let (directory, partitions) = (inode.id, &inode.partitions);
+        let mut seen_indexes = Vec::new();
+        for &shard in partitions {
+            self.log.drain_inode_log(shard, &[directory]).await?;
+            seen_indexes.push(self.cache.get_seen_index(shard));
+        }
+        // All clients choose the same shard, and sibling directories get different ones.
+        let shard = partitions[(directory.0 % partitions.len() as u64) as usize];
+        let request = GatherPartitionReports { shard, directory, partitions: partitions.to_vec() };
+        let deadline = self.context.get_runtime().now() + GATHER_TIMEOUT;
+        let reply = self.context.cluster.call_leader(shard, &request, deadline).await.ok();
+        let Some(reply) = reply.filter(|reply| reply.attributes.len() == partitions.len()) else {
+            return Ok(None);
+        };
+        let mut attributes = Vec::new();
+        for ((&shard, seen_index), report) in
+            partitions.iter().zip(seen_indexes).zip(reply.attributes)
+        {
+            self.sessions.check_index(shard, seen_index, report.index)?;
+            attributes.push(self.cache.access_shard(shard, |cache| {
+                cache.insert_partition_attributes(directory, report.value, report.index)
+            }));
+        }
+        Ok(Some((attributes, reply.is_hot)))
     }
 
     async fn fetch_report(&self, shard: ShardId, directory: InodeId) -> Result<Report> {

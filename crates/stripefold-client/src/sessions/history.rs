@@ -16,7 +16,7 @@ use crate::pauses::retry_after_pauses;
 
 impl Sessions {
     /// Checks the `index` of a linearizable reply against the `seen_index` before its request.
-    pub(super) fn check_index(
+    pub fn check_index(
         self: &Arc<Self>,
         shard: ShardId,
         seen_index: u64,

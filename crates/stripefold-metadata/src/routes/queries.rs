@@ -99,6 +99,10 @@ pub fn add_query_routes(routes: &mut Routes<'_>) {
         |request: &GetPartitionReport| request.shard,
         |leader, _, request| leader.report_partition(request),
     );
+    routes.add(
+        |request: &GatherPartitionReports| request.shard,
+        |leader, _, request| leader.gather_reports(request),
+    );
     let clock = routes.shards.resources.clock.clone();
     routes.add(
         |_: &ReadClock| InodeId::ROOT.get_shard(),

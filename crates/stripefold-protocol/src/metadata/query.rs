@@ -102,6 +102,23 @@ pub struct PartitionReport {
     pub recent_writers: Vec<CacheId>,
 }
 
+/// Makes the leader of `shard` ask all `partitions`, once for all requests that wait for it.
+/// Each report is read after the request has arrived, and after any write lease has been recalled.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct GatherPartitionReports {
+    pub shard: ShardId,
+    pub directory: InodeId,
+    pub partitions: Vec<ShardId>,
+}
+define_request!(6940, GatherPartitionReports => GatheredReports, Role::ANY);
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct GatheredReports {
+    /// In the order of `partitions`.
+    pub attributes: Vec<Versioned<PartitionAttributes>>,
+    pub is_hot: bool,
+}
+
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
 pub struct PartitionAttributes {
     /// The time of the latest change of an entry since the split, or 0.
@@ -336,6 +353,11 @@ impl HotThreshold {
     pub const GENERAL: Self = Self { writer_count: 3, change_count: 8 };
     /// The exact times of a split directory cost a request per partition, so two busy clients suffice.
     pub const SPLIT: Self = Self { writer_count: 2, change_count: 32 };
+
+    /// `writers` are from the reports of any partitions of one directory.
+    pub fn is_hot<'a>(writers: impl Iterator<Item = &'a CacheId> + Clone, is_split: bool) -> bool {
+        Self::GENERAL.is_reached(writers.clone()) || is_split && Self::SPLIT.is_reached(writers)
+    }
 
     /// `writers` are from [`PartitionReport::recent_writers`].
     pub fn is_reached<'a>(&self, writers: impl Iterator<Item = &'a CacheId> + Clone) -> bool {

@@ -224,6 +224,46 @@ fn short_job_leases_no_partition_of_the_split_directory_above_it() {
 }
 
 #[test]
+fn stat_of_a_hot_directory_shows_each_completed_change_with_few_requests() {
+    const MOUNT_COUNT: u32 = 100;
+    const STEP_COUNT: u32 = 12;
+    run_configured_farm(10, MOUNT_COUNT, use_small_directories, async |farm| {
+        let directory = make_split_directory(&farm.mounts[0]).await;
+        let completed_count = std::cell::Cell::new(0);
+        let run_steps = async |round: u32| {
+            let run_mount = async |(index, mount): (usize, &SimulatedMount)| {
+                for step in 0..STEP_COUNT {
+                    mount
+                        .make_directory(directory, format!("{round}-{index}-{step}"))
+                        .await
+                        .unwrap();
+                    let min_count = completed_count.get() + 1;
+                    completed_count.set(min_count);
+                    let link_count = mount.get_attributes(directory).await.unwrap().link_count;
+                    assert!(
+                        link_count >= 2 + min_count,
+                        "[close-to-open] {link_count} < 2 + {min_count}"
+                    );
+                }
+            };
+            join_all(farm.mounts.iter().enumerate().map(run_mount)).await;
+        };
+        run_steps(0).await;
+        // Each call would take 20 requests.
+        let request_count = farm.count_requests("GetPartitionReport GatherPartitionReports");
+        assert!(request_count < u64::from(6 * MOUNT_COUNT * STEP_COUNT), "{request_count}");
+
+        let partitions = &farm.mounts[0].get_attributes(directory).await.unwrap().partitions;
+        let gathering_shard = partitions[(directory.0 % partitions.len() as u64) as usize];
+        let pause_leader = async {
+            farm.sleep(Duration::from_millis(50)).await;
+            farm.cluster.find_leader(gathering_shard).unwrap().machine.pause();
+        };
+        futures::join!(run_steps(1), pause_leader);
+    });
+}
+
+#[test]
 fn writers_of_a_split_directory_request_no_lease_at_each_pause() {
     run_configured_farm(3, 8, use_small_directories, async |farm| {
         let directory = make_split_directory(&farm.mounts[0]).await;

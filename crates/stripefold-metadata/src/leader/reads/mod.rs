@@ -3,6 +3,7 @@
 mod access_times;
 mod cold_reads;
 mod diagnostics;
+mod gathered_reports;
 mod partition_reports;
 mod queries;
 mod scope_reads;
@@ -17,6 +18,7 @@ use tokio::sync::Notify;
 pub use self::access_times::AccessQueue;
 pub use self::cold_reads::{ReadPermits, ReadState};
 use self::diagnostics::LoadSamples;
+use self::gathered_reports::GatherQueues;
 use self::scope_reads::ScopeReads;
 pub use self::scope_reads::list_moved_directories;
 
@@ -26,6 +28,7 @@ pub struct Reads {
     /// The group that takes new accesses.
     access_queue: AccessQueue,
     load_samples: LoadSamples,
+    gather_queues: GatherQueues,
     name_search_lock: tokio::sync::Mutex<()>,
 }
 
@@ -36,6 +39,7 @@ impl Reads {
             scope_reads: ScopeReads::new(now).into(),
             access_queue: AccessQueue::default(),
             load_samples: LoadSamples::default(),
+            gather_queues: GatherQueues::default(),
             name_search_lock: Default::default(),
         }
     }

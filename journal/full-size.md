@@ -77,3 +77,8 @@ The same cluster and commit, one run each.
 | One leader gathers the reports for all clients that wait | Chosen. 100 simulated mounts that each `mkdir` and `stat` 12 times on 20 shards sent 4,166 requests instead of 24,020 |
 | Any node gathers, as for `statfs` | Not built. 20 nodes that each ask 40 shards without a pause send nearly as many requests as the clients did |
 | Reuse a result for some milliseconds | Rejected: a `stat` must show each completed change. A variant that reused the running round fenced a mount in the test, because a report was older than its own change |
+
+## The whole load
+
+**Question.** Do 160 metadata cores carry 50,000 creates/s, 60,000 other operations/s and 8 GB/s for 5 minutes with a steady p99, while a storage and a metadata machine fall silent? And twice
+the operations on 4,000 mounts? The creates alone kept the storage machines above half busy, so this needs three times their cores, and more for the clients.

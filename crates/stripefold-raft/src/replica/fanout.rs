@@ -3,7 +3,8 @@
 //! Now and then an entry is *broadcast* to all followers. Those whose acknowledgements commit it get
 //! the next entries at once too. The others are *deferred*: they get those entries in one append
 //! with the next broadcast, which saves their messages and syncs. Only the time of an append depends
-//! on this, never its content or the quorum. See journal/thrifty-replication.md.
+//! on this, never its content or the quorum. On a slow network no follower is deferred. See
+//! journal/thrifty-replication.md.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -27,6 +28,9 @@ const MAX_DEFERRED_SIZE: usize = 256 << 10;
 const MIN_PROMPT_REPLICA_COUNT: usize = 3;
 /// A commit is late after twice the duration of the last broadcast and this.
 const MIN_HEDGE_DELAY: Duration = Duration::from_millis(2);
+/// The delays of longer links vary by more than the CPU time that deferral saves, and the two fastest
+/// of four followers differ from entry to entry.
+const MAX_THRIFTY_ROUND_TRIP: Duration = Duration::from_micros(300);
 
 #[derive(Default)]
 pub(super) struct Fanout {
@@ -118,11 +122,14 @@ impl Replica {
             let duration = node.runtime.now() - fanout.broadcast_time;
             fanout.hedge_delay =
                 (2 * duration + MIN_HEDGE_DELAY).min(node.timing.heartbeat_interval);
-            let may_defer = self.members.voters.len() / 2 + 1 >= MIN_PROMPT_REPLICA_COUNT;
-            for (id, follower) in &mut leader.followers {
+            let is_behind = |id: &NodeId| {
                 let progress = self.raft.prs().get(id.0);
-                follower.is_deferred = may_defer
-                    && progress.is_some_and(|progress| progress.matched < fanout.broadcast_index);
+                progress.is_some_and(|progress| progress.matched < fanout.broadcast_index)
+            };
+            let may_defer = self.members.voters.len() / 2 + 1 >= MIN_PROMPT_REPLICA_COUNT
+                && leader.followers.keys().all(|id| is_behind(id) || !is_peer_distant(node, *id));
+            for (id, follower) in &mut leader.followers {
+                follower.is_deferred = may_defer && is_behind(id);
             }
         }
         let previous_entry = fanout.watched_entry;
@@ -156,6 +163,11 @@ impl Replica {
             self.start_broadcast(node);
         }
     }
+}
+
+fn is_peer_distant(node: &Node, id: NodeId) -> bool {
+    let round_trip = node.find_peer(id).and_then(|peer| node.rpc.get_min_round_trip(&peer.address));
+    round_trip.is_some_and(|time| time > MAX_THRIFTY_ROUND_TRIP)
 }
 
 /// Broadcasts the entries whose commit is late. Each commit cancels the timer, so it wakes no thread.

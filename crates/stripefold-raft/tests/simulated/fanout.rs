@@ -62,6 +62,19 @@ fn slower_followers_sync_in_batches_and_receive_the_last_entries() {
 }
 
 #[test]
+fn all_followers_get_each_entry_at_once_on_a_slow_network() {
+    Simulation::new(0).run(|world| async move {
+        let (cluster, leader) = start_five_voters(&world).await;
+        world.get_network().set_latency(Duration::from_micros(500)..=Duration::from_micros(600));
+        // A connection remembers its shortest round trip.
+        world.get_network().reset_connections(&cluster.machines[leader]);
+        world.sleep(Duration::from_secs(5)).await;
+        let counts = count_syncs(&cluster, 200).await;
+        assert!(counts.iter().all(|count| *count >= 190), "{counts:?}");
+    });
+}
+
+#[test]
 fn the_failure_of_any_two_disks_or_followers_delays_a_commit_by_under_10_ms() {
     let faults: [fn(&Machine); 3] = [Machine::kill, Machine::pause, |machine| {
         machine.get_disk().stall_syncs(Duration::from_secs(2))

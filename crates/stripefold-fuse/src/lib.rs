@@ -37,6 +37,7 @@ mod overlayfs;
 mod owner_checks;
 mod page_loads;
 mod permissions;
+mod poll_credit;
 mod privileges;
 mod procfs;
 mod reader_suspension;

@@ -2,22 +2,26 @@
 //!
 //! The kernel wakes the reader that has slept longest, whose caches are the coldest. So the threads
 //! that the load does not need are parked at the end of a handler, and the remaining reader polls
-//! briefly for the caller's next request. See journal/fuse-readers.md.
+//! briefly for the caller's next request. See journal/fuse-readers.md. While requests follow each other closely
+//! and the machine has idle cores, it also polls for the cluster's replies. See journal/awaited-replies.md.
 
 use std::io;
 use std::os::fd::OwnedFd;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
+use futures::FutureExt;
 use parking_lot::{Condvar, Mutex, MutexGuard};
 use rustix::time::{
     Itimerspec, TimerfdClockId, TimerfdFlags, TimerfdTimerFlags, Timespec, timerfd_create,
     timerfd_settime,
 };
-use stripefold_platform::{BoxFuture, Runtime, is_readable};
+use stripefold_platform::{AwaitedSocket, BoxFuture, Runtime, is_readable};
 
 use crate::connection::{Connection, REQUEST_BUFFER_LENGTH};
 use crate::inline_notifications::InlineNotifications;
+use crate::poll_credit::PollCredit;
 use crate::wire::{Request, TransferIn, opcodes};
 
 /// The name of a reader is this and its index.
@@ -33,10 +37,12 @@ const CONCURRENT_BACKLOG_COUNT: u32 = 6;
 const CONCURRENT_REQUEST_COUNT: u64 = 256;
 /// Longer copies take more time than a wake-up, so concurrent streams get a reader each.
 const MAX_SHORT_COPY_LENGTH: u32 = 64 << 10;
-/// A poll that finds a request earns one credit, and one that finds none costs one.
-const MAX_POLL_CREDIT: u32 = 8;
-/// Without credit, one of this many requests is followed by a poll.
-const POLL_PROBE_INTERVAL: u64 = 32;
+/// A *series* has this many requests, which is several files, with at most `MAX_SERIES_GAP` between their starts.
+/// It shows a job whose time depends on the mount.
+const MIN_SERIES_LENGTH: u32 = 32;
+const MAX_SERIES_GAP: Duration = Duration::from_millis(4);
+/// In a series with idle cores, a poll for the next request is this many times as long.
+const SERIES_POLL_FACTOR: u32 = 5;
 
 /// Returns the task that sends the reply, if there is one.
 type Handler<'a> = &'a (dyn Fn(Request) -> Option<BoxFuture<'static, ()>> + Sync);
@@ -69,10 +75,29 @@ struct State {
     backlog_count: u32,
     /// The calling thread of the last request, if that was a WRITE.
     last_writer: Option<u32>,
-    poll_credit: u32,
+    last_request_time: Option<Instant>,
+    series_length: u32,
+    request_credit: PollCredit,
+    reply_credit: PollCredit,
     /// The `request_count` at which the timer was set, unless it is off.
     checked_count: Option<u64>,
     is_closed: bool,
+}
+
+impl State {
+    fn record_request(&mut self, now: Instant) {
+        self.request_count += 1;
+        let previous_time = self.last_request_time.replace(now);
+        self.series_length = match previous_time.is_some_and(|time| now - time <= MAX_SERIES_GAP) {
+            true => self.series_length.saturating_add(1),
+            false => 1,
+        };
+    }
+
+    /// True if the one thread that the load needs is handling a request of a series.
+    fn is_in_series(&self) -> bool {
+        self.reader_count == 0 && self.series_length >= MIN_SERIES_LENGTH
+    }
 }
 
 impl Readers {
@@ -127,9 +152,17 @@ impl Readers {
                 self.connection.send_reply(request.header.unique, Ok(&[]));
                 continue;
             }
-            let is_copying = self.enter_handler(request);
-            let is_answered = handler(request).is_none_or(|task| self.start_task(index, task));
-            self.leave_handler(index, is_copying, is_answered);
+            let (is_copying, is_in_series) = self.enter_handler(request);
+            let series_poll_duration = Some(&self.runtime)
+                .filter(|_| is_in_series)
+                .map(Runtime::get_poll_duration)
+                .filter(|duration| !duration.is_zero());
+            let is_answered = handler(request).is_none_or(|task| match series_poll_duration {
+                Some(duration) => self.run_task_with_replies(index, task, duration),
+                None => self.start_task(index, task),
+            });
+            let factor = if series_poll_duration.is_some() { SERIES_POLL_FACTOR } else { 1 };
+            self.leave_handler(index, is_copying, is_answered.then(|| factor * self.poll_duration));
         }
         Ok(())
     }
@@ -151,8 +184,8 @@ impl Readers {
         }
     }
 
-    /// Returns true if `request` is a long copy of one of several streams.
-    fn enter_handler(&self, mut request: Request) -> bool {
+    /// Returns whether `request` is a long copy of one of several streams, and [`State::is_in_series`].
+    fn enter_handler(&self, mut request: Request) -> (bool, bool) {
         let header = request.header;
         let is_long_copy = matches!(header.opcode, opcodes::READ | opcodes::WRITE)
             && request
@@ -161,11 +194,12 @@ impl Readers {
         let writer = (header.opcode == opcodes::WRITE && header.pid != 0).then_some(header.pid);
         let mut state = self.state.lock();
         state.reader_count -= 1;
-        state.request_count += 1;
+        state.record_request(Instant::now());
         // One thread's writes are serial, and faster on one reader that polls.
         let is_serial =
             std::mem::replace(&mut state.last_writer, writer) == writer && writer.is_some();
         let is_copying = is_long_copy && !is_serial;
+        let is_in_series = state.is_in_series() && !is_copying;
         if state.reader_count == 0 {
             if state.checked_count.is_none() {
                 self.schedule_check(&mut state);
@@ -174,26 +208,59 @@ impl Readers {
                 self.add_reader(state);
             }
         }
-        is_copying
+        (is_copying, is_in_series)
     }
 
     /// Runs `task` until it has to wait. Returns true if its caller can send another request at once.
     fn start_task(&self, index: usize, task: BoxFuture<'static, ()>) -> bool {
-        let (runtime, mut is_answered) = (&self.runtime, false);
+        let mut is_answered = false;
+        self.run_tasks(index, || is_answered = self.runtime.poll_then_spawn(task)) || is_answered
+    }
+
+    /// Like [`Self::start_task`], but then receives the replies to the messages of `task` for up to
+    /// `poll_duration`, or until another request waits.
+    fn run_task_with_replies(
+        &self,
+        index: usize,
+        task: BoxFuture<'static, ()>,
+        poll_duration: Duration,
+    ) -> bool {
+        let (has_ended, mut sockets) = (Arc::new(AtomicBool::new(false)), Vec::new());
+        let end_flag = has_ended.clone();
+        let task = Box::pin(task.map(move |()| end_flag.store(true, Relaxed)));
+        let is_answered =
+            AwaitedSocket::collect_written(&mut sockets, || self.start_task(index, task));
+        if is_answered || sockets.is_empty() || !self.state.lock().reply_credit.admit_poll() {
+            return is_answered;
+        }
+        let deadline = Instant::now() + poll_duration;
+        while !has_ended.load(Relaxed) && Instant::now() < deadline {
+            if let Some(socket) = sockets.iter().find(|socket| socket.has_new_input()).cloned() {
+                let receive_input = || self.run_tasks(index, || socket.wake_reader());
+                AwaitedSocket::collect_written(&mut sockets, receive_input);
+            } else if self.has_request() {
+                return false;
+            }
+        }
+        let has_ended = has_ended.load(Relaxed);
+        self.state.lock().reply_credit.record_outcome(has_ended);
+        has_ended
+    }
+
+    /// Runs the tasks that `wake_tasks` wakes. Returns true if this thread has sent a notification for them.
+    fn run_tasks(&self, index: usize, wake_tasks: impl FnOnce()) -> bool {
+        let runtime = &self.runtime;
         // The first replacement can block in a handler too.
         let can_block = || {
             let mut state = self.state.lock();
             state.notifying_index = Some(index);
             state.parked_indexes.len() >= 2
         };
-        let has_notified = self.notifications.run_handler(runtime, can_block, || {
-            runtime.run_woken_tasks(|| is_answered = runtime.poll_then_spawn(task));
-        });
-        is_answered || has_notified
+        self.notifications.run_handler(runtime, can_block, || runtime.run_woken_tasks(wake_tasks))
     }
 
-    /// Returns when the thread should read the next request.
-    fn leave_handler(&self, index: usize, is_copying: bool, is_answered: bool) {
+    /// Returns when the thread should read the next request. `poll_duration` is `None` if the caller still waits.
+    fn leave_handler(&self, index: usize, is_copying: bool, poll_duration: Option<Duration>) {
         let has_backlog = self.has_request();
         let mut state = self.state.lock();
         state.handler_counts[index] += 1;
@@ -210,17 +277,13 @@ impl Readers {
             return self.wakeups[index].wait(&mut state);
         }
         state.reader_count += 1;
-        let may_poll =
-            state.poll_credit > 0 || state.request_count.is_multiple_of(POLL_PROBE_INTERVAL);
         if state.backlog_count == BACKLOG_LIMIT {
             state.backlog_count = 0;
             self.add_reader(state);
         } else if !has_backlog && state.reader_count == 1 {
+            let poll_duration = poll_duration.filter(|_| state.request_credit.admit_poll());
             drop(state);
-            if !(is_answered && may_poll && self.poll_for_request()) {
-                while self.runtime.should_poll() && !self.has_request() {
-                    std::thread::yield_now();
-                }
+            if !poll_duration.is_some_and(|duration| self.poll_for_request(duration)) {
                 self.cancel_check(&mut self.state.lock());
             }
         } else if !has_backlog {
@@ -243,15 +306,13 @@ impl Readers {
     }
 
     /// Does not yield: behind a compiler, the only reader would wait for a whole time slice.
-    fn poll_for_request(&self) -> bool {
-        let deadline = Instant::now() + self.poll_duration;
+    fn poll_for_request(&self, duration: Duration) -> bool {
+        let deadline = Instant::now() + duration;
         let mut is_found = false;
         while !is_found && Instant::now() < deadline {
             is_found = self.has_request();
         }
-        let credit = &mut self.state.lock().poll_credit;
-        *credit =
-            if is_found { MAX_POLL_CREDIT.min(*credit + 1) } else { credit.saturating_sub(1) };
+        self.state.lock().request_credit.record_outcome(is_found);
         is_found
     }
 
@@ -303,7 +364,10 @@ impl Readers {
 
 #[cfg(test)]
 mod tests {
+    use std::os::fd::{AsFd, AsRawFd};
+    use std::os::unix::net::UnixStream;
     use std::sync::{Barrier, mpsc};
+    use std::task::Poll;
 
     use rustix::net::{AddressFamily, SocketFlags, SocketType, socketpair};
 
@@ -314,16 +378,69 @@ mod tests {
     /// The handler of this request ends only when all threads are in such a handler.
     const BLOCKING_OPCODE: u32 = opcodes::LOOKUP;
 
-    #[test]
-    fn parked_threads_replace_blocked_handlers_and_exit_with_the_connection() {
+    fn create_readers(tokio: &tokio::runtime::Runtime) -> (Arc<Readers>, OwnedFd) {
         let (device, kernel) =
             socketpair(AddressFamily::UNIX, SocketType::SEQPACKET, SocketFlags::CLOEXEC, None)
                 .unwrap();
-        let tokio = tokio::runtime::Runtime::new().unwrap();
         let runtime = Runtime::from_tokio(tokio.handle().clone());
         let (connection, poll_duration) =
             (Arc::new(Connection(device)), Duration::from_micros(100));
-        let readers = Readers::new(runtime, connection, THREAD_COUNT, poll_duration).unwrap();
+        (Readers::new(runtime, connection, THREAD_COUNT, poll_duration).unwrap(), kernel)
+    }
+
+    /// Sends a request on a new socket, and ends with its reply. No reactor watches that socket.
+    fn create_calling_task() -> (BoxFuture<'static, ()>, UnixStream) {
+        let (socket, peer) = UnixStream::pair().unwrap();
+        // SAFETY: the guard forgets the descriptor before it drops `socket`.
+        let awaited = unsafe { AwaitedSocket::new(socket.as_raw_fd()) };
+        let guard =
+            scopeguard::guard((awaited, socket), |(awaited, _)| awaited.forget_descriptor());
+        let task = std::future::poll_fn(move |context| {
+            let (awaited, _) = &*guard;
+            awaited.record_write();
+            if awaited.register_reader(context.waker()) { Poll::Ready(()) } else { Poll::Pending }
+        });
+        (Box::pin(task), peer)
+    }
+
+    #[test]
+    fn poll_for_replies_ends_with_the_task_the_timeout_or_the_next_request() {
+        let tokio = tokio::runtime::Runtime::new().unwrap();
+        let long_duration = Duration::from_secs(3600);
+        for (has_reply, has_request, poll_duration) in [
+            (true, false, long_duration),
+            (false, true, long_duration),
+            (false, false, Duration::from_millis(1)),
+        ] {
+            let ((readers, kernel), (task, peer)) = (create_readers(&tokio), create_calling_task());
+            for (is_written, socket) in [(has_reply, peer.as_fd()), (has_request, kernel.as_fd())] {
+                is_written.then(|| rustix::io::write(socket, &[0]).unwrap());
+            }
+            assert_eq!(readers.run_task_with_replies(0, task, poll_duration), has_reply);
+        }
+    }
+
+    #[test]
+    fn series_needs_close_requests_and_a_single_reader() {
+        let (mut state, mut now) = (State::default(), Instant::now());
+        let mut count_series_requests = |gap, reader_count| {
+            let record_request = |_: &u32| {
+                now += gap;
+                state.reader_count = reader_count;
+                state.record_request(now);
+                state.is_in_series()
+            };
+            (0..MIN_SERIES_LENGTH + 9).filter(record_request).count()
+        };
+        assert_eq!(count_series_requests(MAX_SERIES_GAP, 0), 10);
+        assert_eq!(count_series_requests(MAX_SERIES_GAP, 1), 0);
+        assert_eq!(count_series_requests(2 * MAX_SERIES_GAP, 0), 0);
+    }
+
+    #[test]
+    fn parked_threads_replace_blocked_handlers_and_exit_with_the_connection() {
+        let tokio = tokio::runtime::Runtime::new().unwrap();
+        let (readers, kernel) = create_readers(&tokio);
         let barrier = Barrier::new(THREAD_COUNT);
         let (reply_sender, replies) = mpsc::channel();
         let handle_request = |request: Request| {

@@ -37,8 +37,8 @@ pub struct ThreadingOptions {
     /// log write or FUSE request. Off because it costs context switches and CPU time. Turn it on if
     /// reads of the metadata disk often stall. See journal/threading.md.
     pub always_hands_off: bool,
-    /// How long threads poll for the next of several serial commits, while the machine has idle cores.
-    /// Zero disables that. See journal/serial-commits.md.
+    /// How long a thread polls for a message of several serial commits, while the machine has idle cores.
+    /// Zero disables that. See journal/commit-latency.md and journal/awaited-replies.md.
     pub busy_poll_duration: Duration,
     /// Hands a task off only once its long polls add up. For a process that serves short requests,
     /// where a single long poll means a preemption or a page fault. See journal/commit-path.md.
@@ -236,10 +236,6 @@ impl Executor {
         self.timers.get_or_init(|| Timers::start(&self.handle).expect("cannot create a timerfd"))
     }
 
-    pub fn should_poll(&self) -> bool {
-        self.polling.should_poll(Instant::now())
-    }
-
     pub fn create_task(
         self: &Arc<Self>,
         future: BoxFuture<'static, ()>,
@@ -283,7 +279,7 @@ impl Executor {
                 false => hand_off_task(task),
             }
         }
-        while self.should_poll() && is_idle() {
+        while self.polling.should_poll(Instant::now()) && is_idle() {
             thread::yield_now();
         }
     }

@@ -4,6 +4,7 @@
 //! runs in the seeded simulator. To keep a simulation repeatable, that logic also uses
 //! `tokio::select!` only with `biased;` and never iterates a map with a randomly seeded hasher.
 
+mod awaited_socket;
 mod backoff;
 mod blocking_task;
 mod deferred;
@@ -19,6 +20,7 @@ mod worker;
 
 use std::sync::Arc;
 
+pub use awaited_socket::AwaitedSocket;
 pub use backoff::Backoff;
 pub use disk::*;
 pub use executor::ThreadingOptions;

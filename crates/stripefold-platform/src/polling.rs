@@ -4,7 +4,7 @@
 //! follow each other one at a time, and the machine has idle cores, the reactor's thread stays awake. Concurrent
 //! commits are limited by CPU time, which polling would waste. See journal/commit-latency.md.
 
-use std::os::fd::{AsRawFd, BorrowedFd, OwnedFd};
+use std::os::fd::{AsFd, AsRawFd, BorrowedFd, OwnedFd};
 use std::sync::OnceLock;
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
@@ -51,8 +51,8 @@ fn read_runnable_count() -> Option<usize> {
 }
 
 /// Does not wait. Also true after an error or the end of the input.
-pub fn is_readable(descriptor: &OwnedFd) -> bool {
-    poll(&mut [PollFd::new(descriptor, PollFlags::IN)], Some(&Timespec::default())) != Ok(0)
+pub fn is_readable(descriptor: impl AsFd) -> bool {
+    poll(&mut [PollFd::new(&descriptor, PollFlags::IN)], Some(&Timespec::default())) != Ok(0)
 }
 
 /// Tokio does not expose its epoll descriptor, so this looks for the one that watches a new socket.
@@ -104,6 +104,24 @@ impl PollingPolicy {
         now - self.start < Duration::from_nanos(self.deadline.load(Relaxed))
     }
 
+    /// Zero unless the machine has idle cores.
+    pub fn get_poll_duration(&self, now: Instant) -> Duration {
+        let may_poll = !self.poll_duration.is_zero()
+            && self.has_idle_cores(&mut self.history.lock(), now - self.start);
+        if may_poll { self.poll_duration } else { Duration::ZERO }
+    }
+
+    fn has_idle_cores(&self, history: &mut CommitHistory, now: Duration) -> bool {
+        if now >= history.next_load_check_time {
+            history.next_load_check_time = now + LOAD_CHECK_INTERVAL;
+            // Half, because two hardware threads usually share a core. The count includes this thread,
+            // and those of other processes that poll.
+            history.has_idle_cores =
+                (self.read_runnable_count)().is_some_and(|count| count < self.core_count / 2);
+        }
+        history.has_idle_cores
+    }
+
     pub fn record_commit(&self, now: Instant, is_concurrent: bool) {
         let (mut history, now) = (self.history.lock(), now - self.start);
         let interval = now.saturating_sub(std::mem::replace(&mut history.last_commit_time, now));
@@ -112,14 +130,8 @@ impl PollingPolicy {
             false => MAX_CREDIT.min(history.credit + 1),
         };
         let is_serial = history.credit >= MIN_POLLING_CREDIT;
-        if is_serial && now >= history.next_load_check_time {
-            history.next_load_check_time = now + LOAD_CHECK_INTERVAL;
-            // Half, because two hardware threads usually share a core. The count includes this thread,
-            // and those of other processes that poll.
-            history.has_idle_cores =
-                (self.read_runnable_count)().is_some_and(|count| count < self.core_count / 2);
-        }
-        let deadline = (is_serial && history.has_idle_cores).then(|| now + self.poll_duration);
+        let should_poll = is_serial && self.has_idle_cores(&mut history, now);
+        let deadline = should_poll.then(|| now + self.poll_duration);
         self.deadline.store(deadline.unwrap_or_default().as_nanos() as u64, Relaxed);
     }
 }
@@ -154,12 +166,14 @@ pub(crate) mod tests {
         assert_eq!(count_polls(create_policy(), 1, 50), 85);
         assert_eq!(count_polls(create_policy(), 1, 5), 0);
         assert_eq!(count_polls(create_policy(), 3, 50), 0);
+        assert_eq!(create_policy().get_poll_duration(Instant::now()), POLL_DURATION);
         for policy in [
             create_idle_policy(tokio.handle(), Duration::ZERO),
             PollingPolicy { core_count: 2, ..create_policy() },
             PollingPolicy { read_runnable_count: || Some(8), ..create_policy() },
             PollingPolicy { read_runnable_count: || None, ..create_policy() },
         ] {
+            assert_eq!(policy.get_poll_duration(policy.start), Duration::ZERO);
             assert_eq!(count_polls(policy, 1, 50), 0);
         }
     }

@@ -68,8 +68,8 @@ pub trait Scheduler: Send + Sync + 'static {
         wake_tasks();
     }
     fn record_commit(&self, _is_concurrent: bool) {}
-    fn should_poll(&self) -> bool {
-        false
+    fn get_poll_duration(&self) -> Duration {
+        Duration::ZERO
     }
 }
 
@@ -166,9 +166,9 @@ impl Runtime {
         self.0.record_commit(is_concurrent);
     }
 
-    /// True while another serial commit is expected, and the machine has idle cores.
-    pub fn should_poll(&self) -> bool {
-        self.0.should_poll()
+    /// How long a thread may poll for an event that it expects. Zero unless the machine has idle cores.
+    pub fn get_poll_duration(&self) -> Duration {
+        self.0.get_poll_duration()
     }
 
     /// Like [`Self::run_blocking`], without waiting for `job`.

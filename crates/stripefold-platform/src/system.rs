@@ -1,7 +1,7 @@
 //! The scheduler of real processes.
 
 use std::sync::{Arc, mpsc};
-use std::time::SystemTime;
+use std::time::{Duration, SystemTime};
 
 use futures::future::BoxFuture;
 use stripefold_protocol::Timestamp;
@@ -84,8 +84,8 @@ impl Scheduler for SystemScheduler {
         self.0.polling.record_commit(std::time::Instant::now(), is_concurrent);
     }
 
-    fn should_poll(&self) -> bool {
-        self.0.should_poll()
+    fn get_poll_duration(&self) -> Duration {
+        self.0.polling.get_poll_duration(std::time::Instant::now())
     }
 
     fn spawn_blocking(&self, job: Box<dyn FnOnce() + Send>) {

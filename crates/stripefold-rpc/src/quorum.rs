@@ -127,7 +127,6 @@ impl ClusterClient {
         };
         let result = self.measure_leader_call(shard, LatencyClass::Mutation, pin!(call)).await;
         route.ticket_backoff.0.lock().last_end_time = self.get_runtime().now();
-        self.get_runtime().record_commit(call_count > 0);
         if ticket.is_some() {
             route.ticket_backoff.record_outcome(is_early);
             if is_early { &calls.early_replies } else { &calls.ordinary_replies }.increment(1);

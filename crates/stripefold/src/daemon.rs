@@ -20,8 +20,10 @@ use crate::monitoring::serve_metrics;
 pub const READY_MESSAGE: &str = "ready";
 const MAX_DEFAULT_THREAD_COUNT: usize = 8;
 const MAX_BLOCKING_THREAD_COUNT: usize = 64;
-/// Covers the interval between one process's commits on a fast network. On a slower one it would gain little.
-const METADATA_POLL_DURATION: Duration = Duration::from_millis(2);
+/// Covers the interval between the commits of `tar` or `rsync`, including the longer ones of a node that has slept.
+const METADATA_POLL_DURATION: Duration = Duration::from_millis(4);
+/// Covers one commit on a fast network. On a slower one it would gain little.
+const MOUNT_POLL_DURATION: Duration = Duration::from_millis(2);
 const MAX_BUSY_POLL_DURATION: Duration = Duration::from_millis(10);
 const FATAL_ERROR_TIMEOUT: Duration = Duration::from_secs(10);
 const PANIC_MESSAGE_TIMEOUT: Duration = Duration::from_secs(1);
@@ -55,10 +57,8 @@ pub struct DaemonOptions {
     /// Hand every woken task to another thread, instead of running short ones where they are woken
     #[arg(long = "always-hand-off", env = "STRIPEFOLD_ALWAYS_HAND_OFF")]
     always_hands_off: bool,
-    /// Poll for this long between serial commits while half of the cores are idle [default: 2ms on
-    /// metadata nodes, otherwise 0s]
-    // Off on mounts, because it doubles their CPU time for 5% less time per job.
-    // Turn it on only where cores stay idle. See journal/commit-latency.md.
+    /// Poll for this long for the messages of serial commits while half of the cores are idle; 0s
+    /// disables it [default: 4ms on metadata nodes, 2ms on mounts]
     #[arg(long = "busy-poll", value_name = "DURATION", env = "STRIPEFOLD_BUSY_POLL")]
     #[arg(value_parser = parse_busy_poll_duration)]
     busy_poll_duration: Option<Duration>,
@@ -96,8 +96,11 @@ impl DaemonOptions {
                 result => _ = result.transpose()?,
             }
             let is_metadata = role == "metadata";
-            let default_duration =
-                if is_metadata { METADATA_POLL_DURATION } else { Duration::ZERO };
+            let default_duration = match role {
+                "metadata" => METADATA_POLL_DURATION,
+                "mount" => MOUNT_POLL_DURATION,
+                _ => Duration::ZERO,
+            };
             let options = ThreadingOptions {
                 always_hands_off: self.always_hands_off,
                 busy_poll_duration: self.busy_poll_duration.unwrap_or(default_duration),

@@ -63,7 +63,7 @@ Median us, with the CPU time of the three metadata nodes and of the mount per `u
 The inline sync gains no time by itself. It stays because it saves a quarter of the CPU time of polling, and up to 18% of the time where syncs are short, as with a protected write cache.
 
 [0.2.0's polling](serial-commits.md#polling) was removed because it took the cores of build machines. A metadata node now spends at most one core, and only while
-it serves one job at a time. Mounts still poll only with `--busy-poll`.
+it serves one job at a time. Mounts have since got [polling on one thread](awaited-replies.md).
 
 | `bench cost create`, metadata CPU time per create in us | Before | Both |
 |---|---|---|

@@ -82,3 +82,25 @@ The same cluster and commit, one run each.
 
 **Question.** Do 160 metadata cores carry 50,000 creates/s, 60,000 other operations/s and 8 GB/s for 5 minutes with a steady p99, while a storage and a metadata machine fall silent? And twice
 the operations on 4,000 mounts? The creates alone kept the storage machines above half busy, so this needs three times their cores, and more for the clients.
+
+**On these machines, no.** One run of commit `d3fe7e2c`, with 100 storage machines of 6 cores and 100 client machines of 8. The hosts took about 20% of all CPU time, and up to 65% of one machine's.
+An otherwise idle cluster then needed 60 ms for the median create and 560 ms for the slowest 1%, so this run says little about latency. It did show what a starved node does.
+
+| | Asked | Reached |
+|---|---|---|
+| Creates of 16 KiB per second, in an open loop | 47,000, and 3,000 among the other operations | 42,200 on average, on the 99 machines that ended in time. Periods of 20 to 30 s reached 24,000 to 59,000 |
+| Their latency from the scheduled start | Steady | **A backlog from the first 20 s on: a median of 12 s, and a p99 that grew from 17 s to 59 s** |
+| The longest create | 600 ms | **19 s** |
+| Other operations per second | 60,000 | 62,200 with their creates; median 0.4 ms, p99 0.9 s |
+| File data | 8 GB/s | **3.4 GB/s.** Only 28 machines had written their streams in time, and those read at the full rate |
+| Wrong bytes; failed calls | None | None in the results. The created files were not read back |
+
+No tier was saturated: the metadata, storage and client machines were 45, 28 and 30% busy. The silent metadata node's shards had new leaders after 0.43 s. 4,000 mounts were not tried at these rates.
+
+**Both stalls of 19 s were one starved leader.** At the start, the host of the node with the hot shard took 61% of its time, and a mutation took 842 ms there. After the fault, a node that had lost 56% led three shards,
+and took 282 ms against 10 to 59 ms on the others. Every worker visits every shard, so all soon wait at that one.
+
+| Why it lasted | State |
+|---|---|
+| The controller takes a slow node with more requests than the median for an overloaded one, and keeps its shards there | Open. Latencies cannot tell the two apart. The node would have to report the time for which its threads were ready and not running |
+| Each mount reported up to 10 slow operations at once. Their searches for blockers and paths were half of that node's requests | A mount now prepares one report at a time, and searches for no blocker of an operation that has ended. The gain is not measured |

@@ -1,10 +1,13 @@
 //! The latency of each kind of request, and the log of slow requests.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::pin::pin;
+use std::sync::Arc;
 use std::time::Duration;
 
+use futures::FutureExt;
 use futures::channel::oneshot;
-use futures::future::{join, pending};
+use futures::future::{Either, join, pending, select};
 use metrics::{Histogram, histogram};
 use parking_lot::Mutex;
 use stripefold_client::{Client, Inspector, describe_blocker, escape_text};
@@ -54,6 +57,8 @@ pub struct OperationMonitor {
     /// Zero disables the log.
     threshold: Duration,
     window: Mutex<ReportWindow>,
+    /// A slow node makes many operations of all mounts slow at once, and their reports ask that node.
+    inspection_lock: Arc<futures::lock::Mutex<()>>,
 }
 
 #[derive(Default)]
@@ -69,7 +74,8 @@ impl OperationMonitor {
         let durations = OPCODES.iter().map(|opcode| {
             histogram!("stripefold_fuse_request_seconds", "operation" => opcode.format_label())
         });
-        Self { durations: durations.collect(), threshold, window: Mutex::default() }
+        let (window, inspection_lock) = Default::default();
+        Self { durations: durations.collect(), threshold, window, inspection_lock }
     }
 
     pub fn record_duration(&self, opcode: Opcode, duration: Duration) {
@@ -110,6 +116,7 @@ impl Call {
                 name: self.name.clone(),
                 thread_id: self.caller.thread_id,
                 start,
+                inspection_lock: monitor.inspection_lock.clone(),
             };
             runtime.spawn(operation.write_report(completion, suppressed_count));
         }
@@ -124,6 +131,7 @@ struct SlowOperation {
     name: Option<Name>,
     thread_id: u32,
     start: Instant,
+    inspection_lock: Arc<futures::lock::Mutex<()>>,
 }
 
 impl SlowOperation {
@@ -132,14 +140,23 @@ impl SlowOperation {
         let completion = async {
             let result = runtime.run_with_timeout(COMPLETION_TIMEOUT, completion).await;
             (result.is_ok(), runtime.now())
-        };
+        }
+        .shared();
         // A blocker is visible only while the operation waits.
-        let ((is_finished, end), blocker) = join(completion, self.find_blocker()).await;
+        let blocker = async {
+            match select(pin!(self.inspection_lock.lock()), completion.clone()).await {
+                Either::Left((_guard, _)) => self.find_blocker().await,
+                Either::Right(_) => None,
+            }
+        };
+        let ((is_finished, end), blocker) = join(completion.clone(), blocker).await;
         let cause =
             blocker.as_ref().map(describe_blocker).or_else(|| self.describe_slow_calls(end));
         let cause =
             cause.as_deref().unwrap_or("no blocker and no completed slow request was found");
+        let guard = self.inspection_lock.lock().await;
         let mut path = self.create_inspector().describe_path(self.inode).await;
+        drop(guard);
         if let Some(name) = &self.name {
             path = format!("{}/{}", path.trim_end_matches('/'), escape_text(name.as_bytes()));
         }

@@ -1,4 +1,4 @@
-//! Gives an inode the owners, extended attributes, mode and times of another, as `rsync -aAX` does.
+//! Gives an inode the owners, extended attributes, mode and mtime of another, as `rsync -aAX` does.
 
 use std::fs::File;
 use std::os::unix::fs::MetadataExt;
@@ -6,7 +6,7 @@ use std::sync::OnceLock;
 
 use anyhow::{Context, Result};
 use bytes::Bytes;
-use rustix::fs::{AtFlags, CWD, Mode, Timespec, Timestamps, XattrFlags};
+use rustix::fs::{AtFlags, CWD, Mode, Timespec, Timestamps, UTIME_OMIT, XattrFlags};
 
 use super::reading::{OpenInode, get_descriptor_path, read_xattrs};
 
@@ -113,7 +113,8 @@ impl Caller {
         }
         if actual.modified()? != expected.modified()? {
             let times = Timestamps {
-                last_access: Timespec { tv_sec: expected.atime(), tv_nsec: expected.atime_nsec() },
+                // With the source's atime, an expiry policy would take a new copy for unused.
+                last_access: Timespec { tv_sec: 0, tv_nsec: UTIME_OMIT },
                 last_modification: Timespec {
                     tv_sec: expected.mtime(),
                     tv_nsec: expected.mtime_nsec(),

@@ -105,6 +105,17 @@ fn files_of_a_new_clone_are_not_unused_after_its_root_is_purged() {
 }
 
 #[test]
+fn files_that_an_update_has_just_imported_are_not_unused() {
+    let cluster = TestCluster::start();
+    let script = "mkdir cache source; echo data > source/file
+        touch -d '30 days ago' cache/old source/file
+        stripefold tree import source cache/import --update > /dev/null
+        stripefold policy set cache --expire-unused 14d > /dev/null
+        stripefold policy run cache > /dev/null; find cache -type f -mtime +29";
+    assert_eq!(run_cli_script(&cluster.get_mountpoint(0), script), "cache/import/file");
+}
+
+#[test]
 fn eviction_takes_unused_files_before_a_new_clone_and_only_the_excess_of_that() {
     let cluster = TestCluster::start();
     let script = r#"mkdir cache source

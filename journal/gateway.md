@@ -75,6 +75,17 @@ A thread for the whole upload was rejected, because 512 slow clients would exhau
 reach 4,502, 5,677 and 5,590 against 5,841, 5,747 and 5,673 per second. The larger gap on the idle machine is not explained. There each S3 run directly followed one of the library, so its background work was a guess.
 On the busy machine that order gave S3 4,528, 2,400 and 4,208 and plain HTTP 4,363, 4,597 and 4,512, which does not confirm it. The next step is a profile of the leader on an idle machine with a real disk.
 
+On the idle machine the gap did not recur, without a change to the gateway. 15 runs of 4 s on two clusters varied the order, and the pause between two runs:
+
+| | Uploads/s: S3; plain HTTP; library | CPU time per upload on the leader, us | In the gateways together, us |
+|---|---|---|---|
+| No pause | 3,665, 5,346, 5,057, 4,946; 5,603, 4,626, 4,434; 4,993, 4,956 | 338 to 506; 305 to 409; 255 to 265 | 364 to 399; 305 to 344 |
+| 6 s | 5,951, 5,759; 6,133, 6,249; 5,369, 5,051 | 276 to 311; 261 to 280; 202 to 229 | 414 to 434; 330 to 348 |
+
+The rate follows the leader's cost, whatever the protocol: the leader uses 1.6 to 1.9 cores in every run of a gateway. Both protocols send one lookup and one mutation, and most uploads carry their bytes through the one shard's log.
+The only slow S3 run was the first on a new cluster. A pause gains a fifth, so a run does pay for the background work of its predecessor. The signature and MD5 cost a gateway about 70 us, and it is not the limit.
+`bench-sharing.py` then gave S3 116% of the library's rate. The earlier run also had SeaweedFS on the same disk, whose effect was not measured.
+
 **Small downloads.** Neither the gateway nor the library caches data, so a repeated download still reads from a storage node. On the idle machine, the signature and the record cost S3 17% against plain HTTP.
 The `GetXattrs` of a first download made no difference there, so a request for the attributes of many inodes was not built.
 

@@ -292,6 +292,26 @@ Creates took tens of seconds even before the first loss. That began 60 s after t
 **400 nodes, second run.** The rate stayed at 8.2 to 8.8 MB/s, which is 81% of the floor again. The median machine was 53% busy, but a tenth lost over 27% of their CPU time to their hosts, one read from its disk in 32 ms, and two
 disks hung for 10 s. The last 114 slots, with 1.2 GB, took 22 s; the logs do not show why. The creates' p99 of 2 s without any fault was not traced either. There was no third run.
 
+### What the logs of those runs show
+
+**The stall was not the sweeps.** While creates took 20 s, the metadata machines spent 0.1 to 0.3 cores in user mode, and the storage machines were nearly idle. All generators had the same rate in each second, so they shared one bottleneck.
+One metadata machine got 0.7 of its 8 cores from its host. In the second in which the controller excluded it, 82 s into the load, the rate tripled; it fell again after the machine had got two shards back.
+The load was in few shards, so the controller had taken a starved leader for a hot shard. On one machine, a leader that was stopped for 45 of every 50 ms gave a median of 1.5 s at 400 creates/s, and was not excluded within 45 s.
+A sweep of 35,000 files on 22 nodes did not change the latency there.
+
+Sweeps do add to such a node's load. At 42,000 creates/s a healthy leader answered 30 `GetStripeStates` per second, with no visible effect on its mutations. A starved one answered 74, with a mean latency of 1.3 s.
+A limit of one such query per shard is not built.
+
+**The p99 of 2.2 s was the start of the load.** In the generator that we examined, the longest create took 0.5 to 2.1 s in each of the first five seconds, with new sessions, connections and directories, and 0.1 to 0.5 s afterwards.
+
+**The last 114 slots were on one disk.** It was 100% busy for 44 s at 0 to 8 MB/s, and its two nodes reported it as hung for 2 s. It then wrote 1.0 GB in 16 s, while the other machines had finished. Only a reassignment of a slow receiver's slots would shorten that.
+
+## An idle machine
+
+[docs/scale.md](../docs/scale.md#without-disk-limits) has the figures. We had blamed a rate of 9.5 MB/s on a lack of CPU time, but the rate stays at the floor on 32 idle cores too. The controller's target for reads is 1.5 times their p99, and the benchmark
+sees 1.4 times at the floor, although its times include up to 2 ms of its own timer. So the control has no room to raise the rate. But the p99 is nearly flat above the floor: 2.5 times the rate gave 1.55 times.
+A control that probes this slope instead of comparing with a fixed ratio could approach 25 MB/s. It is not built, and the controller's own samples were not logged.
+
 ## A slow receiver that decodes
 
 `slow_receiver_does_not_limit_a_rebuild` failed on 4 of 21 seeds. A trace showed that the slow node spent 6 of its 8 s decoding for others. It took two batches before it knew its latency. Later, each `Busy` of a

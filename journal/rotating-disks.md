@@ -121,3 +121,23 @@ Each sync is two seeks on ext4, because an append commits the journal. The rest 
 Left to try: verify a span while the next one is read, and prewrite segments for the rebuild, so that a sync needs no commit.
 
 A clustering that runs during writes of 100 MB/s leaves runs of only 2 MiB, one per plan, and never joins them. A hard disk cannot take both at that rate.
+
+## Longer transfers
+
+On an idle 32-core machine the same benchmark gave 7.3 MB/s, and 8.0 from 10% to 90%, with disks that were 89% busy. So they have little idle time left, and we did not build the overlap of checksums and reads.
+To save seeks, these variants ran four at a time on that machine, with 30,000 files:
+
+| Span; sync of restored fragments; batch, MiB | MB/s per survivor; from 10% to 90% | p99 of reads; of creates, as multiples |
+|---|---|---|
+| 3; 2; 8 (kept), two runs | 5.5, 5.4; 7.0, 6.4 | 1.1, 1.3; 1.3, 1.9 |
+| 3; 4; 8 | 6.7; 6.6 | 1.4; 2.3 |
+| 3; 8; 8 | 6.8; 6.6 | 2.1; 4.0 |
+| 4; 4; 8 | 6.4; 6.6 | 2.0; 3.4 |
+| 4; 4; 12 | 5.7; 7.0 | 1.8; 3.2 |
+| 4; 8; 12 | 5.6; 6.4 | 1.7; 3.5 |
+| 6; 6; 12 | 6.0; 7.3 | 2.0; 2.9 |
+
+No variant raises the sustained rate beyond the noise, and each breaks the limit of twice the p99, because a client's sync waits behind the longer write. Five of the eight runs
+lost 6 to 10 s outside the middle, with disks only 76 to 79% busy on average, and three lost none. That is not traced.
+
+Prewritten segments were only computed. They save one seek for each of about 12 syncs per second, or 8% of a disk's time, but the zeros cost 5% in transfers, plus their own seeks.

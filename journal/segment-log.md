@@ -47,6 +47,18 @@ not a log that a user has stored as file data, which recovery would meet while i
 torn record. The header checksum therefore covers a random salt and the offset. The salt is in the file
 name: a segment header would be one more sync per segment and one sector whose loss costs the segment.
 
+## CPU time of the spare file
+
+At 65,000 creates/s on 400 nodes, the thread that writes the zeros had 15% of a storage machine's busy samples, and the disks wrote 2.2 times the fragments' bytes. We expected a gain from turning it off under load.
+But the top symbol was the first touch of new pages, which the writer would otherwise pay. CPU time per sync of 16 KiB in us, on ext4 without a journal on a busy machine, as the mean of three alternating rounds:
+
+| Target blocks | Zeros | Write and sync |
+|---|---|---|
+| Appended | | 273 |
+| `fallocate` | | 224 |
+| Zeros through the page cache (kept) | 17 | 77 |
+| Zeros with `O_DIRECT`, in parts of 1 MiB | 2 | 99 |
+
 ## Torn tail or corruption
 
 "Valid records follow, so it is corruption" is wrong: sectors of one unsynced batch reach the disk in

@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use stripefold_protocol::clients::{FenceReason, ReportFence};
 use stripefold_protocol::metadata::GetInodes;
-use stripefold_protocol::{Error, FileKind, Inode, InodeId, Result};
+use stripefold_protocol::{Errno, Error, FileKind, Inode, InodeId, Result};
 
 use super::Sessions;
 use crate::cache::ShardCache;
@@ -74,9 +74,13 @@ impl Sessions {
         self.check_restartable()?;
         let (shard, deadline) = (id.get_shard(), self.context.create_deadline());
         let request = GetInodes { shard, inodes: vec![id], cache: self.cache.get_cache_id() };
-        let mut reply =
-            Box::pin(self.context.cluster.call_leader(shard, &request, deadline)).await?;
-        let inode = reply.value.pop().flatten().filter(|inode| inode.kind == FileKind::Directory);
+        let mut inodes =
+            match Box::pin(self.context.cluster.call_leader(shard, &request, deadline)).await {
+                // A fenced client does not wait for a silent owner.
+                Err(Error::Posix(Errno::Busy)) => return Err(error),
+                reply => reply?.value,
+            };
+        let inode = inodes.pop().flatten().filter(|inode| inode.kind == FileKind::Directory);
         inode.map(|inode| Some(Arc::new(inode))).ok_or(error)
     }
 }

@@ -118,6 +118,19 @@ fn snapshot_and_clone_wait_for_a_silent_owner() {
 }
 
 #[test]
+fn evicted_client_reports_its_fence_in_the_tree_of_a_silent_owner() {
+    run_default_scenario(async |scenario @ Scenario { cluster, b, .. }| {
+        let (_, location) = own_tree(scenario).await;
+        b.client.keep_sessions_open();
+        let _file = create_while_cut_off(scenario, &location);
+        assert_pending(scenario, b.lookup(&location)).await;
+        assert_eq!(create_inspector(cluster).evict_client(b.client.get_id()).await, []);
+        scenario.sleep(LEASE_TERM).await;
+        assert_fenced(b.client.get_attributes(location.0).await);
+    });
+}
+
+#[test]
 fn takeover_fences_a_silent_owner() {
     run_default_scenario(async |scenario| {
         let Scenario { a, b, .. } = scenario;

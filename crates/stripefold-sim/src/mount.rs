@@ -98,7 +98,12 @@ impl SimulatedMount {
     }
 
     async fn sync_name(&self, (directory, _): &Location) -> Result<()> {
-        if self.should_sync_names { self.client.sync_directory(*directory).await } else { Ok(()) }
+        self.sync_change(*directory).await
+    }
+
+    /// Makes a change of `directory` as durable as a new name.
+    pub(crate) async fn sync_change(&self, directory: InodeId) -> Result<()> {
+        if self.should_sync_names { self.client.sync_directory(directory).await } else { Ok(()) }
     }
 
     /// # Panics

@@ -42,6 +42,7 @@ impl Directory {
         let _change = mount.begin_attribute_change(self.id);
         self.uid.lock().begin_write(uid);
         mount.client.set_attributes(self.id, None, changes).await?;
+        mount.sync_change(self.id).await?;
         self.uid.lock().acknowledge_write(mount.world.now());
         Ok(())
     }

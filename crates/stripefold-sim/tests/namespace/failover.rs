@@ -87,17 +87,31 @@ fn slow_node_loses_its_shards_and_regains_them_later() {
             let network = cluster.get_world().get_network();
             network.set_link_rate(machine, 100_000);
             let start = scenario.now();
-            for index in 0.. {
-                create_files(a, directory, &index.to_string(), 64).await;
+            let run_load = async || {
+                create_files(a, directory, &scenario.now().as_nanos().to_string(), 64).await;
                 scenario.sleep(Duration::from_millis(50)).await;
-                if count_led_shards().await == 0 {
+            };
+            let expected_warning =
+                format!("{:?} is avoided because it was slow", machine.get_name());
+            let is_excluded = async || {
+                let warnings = cluster.get_status().await.unwrap().warnings;
+                warnings.iter().any(|warning| warning.contains(&expected_warning))
+            };
+            // Late heartbeats can cause elections first, after which the shards return to the node.
+            loop {
+                run_load().await;
+                if count_led_shards().await == 0 && is_excluded().await {
                     break;
                 }
                 assert!(scenario.now() - start < Duration::from_secs(10));
             }
+            let exclusion_time = scenario.now();
+            while scenario.now() - exclusion_time < Duration::from_secs(3) {
+                run_load().await;
+                assert_eq!(count_led_shards().await, 0);
+            }
             network.set_link_rate(machine, 1 << 30);
-            let warnings = cluster.get_status().await.unwrap().warnings;
-            assert!(warnings.iter().any(|warning| warning.contains("slow")), "{warnings:?}");
+            assert!(is_excluded().await);
             scenario.sleep(Duration::from_secs(70)).await;
             assert_eq!(count_led_shards().await, 2);
         });

@@ -36,11 +36,7 @@ The [manual](../docs/known-issues.md) lists the open bugs with their tests. This
 | Test | Failures |
 |---|---|
 | `slow_receiver_does_not_limit_a_rebuild` | [1 of 23 other seeds](rebuild.md#a-slow-receiver-that-decodes), by under 1% of its rate |
-| `slow_node_loses_its_shards_…` | 1 of 40 seed offsets: the node had lost its shards before the warning, probably to an election |
-| `cold_files_shrink_…` | Once in a full run: 120 s after the kills, the stored bytes were not between 3 and 4 MiB. The test does not print them, and the logs have no error. None of 64 further runs |
 | The simulator's slow-link test | 1 of about 58 other seeds; none of 90 with the window for short uploads, and none of 60 more |
-| A seed's [`[overhead]` check](long-test-runs.md#the-searches-for-050) | 1 of 500. Probably a removed file that a kernel still caches shares the pack |
-| Seeds 249, 301, 690 and 512 of the first 700 or so at `2c1ce78d` | The first three leave a pack or stripe too sparse for 180 s. In the last, a step of `Trees` gets `EBUSY` beside owned trees. None is traced |
 | `a_log_is_clustered_despite_crashes_…` | One schedule before its likely cause was fixed; none of 40 seeds since, whose runs had 2.5 to 2.8 fragments against a limit of 2 |
 | [Seed 466](bugs/untraced-seeds.md) | Its scenario passes, and its cause was never traced |
 | A draft of `concurrent_stores_to_remote_appends_…` | One `ESTALE` from `open` with `O_CREAT`, at a load average of 400 |
@@ -51,7 +47,6 @@ The [manual](../docs/known-issues.md) lists the open bugs with their tests. This
 |---|---|
 | The healthy test of the kernel model does not require a repeated change, which only 1 of 12 seeds has | [Two other tests](bugs/weakened-checks.md) require one |
 | Random seeds no longer catch `apply-late-operation` and `skip-refused-operation`; only scenario tests do | Longer faults in the seeds with owned trees |
-| The mutant `compact-overwritten-range` counts as caught by `[overhead]`, which 1 of 500 seeds fails without it | Fix that failure |
 | `hidden_callers_in_an_owned_tree_…` was weakened, against the rule for failing tests: it runs seed 4 in place of seed 3, whose expected-failure test accepts any stall. It may hide a regression: 0 of 48 seeds exceeded 300 ms at `c86ff1ef`, and 8 of 120 at `8844e886`, one of them 500 ms | Bisect that rate, fix the stall, and restore the seeds |
 | Upgrade seeds with owned trees sync each new name, also before the upgrade | Sync only after the activation |
 | `kernel-files` gives half of its steps to shared files | Run both kinds per step |
@@ -68,6 +63,7 @@ history without those commits. [The write-back rule](write-back-rule.md#what-rem
 | Report | Attempt |
 |---|---|
 | `resolve_load` keeps a base that differs from its reply | Known only by reading |
+| The compaction of a pack ignores data leases, so a mapping that has dropped its copy of a page can lack the base for a merge, and fail `fsync` | Known only by reading |
 | A lookup that fails in an outage detaches the mounts below it | Linux 7.3 keeps them. By their source, older kernels do not |
 | A slow receiver holds all snapshot permits of a sender | Two empty nodes of five, one at 0.6 or 2 Mbit/s: the other had its snapshots within about 15 s |
 | A leader that reaches only some storage nodes fails reads of images | With three of six cut off, changes took at most 4.1 s |

@@ -1,7 +1,7 @@
 //! Purges unlinked inodes, finishes deletions of stripes, and sets the pins that delay purges.
 
 use stripefold_protocol::metadata::MAX_BATCH_LENGTH;
-use stripefold_protocol::{Error, FileKind, InodeId, Result, SessionId, Stripe};
+use stripefold_protocol::{Error, FileKind, Inode, InodeId, Result, SessionId, Stripe};
 
 use crate::applier::Applier;
 use crate::data::stripes::ReferenceChanges;
@@ -25,6 +25,11 @@ impl Reader<'_> {
 
     fn is_pinned(&self, inode: InodeId) -> bool {
         self.state.pins.is_pinned(inode)
+    }
+
+    /// False if `inode` only waits for its purge.
+    pub(crate) fn is_linked_or_pinned(&self, inode: &Inode) -> bool {
+        inode.link_count > 0 || self.is_pinned(inode.id)
     }
 }
 

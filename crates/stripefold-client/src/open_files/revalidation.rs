@@ -2,6 +2,7 @@
 //!
 //! The lease of a file's directory proves that there is no such commit. A busy directory has no lease, so
 //! a file that keeps being found unchanged gets one of its own data. So does a file with mapped pages.
+//! A data lease keeps its file from being repacked, so a reader releases it when the directory's lease returns.
 
 use std::collections::VecDeque;
 use std::sync::Arc;
@@ -38,14 +39,31 @@ struct DataLease {
     /// The index of the grant that was valid before the last query.
     confirmed_grant: Option<u64>,
     grant_versions: GrantVersions,
+    /// The time of the first query under `confirmed_grant`.
+    grant_time: Instant,
     query_time: Instant,
     unchanged_query_count: u32,
     is_requested: bool,
+    /// Set once stores to mapped pages can depend on the lease. It then lasts until the last close.
+    protects_stores: bool,
     /// The file was opened before its create was confirmed, so no release of an earlier grant is in flight.
     is_first_open: bool,
 }
 
 impl DataLease {
+    /// Whether to query the file despite its data lease, which also requests the lease of its directory.
+    fn is_query_due(&self, cause: RevalidationCause, now: Instant) -> bool {
+        let min_interval = DIRECTORY_LEASE_INTERVAL.get_value();
+        match cause {
+            RevalidationCause::Read => now - self.query_time >= min_interval,
+            // The intervals double, since the directory of an unused file can stay busy for good.
+            RevalidationCause::Timer => {
+                !self.protects_stores
+                    && now - self.query_time >= min_interval.max(self.query_time - self.grant_time)
+            }
+        }
+    }
+
     /// `data_version` is from a query that began after `grant`.
     fn confirm_grant(&mut self, grant: Option<u64>, data_version: u64) {
         self.confirmed_grant = grant;
@@ -80,7 +98,12 @@ impl Revalidation {
     }
 
     pub fn restore_state(&self, grant_versions: GrantVersions) {
-        *self.lease.lock() = DataLease { grant_versions, is_requested: true, ..Default::default() };
+        *self.lease.lock() = DataLease {
+            protects_stores: true,
+            grant_versions,
+            is_requested: true,
+            ..Default::default()
+        };
     }
 }
 
@@ -104,6 +127,7 @@ impl OpenFiles {
         let (metadata, key) = (&self.0.metadata, LeaseKey::Contents(id));
         if let Some(inode) = metadata.cache.find_inode(id) {
             file.revalidate(inode);
+            self.release_reader_lease(&open);
             return Ok(());
         }
         let grant =
@@ -112,10 +136,7 @@ impl OpenFiles {
         grant.inspect(|_| self.schedule_lease_release(id));
         let now = self.get_runtime().now();
         let is_covered = |lease: &DataLease| {
-            grant.is_some()
-                && grant == lease.confirmed_grant
-                && (cause == RevalidationCause::Timer
-                    || now - lease.query_time < DIRECTORY_LEASE_INTERVAL.get_value())
+            grant.is_some() && grant == lease.confirmed_grant && !lease.is_query_due(cause, now)
         };
         if is_covered(&open.revalidation.lease.lock()) {
             return Ok(());
@@ -128,6 +149,9 @@ impl OpenFiles {
         });
         let is_unchanged = file.get_data_version() == previous_version;
         let mut lease = open.revalidation.lease.lock();
+        if grant != lease.confirmed_grant {
+            lease.grant_time = now;
+        }
         lease.confirm_grant(grant, file.get_data_version());
         lease.query_time = now;
         lease.unchanged_query_count = match cause {
@@ -183,6 +207,7 @@ impl OpenFiles {
         scopeguard::defer!(self.schedule_lease_release(id));
         {
             let mut lease = open.revalidation.lease.lock();
+            lease.protects_stores = true;
             if !std::mem::replace(&mut lease.is_requested, true)
                 && lease.is_first_open
                 && let Some((grant, inode)) = self.0.metadata.log.log_data_lease(id)
@@ -255,6 +280,20 @@ impl OpenFiles {
     pub(super) fn release_data_lease(&self, inode: &OpenInode) {
         if inode.revalidation.lease.lock().is_requested {
             self.evict_data_lease(inode.id);
+        }
+    }
+
+    /// Call it while the lease of the directory covers `inode`.
+    fn release_reader_lease(&self, inode: &OpenInode) {
+        // The lock orders the eviction before the use of the lease for a mapping, which cancels it.
+        let lease = inode.revalidation.lease.lock();
+        if lease.is_requested && !lease.protects_stores {
+            let key = LeaseKey::Contents(inode.id);
+            self.0.metadata.cache.access_shard(inode.id.get_shard(), |cache| {
+                if cache.has_lease(key) {
+                    cache.defer_eviction(key);
+                }
+            });
         }
     }
 

@@ -75,7 +75,7 @@ impl Reader<'_> {
         self.store.scan_records(&start_key, &end_key, |_, record: InodeRecord| {
             let (inode, mut extents, is_first) = (&record.inode, Vec::new(), read_count == 0);
             let mut offset = if inode.id == start.0 { start.1 } else { 0 };
-            if inode.link_count > 0
+            if self.is_linked_or_pinned(inode)
                 && !inode.is_read_only
                 && inode.data_version <= criteria.cold_index
             {

@@ -49,7 +49,8 @@ impl Reader<'_> {
     /// Returns what can still be moved of `file`, which an earlier read has selected.
     pub fn select_movable_extents(&self, file: &FileRanges) -> Result<FileRanges> {
         let mut selection = FileRanges { index: self.index, extents: Vec::new(), ..*file };
-        if let Some(record) = self.find_inode(file.inode)?.filter(|row| row.inode.link_count > 0) {
+        let record = self.find_inode(file.inode)?;
+        if let Some(record) = record.filter(|record| self.is_linked_or_pinned(&record.inode)) {
             for extent in &file.extents {
                 let version = self.find_movable_version(&record, extent)?;
                 selection.extents.extend(version.map(|_| extent.clone()));

@@ -81,16 +81,18 @@ impl Reader<'_> {
         self.state.stripe_sequences.find_packer(source)
     }
 
-    /// The extents that still refer to `pack`, except those of unlinked files.
+    /// The extents that still refer to `pack`, except those of files that only wait for their purge.
     pub fn list_pack_extents(&self, pack: StripeId) -> Result<Vec<FileRanges>> {
         let members: Members = self.store.get_record(&build_members_key(pack))?.unwrap_or_default();
         let read_file = |members: &[(InodeId, Range<u64>)]| {
             let mut file = FileRanges::new(members[0].0, self.index);
             let record = self.find_inode(file.inode)?;
-            let Some(record) = record.filter(|record| record.inode.link_count > 0) else {
+            let Some(record) = record.filter(|record| self.is_linked_or_pinned(&record.inode))
+            else {
                 return Ok(file);
             };
-            file.directory = record.inode.parent;
+            (file.directory, file.is_unlinked) =
+                (record.inode.parent, record.inode.link_count == 0);
             for (_, range) in members {
                 self.scan_extents(&record, range.start, range.end, |row| {
                     if row.extent.find_stripe().is_some_and(|stripe| stripe.id == pack) {

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use anyhow::{Context, ensure};
 use stripefold_protocol::metadata::GetShardStatistics;
-use stripefold_protocol::{ExtentData, StripeId};
+use stripefold_protocol::{InodeId, Stripe};
 
 use super::{list_extents, list_shards, scan_inodes};
 use crate::SimulatedCluster;
@@ -21,25 +21,17 @@ pub async fn check_staging(cluster: &SimulatedCluster) -> anyhow::Result<()> {
 /// For a cluster without load.
 pub async fn check_packs(cluster: &SimulatedCluster) -> anyhow::Result<()> {
     check_staging(cluster).await?;
-    let mut packs = BTreeMap::new();
-    for inode in scan_inodes(cluster).await?.into_iter().filter(|inode| inode.link_count > 0) {
-        for extent in list_extents(cluster, &inode).await? {
-            match extent.data {
-                ExtentData::Stripe { stripe, length, .. } if stripe.id.is_pack() => {
-                    packs.entry(stripe.id).or_insert((stripe.length, 0)).1 += length;
-                }
-                ExtentData::Stripe { .. } => {}
-                ExtentData::Inline(_) => {
-                    ensure!(inode.extents.is_some(), "inode {} has a staged extent", inode.id);
-                }
-            }
-        }
+    let inodes = scan_inodes(cluster).await?;
+    for inode in inodes.iter().filter(|inode| inode.link_count > 0 && inode.extents.is_none()) {
+        let extents = list_extents(cluster, inode).await?;
+        let is_packed = extents.iter().all(|extent| extent.find_stripe().is_some());
+        ensure!(is_packed, "inode {} has a staged extent", inode.id);
     }
-    remove_held_stripes(cluster, &mut packs).await?;
-    for (id, (length, referenced_bytes)) in packs {
+    for StripeUsage { stripe, byte_count, inodes, .. } in list_stripe_usage(cluster).await? {
+        let (id, length) = (stripe.id, stripe.length);
         ensure!(
-            referenced_bytes > length / 2,
-            "pack {id} has {referenced_bytes} of {length} bytes"
+            !id.is_pack() || byte_count > u64::from(length) / 2,
+            "pack {id} has {byte_count} of {length} bytes, in inodes {inodes:?}"
         );
     }
     Ok(())
@@ -47,21 +39,11 @@ pub async fn check_packs(cluster: &SimulatedCluster) -> anyhow::Result<()> {
 
 /// For a cluster without load: no stripe that a move would free takes 10% more space than it needs.
 pub async fn check_overhead(cluster: &SimulatedCluster) -> anyhow::Result<()> {
-    let mut stripes = BTreeMap::new();
-    for inode in scan_inodes(cluster).await?.into_iter().filter(|inode| inode.link_count > 0) {
-        for extent in list_extents(cluster, &inode).await? {
-            let Some(stripe) = extent.find_stripe() else { continue };
-            let (_, byte_count, inodes) =
-                stripes.entry(stripe.id).or_insert((stripe, 0, BTreeSet::new()));
-            *byte_count += extent.data.get_length();
-            inodes.insert(inode.id);
-        }
-    }
-    remove_held_stripes(cluster, &mut stripes).await?;
+    let stripes = list_stripe_usage(cluster).await?;
     let map = cluster.get_admin().get_map();
     let group = map.placement_groups.iter().rfind(|group| group.is_writable);
     let code = group.context("no placement group is writable")?.code;
-    for (stripe, byte_count, inodes) in stripes.into_values() {
+    for StripeUsage { stripe, byte_count, inodes, .. } in stripes {
         let stored_bytes = f64::from(stripe.length) * stripe.get_fragment_count() as f64
             / f64::from(stripe.data_count);
         let needed_bytes = byte_count as f64 * code.get_width() as f64 / f64::from(code.data_count);
@@ -73,15 +55,35 @@ pub async fn check_overhead(cluster: &SimulatedCluster) -> anyhow::Result<()> {
     Ok(())
 }
 
-/// The stripes of an image are neither compacted nor repacked.
-async fn remove_held_stripes<V>(
-    cluster: &SimulatedCluster,
-    stripes: &mut BTreeMap<StripeId, V>,
-) -> anyhow::Result<()> {
+struct StripeUsage {
+    stripe: Stripe,
+    /// Includes the bytes of removed files, which a mount can keep open.
+    byte_count: u64,
+    inodes: BTreeSet<InodeId>,
+    has_linked_file: bool,
+}
+
+/// The stripes of linked files, except those of images, which are neither compacted nor repacked.
+async fn list_stripe_usage(cluster: &SimulatedCluster) -> anyhow::Result<Vec<StripeUsage>> {
+    let mut stripes = BTreeMap::new();
+    for inode in scan_inodes(cluster).await? {
+        for extent in list_extents(cluster, &inode).await? {
+            let Some(stripe) = extent.find_stripe() else { continue };
+            let usage = stripes.entry(stripe.id).or_insert(StripeUsage {
+                stripe,
+                byte_count: 0,
+                inodes: BTreeSet::new(),
+                has_linked_file: false,
+            });
+            usage.byte_count += extent.data.get_length();
+            usage.inodes.insert(inode.id);
+            usage.has_linked_file |= inode.link_count > 0;
+        }
+    }
     let audit =
         stripefold_stripes::audit_references(cluster.get_admin(), &Default::default()).await?;
     for key in audit.holds.iterate_keys() {
         stripes.remove(&key?.1);
     }
-    Ok(())
+    Ok(stripes.into_values().filter(|usage| usage.has_linked_file).collect())
 }

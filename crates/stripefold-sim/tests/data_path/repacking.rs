@@ -4,6 +4,7 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use bytesize::ByteSize;
+use stripefold_client::RevalidationCause;
 use stripefold_metadata::recovery::{create_backup, list_backups, release_backup};
 use stripefold_protocol::storage::{ReadFragment, ReadStripeRange};
 use stripefold_protocol::*;
@@ -174,6 +175,56 @@ fn stripes_that_a_move_would_not_free_stay_until_it_does() {
             drop(image);
             fixture.wait_for_overhead(20 * FILE_LENGTH, 1.5).await;
             fixture.assert_contents(&files).await;
+        },
+    );
+}
+
+#[test]
+fn removed_file_that_stays_open_keeps_no_sparse_pack() {
+    run_repack_test(
+        |_| {},
+        async |fixture, mount| {
+            let files = fixture.write_small_files(&mount, 20).await;
+            fixture.wait_for_overhead(20 * FILE_LENGTH, 1.5).await;
+            let handle = open_file(&fixture.reader, files[0].0).await;
+            // Too few files are removed for a compaction.
+            for index in 0..6 {
+                mount.unlink(&create_location(InodeId::ROOT, index.to_string())).await.unwrap();
+            }
+            fixture.wait_for_overhead(15 * FILE_LENGTH, 1.5).await;
+            assert!(fixture.reader.read(handle, 0, MIB).await.unwrap() == files[0].1);
+            close_file(&fixture.reader, handle).await.unwrap();
+            fixture.assert_contents(&files[6..]).await;
+            check_references(&fixture.cluster).await.unwrap();
+        },
+    );
+}
+
+/// The periodic check of an open file leases its data while the directory has no lease.
+#[test]
+fn open_file_is_repacked_after_its_directory_was_busy() {
+    run_repack_test(
+        |_| {},
+        async |fixture, mount| {
+            let (inode, data) = fixture.write_small_files(&mount, 1).await.remove(0);
+            let handle = open_file(&fixture.reader, inode).await;
+            let (reader, world) = (fixture.reader.clone(), fixture.world.clone());
+            let _poll_task = fixture.world.get_runtime().spawn_scoped(async move {
+                loop {
+                    let open_files = reader.get_open_files();
+                    open_files.revalidate_data(inode, RevalidationCause::Timer).await.unwrap();
+                    world.sleep(Duration::from_millis(500)).await;
+                }
+            });
+            for index in 0..30 {
+                let location = create_location(InodeId::ROOT, format!("empty-{index}"));
+                mount.write_file(&location, b"").await.unwrap();
+                fixture.reader.lookup(InodeId::ROOT, &location.1).await.unwrap();
+                fixture.sleep_milliseconds(100).await;
+            }
+            fixture.wait_until_repacked().await;
+            assert_eq!(fixture.take_moved_bytes(), data.len());
+            assert!(fixture.reader.read(handle, 0, MIB).await.unwrap() == data);
         },
     );
 }

@@ -40,8 +40,13 @@ fn cold_files_shrink_and_keep_their_bytes_and_times_while_nodes_fail() {
     cluster.kill_process("metadata-0");
     cluster.start_process("metadata-0");
     // The random files take 3 MiB at 4+2, instead of 6 MiB. The log took over 5 MiB.
-    wait_until("the stored bytes", || {
-        (3 << 20..4 << 20).contains(&cluster.get_status().stored_bytes)
+    let mut previous_bytes = 0;
+    wait_until("3 to 4 MiB are stored", || {
+        let stored_bytes = cluster.get_status().stored_bytes;
+        if std::mem::replace(&mut previous_bytes, stored_bytes) != stored_bytes {
+            println!("{stored_bytes} bytes are stored");
+        }
+        (3 << 20..4 << 20).contains(&stored_bytes)
     });
     cluster.wait_for_health(stripefold_protocol::controller::Health::Ok);
     assert!(

@@ -27,6 +27,8 @@ impl Leader {
     async fn read_sparse_pack(self: &Arc<Self>, pack: Stripe) -> Result<Vec<FileRanges>> {
         let list_extents = move |reader: Reader<'_>| reader.list_pack_extents(pack.id);
         let mut files = self.read_for_packing(list_extents).await?;
+        // Most of these are closed soon. Repacking moves the others.
+        files.retain(|file| !file.is_unlinked);
         let extents = Vec::from_iter(files.iter().flat_map(|file| &file.extents));
         let contents = self.load_extents(&extents).await;
         for (extent, content) in files.iter_mut().flat_map(|file| &mut file.extents).zip(contents) {

@@ -87,9 +87,7 @@ impl Coherence {
                 }
                 _ if age >= max_age => return Err(Error::Timeout),
                 GetattrAction::Revalidate => {
-                    if !self.confirm_rename(id).await
-                        && !self.revalidate_wrong_names(request, id, &verified).await
-                    {
+                    if !self.revalidate_wrong_names(request, id, &verified).await {
                         verification_guard = None;
                     }
                 }
@@ -99,11 +97,15 @@ impl Coherence {
                     if has_only_replaced && age < MIN_POLL_INTERVAL.get_value() => {}
                 GetattrAction::WaitForPurge { can_hold_lock } => {
                     self.start_purge(id);
-                    if can_hold_lock
-                        && (has_deadlocked || age >= DEADLOCK_TIMEOUT.get_value())
-                        && self.resolve_deadlock(request, id, age)?
-                        && !is_verifying
-                    {
+                    let should_verify = match can_hold_lock {
+                        true => {
+                            (has_deadlocked || age >= DEADLOCK_TIMEOUT.get_value())
+                                && self.resolve_deadlock(request, id, age)?
+                        }
+                        // The purge can be queued behind any number of other holders.
+                        false => age >= WALK_VERIFICATION_DELAY.get_value(),
+                    };
+                    if should_verify && !is_verifying {
                         let mut state = self.0.state.lock();
                         let directory = state.ensure_directory(id);
                         directory.suspend_caching(now + UNCACHED_DURATION.get_value());

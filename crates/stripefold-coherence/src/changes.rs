@@ -47,7 +47,7 @@ impl Change {
     }
 
     /// The source and target of each dentry that the kernel moves, together with its timeout.
-    fn list_moves(&self) -> Vec<(&Location, &Location)> {
+    pub(crate) fn list_moves(&self) -> Vec<(&Location, &Location)> {
         match &self.rename_target {
             None => Vec::new(),
             Some((target, RenameMode::Exchange)) => {
@@ -179,20 +179,12 @@ impl State {
     fn record_rename(&mut self, &Request { thread, arrival, .. }: &Request, change: &Change) {
         let moves = change.list_moves();
         for id in change.list_directories().filter(|_| !moves.is_empty()) {
-            let targets = moves.iter().filter(|(_, target)| target.0 == id);
-            // Only without a thread id is each inode that the rename has resolved a recorded source.
-            let moved_entry =
-                targets.clone().filter(|_| thread == 0).find_map(|(source, target)| {
-                    let replaced = self.list_source_inodes(target);
-                    let moved = self.list_source_inodes(source);
-                    Some((
-                        target.1.clone(),
-                        moved.into_iter().find(|inode| !replaced.contains(inode))?,
-                    ))
-                });
-            let targets = targets.map(|(_, target)| target.1.clone()).collect();
+            let timed_moves = moves.iter().filter(|(source, target)| {
+                target.0 == id && self.find_expiry_time(source).is_some()
+            });
+            let targets = Vec::from_iter(timed_moves.map(|(_, target)| target.1.clone()));
             self.ensure_directory(id).last_rename =
-                Some(LastRename { thread, arrival, targets, moved_entry });
+                (!targets.is_empty()).then_some(LastRename { thread, arrival, targets });
             // Nothing shows when such a thread has moved the dentry, so no helper could end its timeout.
             if !self.threads.get(&thread).is_some_and(|thread| thread.is_observable) {
                 let end = self.kernel.read_clock() + SHORT_TIMEOUTS_DURATION.get_value();

@@ -219,9 +219,7 @@ impl Directory {
             let answer = match (hazard.kind, &hazard.answer) {
                 (HazardKind::Unleased(inode), _) => &CachedAnswer::Target(Some(inode)),
                 _ if self.change_count > 0 => return GetattrAction::WaitForChange,
-                _ if !is_verifying || !can_hold_lock => {
-                    return GetattrAction::WaitForPurge { can_hold_lock };
-                }
+                _ if !is_verifying => return GetattrAction::WaitForPurge { can_hold_lock },
                 (_, Some(answer)) => answer,
                 (_, None) => {
                     action = GetattrAction::Revalidate;

@@ -13,7 +13,7 @@ use rustc_hash::FxHashMap;
 use stripefold_client::LookupReply;
 use stripefold_platform::BoxFuture;
 use stripefold_protocol::timing::Tunable;
-use stripefold_protocol::{Errno, Error, FileKind, InodeId, Name, Result};
+use stripefold_protocol::{Errno, Error, FileKind, Name, Result};
 
 use crate::{
     Coherence, HelperAction, HelperCall, HelperThread, KernelId, Location, NameInvalidation,
@@ -36,8 +36,6 @@ pub struct Helper {
     /// The name that it then opens in `target`.
     name: Option<Name>,
     invalidation: Option<NameInvalidation>,
-    /// The only inode with which the LOOKUP of `name` may be answered.
-    expected_inode: Option<InodeId>,
     /// Its purpose is that the kernel applies the attributes in a reply.
     is_refresh: bool,
     /// It can hold a duplicate of a program's descriptor.
@@ -185,19 +183,9 @@ impl Coherence {
 
     fn start_helper(
         &self,
-        target: (KernelId, FileKind),
-        action: HelperAction,
-        invalidation: Option<NameInvalidation>,
-    ) -> RunningHelper {
-        self.start_expecting_helper(target, action, invalidation, None)
-    }
-
-    fn start_expecting_helper(
-        &self,
         (target, kind): (KernelId, FileKind),
         action: HelperAction,
         invalidation: Option<NameInvalidation>,
-        expected_inode: Option<InodeId>,
     ) -> RunningHelper {
         metrics::counter!("stripefold_fuse_helper_calls_total").increment(1);
         let temporary_name = (kind != FileKind::Directory).then(|| self.generate_unused_name());
@@ -214,7 +202,6 @@ impl Coherence {
                 None
             },
             invalidation,
-            expected_inode,
             is_refresh: matches!(
                 action,
                 HelperAction::RefreshPermissions
@@ -278,22 +265,16 @@ impl Coherence {
         }
     }
 
-    /// Returns true if the kernel has the recorded directory at `location`.
-    pub(crate) async fn confirm_location(&self, location: Location) -> bool {
-        let mut call = self.open_name(location, None);
+    /// Needs no lock. Returns true if the kernel has a positive dentry at `location`, and has ended its timeout.
+    pub(crate) async fn expire_hashed_dentry(&self, location: Location) -> bool {
+        let mut call = self.open_name(location, Some(NameInvalidation::Expire));
         call.wait_for_outcome().await == Outcome::Succeeded
             && call.helper.has_looked_up_name.load(SeqCst)
     }
 
-    /// Returns true if the kernel has `inode` at `location`, or the directory lock has been free.
-    pub(crate) async fn confirm_entry(&self, (directory, name): Location, inode: InodeId) -> bool {
-        let (action, invalidation) = (HelperAction::OpenName(name), Some(NameInvalidation::Expire));
-        let mut call = self.start_expecting_helper(
-            (directory, FileKind::Directory),
-            action,
-            invalidation,
-            Some(inode),
-        );
+    /// Returns true if the kernel has the recorded directory at `location`.
+    pub(crate) async fn confirm_location(&self, location: Location) -> bool {
+        let mut call = self.open_name(location, None);
         call.wait_for_outcome().await == Outcome::Succeeded
             && call.helper.has_looked_up_name.load(SeqCst)
     }
@@ -371,18 +352,6 @@ impl Coherence {
         let recorded = self.0.state.lock().aliases.find_directory(location);
         let found = match recorded.or(is_temporary.then_some(helper.target)) {
             _ if is_last && helper.invalidation == Some(NameInvalidation::Remove) => None,
-            _ if is_last && helper.expected_inode.is_some() => {
-                let expected = helper.expected_inode.expect("the guard has checked it");
-                let id = recorded.unwrap_or(expected.into());
-                let inode = self.0.client.get_attributes(expected).await?.inode;
-                // The kernel would move the dentry of a directory that it has elsewhere.
-                if self.get_inode_id(id) != expected
-                    || recorded.is_none() && inode.kind == FileKind::Directory
-                {
-                    return Err(Errno::Interrupted.into());
-                }
-                Some((id, inode))
-            }
             // Even if another mount has moved it: a failed revalidation detaches the mounts below it.
             Some(id) => {
                 Some((id, self.0.client.get_attributes(self.get_inode_id(id)).await?.inode))

@@ -12,6 +12,7 @@ mod changes;
 mod directory;
 mod handover;
 mod helpers;
+mod hidden_renames;
 mod kernel;
 mod locked_replies;
 mod moved_directories;

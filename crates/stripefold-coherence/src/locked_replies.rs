@@ -21,10 +21,8 @@ const MAX_REVOCATION_DELAY: Tunable = Tunable::from_millis(100);
 pub struct LastRename {
     pub thread: ThreadId,
     pub arrival: Sequence,
-    /// The names that get a dentry.
+    /// The names that get a dentry with a timeout.
     pub targets: Vec<Name>,
-    /// One of them, with an inode that the kernel has there only after it has applied the rename.
-    pub moved_entry: Option<(Name, InodeId)>,
 }
 
 impl Coherence {
@@ -36,23 +34,6 @@ impl Coherence {
                 || thread.reply.directory == Some(id)
                 || thread.reply.hazards.iter().any(|(directory, _)| *directory == id)
         });
-    }
-
-    /// Makes one attempt to confirm the last rename in `id` without its thread or the lock.
-    pub(crate) async fn confirm_rename(&self, id: KernelId) -> bool {
-        let take_entry = |state: &mut State| {
-            let arrival = state.find_unapplied_rename(id)?.arrival;
-            Some((arrival, state.ensure_directory(id).last_rename.as_mut()?.moved_entry.take()?))
-        };
-        let Some((arrival, (name, inode))) = self.update_state(take_entry) else { return false };
-        self.confirm_entry((id, name), inode).await
-            && self.update_state(|state| {
-                state
-                    .ensure_directory(id)
-                    .last_rename
-                    .take_if(|last| last.arrival == arrival)
-                    .is_some()
-            })
     }
 
     /// Gets the evidence for the replies that a lease on `inode` can cover. After its revocation, a lock's
@@ -82,11 +63,11 @@ impl Coherence {
     }
 
     /// True if the GETATTR of `thread` seems to hold the lock of `id`, and the threads of the unconfirmed
-    /// replies to wait for it. Of the threads that were blocked at a revocation, the oldest request counts.
+    /// replies to wait for it. Of the threads that were blocked at a revocation, the oldest later GETATTR counts.
     pub(crate) fn is_likely_lock_holder(&self, thread: ThreadId, id: KernelId) -> bool {
         let state = self.0.state.lock();
         let candidates = state.threads.iter().filter(|(_, other)| {
-            other.getattr_count_since_block.is_some() && other.pending_reply.strong_count() > 0
+            other.getattr_count_since_block > Some(0) && other.pending_reply.strong_count() > 0
         });
         let oldest = candidates.min_by_key(|(_, other)| other.request).map(|(id, _)| *id);
         let unconfirmed = state

@@ -290,14 +290,18 @@ impl State {
         self.ensure_directory(directory).hazards.get_mut(&id)
     }
 
-    /// Turns the names of `directory` under `lease`, or else all of them, into hazards.
-    fn revoke_names(&mut self, directory: KernelId, lease: Option<LeaseId>) {
+    /// Turns the names of `directory` that `is_revoked` accepts with their lease into hazards.
+    pub fn revoke_names(
+        &mut self,
+        directory: KernelId,
+        is_revoked: impl Fn(&Name, LeaseId) -> bool,
+    ) {
         self.require_getattr(directory);
-        let is_revoked = |other: LeaseId| lease.is_none_or(|lease| lease == other);
         self.revoke_previous_names(directory);
         let min_expiry_time = self.compute_expiry_time(Duration::ZERO);
         let names = &mut self.ensure_directory(directory).names;
-        let names: Vec<_> = names.extract_if(|_, name| is_revoked(name.lease)).collect();
+        let names: Vec<_> =
+            names.extract_if(|name, record| is_revoked(name, record.lease)).collect();
         self.name_count -= names.len();
         for (name, record) in names.into_iter().filter(|(_, record)| !record.is_replaced) {
             let expiry = Expiry::At(min_expiry_time + record.timeout);
@@ -312,7 +316,7 @@ impl State {
         let mut hazards = Vec::new();
         for (&id, Thread { reply, .. }) in &mut self.threads {
             for entry in reply.entries.iter_mut().filter(|_| reply.directory == Some(directory)) {
-                if entry.name_lease.take_if(|lease| is_revoked(*lease)).is_some() {
+                if entry.name_lease.take_if(|lease| is_revoked(&entry.name, *lease)).is_some() {
                     let location = (directory, entry.name.clone());
                     let answer =
                         CachedAnswer::Target(entry.target.as_ref().map(|target| target.1.id));
@@ -357,7 +361,7 @@ impl State {
     pub fn revoke_lease(&mut self, lease: LeaseId) {
         let Some(holdings) = self.leases.remove(&lease) else { return };
         if let Some(directory) = holdings.directory {
-            self.revoke_names(directory, Some(lease));
+            self.revoke_names(directory, |_, other| other == lease);
         }
         self.revoke_sent_attributes(|_, leases| leases.contains(&lease));
         self.actions.invalid_attributes.extend(holdings.inodes);
@@ -365,7 +369,7 @@ impl State {
 
     /// Leaves nothing in `directory` that a later revocation could turn into a hazard.
     pub fn revoke_directory(&mut self, directory: KernelId) {
-        self.revoke_names(directory, None);
+        self.revoke_names(directory, |_, _| true);
         self.revoke_sent_attributes(|other, leases| other == directory && !leases.is_empty());
     }
 

@@ -131,12 +131,14 @@ impl RequestHandler {
         let targets = can_replace
             .then(|| self.0.coherence.list_removal_targets(header.pid, location.clone()));
         let rename_target = Some((location, mode));
-        call.change = call.change.map(|change| Change { rename_target, ..change });
+        let change = Change { location: (call.kernel_id, name.clone()), rename_target };
+        call.change = Some(change.clone());
         let new_parent = self.get_inode_id(new_parent);
         let call = call.with_accesses(|_| [(new_parent, RootAccess::Entry(new_name.clone()))]);
         let (tracking, caller) =
             (call.tracking.clone().expect("a change is tracked"), get_caller_ids(header));
         respond!(call, |adapter| {
+            adapter.coherence.prepare_rename(&tracking, &change).await;
             let names = [(parent, &name), (new_parent, &new_name)];
             adapter.rename(&tracking, caller, names, mode, targets).await
         })

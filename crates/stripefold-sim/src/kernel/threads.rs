@@ -78,7 +78,7 @@ impl Thread {
         thread
     }
 
-    fn with_visibility(kernel: &Arc<Kernel>, visibility: Visibility) -> Self {
+    pub fn with_visibility(kernel: &Arc<Kernel>, visibility: Visibility) -> Self {
         let id = kernel.next_thread_id.fetch_add(1, Relaxed);
         kernel.threads.lock().insert(id, ThreadState { visibility, ..ThreadState::default() });
         Self { kernel: kernel.clone(), id }

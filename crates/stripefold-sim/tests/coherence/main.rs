@@ -22,9 +22,6 @@ const HEALTHY: Plan = Plan {
     has_partitions: false,
     has_pauses: false,
 };
-const OWNED: Plan = Plan { is_owned: true, ..HEALTHY };
-/// With it, calls in an owned tree wait for the kernel's timeout of a name. See journal/open-bugs.md.
-const STALLING_SEED: u64 = 3;
 const STARVED: KernelOptions =
     KernelOptions { max_starvation: Duration::from_secs(3), ..HEALTHY.kernel };
 
@@ -72,30 +69,24 @@ fn healthy_mounts_wait_for_no_timeout_and_answer_from_the_kernel() {
 
 #[test]
 fn hidden_callers_wait_for_no_timeout() {
-    check_hidden_callers(HEALTHY, Visibility::UnknownSystemCalls, 0..get_seed_count(6));
-    check_hidden_callers(HEALTHY, Visibility::Mixed, 0..get_seed_count(4));
+    check_hidden_callers(HEALTHY);
 }
 
 #[test]
 fn hidden_callers_in_an_owned_tree_wait_for_no_timeout() {
-    check_hidden_callers(OWNED, Visibility::UnknownSystemCalls, 0..get_seed_count(6));
-    check_hidden_callers(OWNED, Visibility::Mixed, 0..STALLING_SEED);
-    check_hidden_callers(OWNED, Visibility::Mixed, STALLING_SEED + 1..get_seed_count(5));
+    check_hidden_callers(Plan { is_owned: true, ..HEALTHY });
 }
 
-#[test]
-#[should_panic(expected = "[stall] a call took")]
-fn known_issue_hidden_rename_waits_for_no_name_timeout() {
-    check_hidden_callers(OWNED, Visibility::Mixed, STALLING_SEED..STALLING_SEED + 1);
-}
-
-fn check_hidden_callers(plan: Plan, visibility: Visibility, seeds: Range<u64>) {
-    let kernel = KernelOptions { visibility, ..plan.kernel };
-    for Statistics { longest_call, .. } in run_seed_range(seeds, Plan { kernel, ..plan }) {
-        assert!(
-            longest_call < LEASE_TERM / 4,
-            "[stall] a call took {longest_call:?} with {visibility:?}"
-        );
+fn check_hidden_callers(plan: Plan) {
+    use Visibility::*;
+    for (visibility, seed_count) in [(UnknownSystemCalls, 6), (Mixed, 4)] {
+        let kernel = KernelOptions { visibility, ..plan.kernel };
+        for Statistics { longest_call, .. } in run_seeds(seed_count, Plan { kernel, ..plan }) {
+            assert!(
+                longest_call < LEASE_TERM / 4,
+                "[stall] a call took {longest_call:?} with {visibility:?}"
+            );
+        }
     }
 }
 

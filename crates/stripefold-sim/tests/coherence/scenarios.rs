@@ -302,3 +302,36 @@ fn known_issue_reply_to_a_starved_thread_of_a_stopped_mount_ends_with_its_lease(
         assert_eq!(mode, 0o700, "[stale answer] the late reply has outlasted its lease");
     });
 }
+
+#[test]
+fn hidden_rename_moves_no_timeout_that_a_lock_holder_would_wait_for() {
+    for visibility in [Visibility::Hidden, Visibility::OtherNamespace] {
+        Simulation::new(1).run(|world| async move {
+            let cluster = SimulatedCluster::start(&world, ClusterOptions::default()).await;
+            let writer = cluster.add_mount("writer").await;
+            let id = writer.make_directory(InodeId::ROOT, "directory").await.unwrap();
+            writer.make_directory(id, "source").await.unwrap();
+            let mount = cluster.with_kernel(Some(KernelOptions::HEALTHY)).add_mount("mount").await;
+            let reader = Thread::new(mount.get_kernel());
+            let directory = reader.resolve_directory("directory").await.unwrap();
+            let [source, target] = ["source", "target"].map(|name| Path::new(&directory, name));
+            for _ in 0..5 {
+                world.sleep(Duration::from_millis(500)).await;
+                reader.stat_path(&source).await.unwrap();
+            }
+            let request_count = reader.get_request_count();
+            reader.stat_path(&source).await.unwrap();
+            assert_eq!(reader.get_request_count(), request_count, "the source is not cached");
+            let renamer = Thread::with_visibility(mount.get_kernel(), visibility);
+            renamer.rename_path(&source, &target, RenameMode::Replace).await.unwrap();
+            // The next change takes the lock, and then checks the directory's mode.
+            let (lock, start) = (directory.lock.write().await, world.now());
+            writer.client.remove_directory(id, &target.1).await.unwrap();
+            reader.stat_inode(&directory).await.unwrap();
+            let stall = world.now() - start;
+            assert!(stall < Duration::from_millis(50), "[stall] {stall:?} with {visibility:?}");
+            drop(lock);
+            assert!(reader.stat_path(&target).await.unwrap().1.is_none(), "[stale answer]");
+        });
+    }
+}

@@ -312,7 +312,15 @@ impl File {
             if is_base(page) {
                 continue;
             }
-            let found = self.find_outdated_page(position, index, changed, is_base).await;
+            let derive_base = |outdated: Vec<u8>| {
+                // The version after an own commit can be unknown. `page` has the bytes of that commit.
+                let bytes = outdated.iter().zip(written_page).zip(&*page);
+                let with_own_commits = Vec::from_iter(
+                    bytes.map(|((old, written), saved)| if old == written { *old } else { *saved }),
+                );
+                [outdated, with_own_commits].into_iter().find(|candidate| is_base(candidate))
+            };
+            let found = self.search_outdated_pages(position, index, changed, derive_base).await;
             if found.is_none() {
                 let reason = "another mount has changed its page, of which no copy is left";
                 self.record_doubtful_store(&mut self.state.lock(), reason);
@@ -322,13 +330,13 @@ impl File {
         Bytes::from(saved).slice(start..start + data.len())
     }
 
-    /// The newest earlier content of the page `index` that satisfies `is_base`.
-    async fn find_outdated_page(
+    /// The first result of `derive_base` for the earlier contents of the page `index`, newest first.
+    async fn search_outdated_pages(
         &self,
         position: ChangePosition,
         index: u64,
         changed: &ChangedRanges,
-        is_base: impl Fn(&[u8]) -> bool,
+        derive_base: impl Fn(Vec<u8>) -> Option<Vec<u8>>,
     ) -> Option<Vec<u8>> {
         let range = index * PAGE_LENGTH as u64..(index + 1) * PAGE_LENGTH as u64;
         let mut views = self.state.lock().outdated_versions.as_ref()?.views.list_views(range.start);
@@ -338,8 +346,8 @@ impl File {
             let overlay = self.state.lock().create_commit_overlay(&range, position);
             let mut page = Vec::from(overlay.apply(&range, committed, changed));
             page.resize(PAGE_LENGTH, 0);
-            if is_base(&page) {
-                return Some(page);
+            if let Some(base) = derive_base(page) {
+                return Some(base);
             }
         }
         None

@@ -1,4 +1,4 @@
-//! Two mounts store to their own bytes of one page while the size of its file changes.
+//! Two mounts store to their own bytes of one page while the size of its file changes, or without a copy of it.
 
 use std::time::Duration;
 
@@ -7,6 +7,8 @@ use stripefold_protocol::InodeId;
 use stripefold_sim::kernel::{KernelOptions, Path, Thread};
 use stripefold_sim::{ClusterOptions, SimulatedCluster, create_location};
 use stripefold_sim_platform::Simulation;
+
+use crate::mapped_pages::evict_copies;
 
 const ROUND_COUNT: usize = 20;
 
@@ -82,4 +84,44 @@ fn disjoint_stores_outlast_appends_of_a_third_mount() {
 #[should_panic(expected = "refused stores of each seed")]
 fn known_issue_disjoint_stores_outlast_truncations_by_both_mounts() {
     check_stores(SizeChange::Truncation);
+}
+
+#[test]
+fn disjoint_stores_to_a_fragmented_file_need_no_copy_after_an_own_commit() {
+    Simulation::new(0).run(|world| async move {
+        let cluster = SimulatedCluster::start(&world, ClusterOptions::default()).await;
+        let other = cluster.add_mount("other").await;
+        let write_file = async |name: &str| {
+            other.write_file(&create_location(InodeId::ROOT, name), &[1; 4000]).await.unwrap()
+        };
+        let (inode, sparse_inode) = (write_file("file").await, write_file("sparse").await);
+        other.client.set_attributes(sparse_inode, Some(1 << 30), Default::default()).await.unwrap();
+        let fragmented_file = other.open_for_writing(inode).await.unwrap();
+        let handle = fragmented_file.handle;
+        for index in 1..20 {
+            other.client.write(handle, 100 * index, &[1]).await.unwrap();
+        }
+        other.client.fsync(handle).await.unwrap();
+        let cluster = cluster.with_kernel(Some(KernelOptions::HEALTHY));
+        let map_file = async |name| {
+            let mount = cluster.add_mount(name).await;
+            let thread = Thread::new(mount.get_kernel());
+            let path = Path::new(&mount.get_kernel().root, "file");
+            let file = thread.open_file(&path, libc::O_RDWR).await.unwrap();
+            thread.map_file(&file).await;
+            (mount, thread, file)
+        };
+        let (mount, thread, file) = map_file("local").await;
+        let (_remote_mount, remote_thread, remote_file) = map_file("remote").await;
+        assert!(thread.store_range(&file, 0, &[2]).await.unwrap());
+        thread.sync_file(&file).await.unwrap();
+        let sparse_file = mount.open_for_writing(sparse_inode).await.unwrap();
+        mount.client.get_open_files().allow_mapping(sparse_file.handle).unwrap();
+        evict_copies(&mount.client, sparse_file.handle).await;
+        assert!(thread.store_range(&file, 1, &[3]).await.unwrap());
+        assert!(remote_thread.store_range(&remote_file, 2, &[4]).await.unwrap());
+        remote_thread.sync_file(&remote_file).await.unwrap();
+        thread.sync_file(&file).await.expect("the page was refused");
+        assert_eq!(other.read_file(inode).await.unwrap()[..4], [2, 3, 4, 1]);
+    });
 }

@@ -25,7 +25,7 @@ async fn create_evicting_file(fixture: &Fixture) -> (InodeId, FileHandle) {
     (inode, handle)
 }
 
-async fn evict_copies(client: &Client, evicting_handle: FileHandle) {
+pub async fn evict_copies(client: &Client, evicting_handle: FileHandle) {
     for index in 0..65 {
         client
             .get_open_files()
@@ -132,8 +132,9 @@ fn page_whose_copy_is_evicted_is_merged_with_the_write_of_another_client() {
     );
 }
 
-/// Merges a page without a copy in a file whose extents do not fit into its inode.
-fn merge_page_of_a_fragmented_file(has_own_commit: bool, is_remote_store: bool) {
+/// Merges a page without a copy in a file whose extents do not fit into its inode. The store to it
+/// inverts the byte at `offset`, and the own commit that at 0.
+fn merge_page_of_a_fragmented_file(has_own_commit: bool, is_remote_store: bool, offset: usize) {
     run_test(
         1,
         |_| {},
@@ -154,7 +155,8 @@ fn merge_page_of_a_fragmented_file(has_own_commit: bool, is_remote_store: bool) 
                 client.fsync(handle).await.unwrap();
             }
             evict_copies(client, create_evicting_file(fixture).await.1).await;
-            (page[1], expected[1], expected[2]) = (!page[1], !page[1], !page[2]);
+            (page[offset], expected[offset], expected[2]) =
+                (!page[offset], !page[offset], !page[2]);
             if is_remote_store {
                 other.get_open_files().allow_mapping(other_handle).unwrap();
                 fixture.sleep_milliseconds(2000).await;
@@ -176,7 +178,7 @@ fn merge_page_of_a_fragmented_file(has_own_commit: bool, is_remote_store: bool) 
             client.get_open_files().write_back_pages(handle, 0, &page).await.unwrap();
             if let Err(error) = client.fsync(handle).await {
                 assert_eq!(error.to_errno(), Errno::Io);
-                expected[1] = !expected[1];
+                expected[offset] = !expected[offset];
                 assert!(read_file(client, inode).await.unwrap() == expected);
                 panic!("the page was refused");
             }
@@ -187,16 +189,17 @@ fn merge_page_of_a_fragmented_file(has_own_commit: bool, is_remote_store: bool) 
 
 #[test]
 fn evicted_page_of_a_fragmented_file_is_merged() {
-    for (has_own_commit, is_remote_store) in [(false, false), (false, true), (true, false)] {
-        merge_page_of_a_fragmented_file(has_own_commit, is_remote_store);
+    for (has_own_commit, is_remote_store) in
+        [(false, false), (false, true), (true, false), (true, true)]
+    {
+        merge_page_of_a_fragmented_file(has_own_commit, is_remote_store, 1);
     }
 }
 
 #[test]
 #[should_panic(expected = "the page was refused")]
-fn known_issue_evicted_page_of_a_fragmented_file_is_merged_with_remote_stores_after_an_own_commit()
-{
-    merge_page_of_a_fragmented_file(true, true);
+fn known_issue_evicted_page_of_a_fragmented_file_is_merged_if_a_store_undoes_an_own_commit() {
+    merge_page_of_a_fragmented_file(true, true, 0);
 }
 
 /// Another client rewrites the first 8 bytes, of which only the last 4 get new values.

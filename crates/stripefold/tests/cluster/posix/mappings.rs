@@ -541,6 +541,31 @@ fn page_without_a_copy_is_merged_with_the_write_of_another_mount() {
 }
 
 #[test]
+fn page_without_a_copy_is_merged_with_a_remote_store_after_an_own_commit() {
+    // The mount keeps copies of 64 MiB.
+    const EVICTING_LENGTH: usize = 68 << 20;
+    let cluster = TestCluster::start();
+    let [a, b] = cluster.get_mounts();
+    save_file(b.join("file"), [1; 16 * PAGE_LENGTH]).unwrap();
+    let remote_file = open_read_write(b.join("file"));
+    // The extents then do not fit into the inode.
+    (0..16).for_each(|index| remote_file.write_all_at(&[1], index * PAGE_LENGTH as u64).unwrap());
+    remote_file.sync_all().unwrap();
+    let file = open_read_write(a.join("file"));
+    let [mapping, remote_mapping] =
+        [&file, &remote_file].map(|file| SharedMapping::new(file, PAGE_LENGTH, true).unwrap());
+    mapping.store_bytes(0, &[2]);
+    mapping.sync_pages().unwrap();
+    let (_file, evicting) = create_mapped_file(&a.join("evicting"), EVICTING_LENGTH);
+    (0..EVICTING_LENGTH).step_by(PAGE_LENGTH).for_each(|offset| _ = evicting.load_bytes(offset, 1));
+    mapping.store_bytes(1, &[3]);
+    remote_mapping.store_bytes(2, &[4]);
+    remote_mapping.sync_pages().unwrap();
+    mapping.sync_pages().expect("the page was refused");
+    assert_eq!(fs::read(b.join("file")).unwrap()[..4], [2, 3, 4, 1]);
+}
+
+#[test]
 fn known_issue_sometimes_repeated_lock_of_another_file_refreshes_a_read_only_mapping() {
     let cluster = TestCluster::start();
     let [a, b] = cluster.get_mounts();

@@ -6,9 +6,9 @@ The [manual](../docs/known-issues.md) lists the open bugs with their tests. This
 
 | Bug | Next attempt |
 |---|---|
-| `drop_locked_page` [takes a sleeping invalidation](write-back-rule.md#timeouts-and-proc) for one that waits for the writer, against I11 | `FUSE_NOTIFY_RETRIEVE` shows whether the page is loaded |
+| `drop_locked_page` [takes a sleeping invalidation](write-back-rule.md#timeouts-and-proc) for one that waits for the writer, against I11 | `FUSE_NOTIFY_RETRIEVE` would close only half of the race. The other half needs evidence that each earlier READ of the page is applied |
 | A READ fails beside a remote truncation and a local `ZERO_RANGE`, copy or extending `pwrite` | Keep holes and writes in the [append log](write-back-rule.md#reads-beside-appends-and-remote-truncations) too |
-| A hidden rename holds both directory locks in a GETATTR. That waits for the target of an earlier rename without a thread id, which `can_precede_dentry` keeps from the helpers, until `SHORT_NAME_TIMEOUT`. Walks of the other directory wait for a purge behind its lock. Seed 3 of `Mixed` takes 558 ms | Find evidence that the earlier rename is applied. Let overdue walks verify names even if they cannot hold the lock |
+| A hidden lock holder [waits for a LOOKUP's reply](hidden-lock-holders.md#what-remains) that nothing confirms | A helper that finds a hashed dentry proves that the reply creates no other. The `wchan` of the reply's thread would do where it is readable |
 | Stores to a closed mapping [wait uninterruptibly](stores-after-close.md) beyond the write buffer, against promise 4 | A local spill file would only move the limit. Refusing page faults does not bound them |
 | A [cached read returns zeros](bugs/read-during-remote-truncation-returns-zeros.md) while another mount truncates and appends | Let the kernel model preempt a thread before it zeroes the page, and repeat the second attempt there |
 | A [capture](bugs/capture-of-a-collected-import.md) loses a removed import in each attempt | Hold a lazy directory's image when its record arrives |
@@ -47,7 +47,6 @@ The [manual](../docs/known-issues.md) lists the open bugs with their tests. This
 |---|---|
 | The healthy test of the kernel model does not require a repeated change, which only 1 of 12 seeds has | [Two other tests](bugs/weakened-checks.md) require one |
 | Random seeds no longer catch `apply-late-operation` and `skip-refused-operation`; only scenario tests do | Longer faults in the seeds with owned trees |
-| `hidden_callers_in_an_owned_tree_…` was weakened, against the rule for failing tests: it runs seed 4 in place of seed 3, whose expected-failure test accepts any stall. It may hide a regression: 0 of 48 seeds exceeded 300 ms at `c86ff1ef`, and 8 of 120 at `8844e886`, one of them 500 ms | Bisect that rate, fix the stall, and restore the seeds |
 | Upgrade seeds with owned trees sync each new name, also before the upgrade | Sync only after the activation |
 | `kernel-files` gives half of its steps to shared files | Run both kinds per step |
 | No test checks the cleanup after `SIGTERM` with callers in another PID namespace | A test beside the one with `SIGKILL` |

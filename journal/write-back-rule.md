@@ -165,7 +165,7 @@ That still rests on `/proc`. The writer keeps the page locked if and only if it 
 
 | Proof that the page is not loaded | Why not |
 |---|---|
-| `FUSE_NOTIFY_RETRIEVE` | Not built. fuser did not pass the kernel's reply on, which the mount's own codec can. Linux 6.12.124 omits a page that is not loaded; that was not checked for other versions |
+| `FUSE_NOTIFY_RETRIEVE` | Not built. It omits a page that is not loaded only since a patch of May 2026, which Linux 6.12.124 has. A page whose READ is answered also counts as not loaded until its preempted thread runs, and then has the old bytes |
 | `mincore` in a helper | Its `munmap` runs `fuse_vma_close`, which waits for write-backs while it holds the mount's own `mmap_lock` |
 | None: fail the write | Each append through `O_RDWR` to a page that is not cached would fail |
 

@@ -8,11 +8,13 @@ left the cache of 64 MiB, `msync` failed with `EIO` and the stores were lost.
 **Fix.** The client keeps the extents of the versions that commits replace, for a file that can be mapped writably. Their stripes last for
 `garbage_retention`, so the merge reads the page from them until it finds the hash.
 
-**What remains.** The client lacks those extents if they do not fit into the inode and it has not read that part of the file since its own
-commit of the page, or after 4,096 newer extents, 64 newer versions or a restart. It lacks the hash after 2 GiB of other pages. Fetching the extents
-after each own commit was not built.
+The client lacks the extents of its own commit if they do not fit into the inode, and fetching them would cost each commit a request. So the merge
+also tries the saved page with each byte that the written page shares with an earlier version. Those have no local store, and the hash confirms the result.
+
+**What remains.** That candidate is wrong if a store has restored a byte of the earlier version, or if the other mount has changed a byte of the own commit.
+The client has no earlier version after 4,096 newer extents, 64 newer versions or a restart, and no hash after 2 GiB of other pages.
 
 **Cost.** Up to 4,096 more extents in memory for each file that is open with `O_RDWR`.
 
-**Tests.** `page_without_a_copy_is_merged_with_the_write_of_another_mount`, `page_whose_copy_is_evicted_is_merged_*`,
+**Tests.** `page_without_a_copy_is_merged_*`, `disjoint_stores_to_a_fragmented_file_*`, `page_whose_copy_is_evicted_is_merged_*`,
 `evicted_page_of_a_fragmented_file_is_merged`, and for what remains `known_issue_evicted_page_of_a_fragmented_file_*`.

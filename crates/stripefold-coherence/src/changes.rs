@@ -16,7 +16,7 @@ use crate::{Coherence, KernelId, Location, Request, ThreadId};
 /// How long a directory keeps its names out of the kernel after they have delayed a change.
 pub const UNCACHED_DURATION: Tunable = Tunable::from_secs(1);
 /// How long a directory's names have short timeouts, or none, after a hidden caller has changed it.
-const SHORT_TIMEOUTS_DURATION: Tunable = Tunable::from_secs(30);
+pub const SHORT_TIMEOUTS_DURATION: Tunable = Tunable::from_secs(30);
 
 #[derive(Clone, Debug)]
 pub struct Change {
@@ -172,6 +172,7 @@ impl State {
             // It cannot be made to release the lock, so it would have to verify each revoked name.
             self.ensure_directory(id).short_timeouts_until =
                 self.kernel.read_clock() + SHORT_TIMEOUTS_DURATION.get_value();
+            self.record_hidden_caller();
         }
         self.actions.has_progress |= self.has_hazards(id);
     }

@@ -4,6 +4,7 @@
 //! that. No helper could then end the timeout at the target, so it is ended while the RENAME is pending.
 
 use crate::changes::UNCACHED_DURATION;
+use crate::directory::HazardKind;
 use crate::{Change, Coherence, Location, NameInvalidation, Request};
 
 impl Coherence {
@@ -30,10 +31,19 @@ impl Coherence {
         self.poll_directory_threads(*id);
         let keys = self.update_state(|state| {
             state.revoke_names(*id, |other, _| other == name);
-            let hazards = state.ensure_directory(*id).hazards.iter().filter(|(_, hazard)| {
-                hazard.name == *name && hazard.find_invalidation() == Some(NameInvalidation::Expire)
-            });
-            Vec::from_iter(hazards.map(|(key, _)| *key))
+            let mut keys = Vec::new();
+            for (key, hazard) in state.directories.get(id).iter().flat_map(|other| &other.hazards) {
+                if hazard.name == *name
+                    && hazard.find_invalidation() == Some(NameInvalidation::Expire)
+                {
+                    keys.push(*key);
+                    // The replies that held the lock have created their inodes by now.
+                    if let HazardKind::RevokedAttributes(inode) = hazard.kind {
+                        state.actions.invalid_attributes.push(inode);
+                    }
+                }
+            }
+            keys
         });
         // The rename holds the lock, so a hashed dentry is the one that it has resolved.
         if self.expire_hashed_dentry(source.clone()).await {

@@ -14,6 +14,7 @@ mod handover;
 mod helpers;
 mod hidden_renames;
 mod kernel;
+mod listing_markers;
 mod locked_replies;
 mod moved_directories;
 mod moved_sources;
@@ -136,6 +137,8 @@ impl Coherence {
         });
         if is_new && thread != 0 && self.0.threads.is_observable(thread) {
             self.0.state.lock().threads.entry(thread).or_default().is_observable = true;
+        } else if is_new {
+            self.0.state.lock().record_hidden_caller();
         }
         let helper = self.0.helpers.read().get(&thread).cloned();
         Request { thread, arrival, previous_arrival, helper, pending_reply }

@@ -10,6 +10,7 @@ use stripefold_platform::BoxFuture;
 use stripefold_protocol::timing::Tunable;
 use stripefold_protocol::{InodeId, Name};
 
+use crate::changes::UNCACHED_DURATION;
 use crate::directory::{Hazard, HazardKind, Sequence};
 use crate::state::{SentReply, State, Thread};
 use crate::{Coherence, KernelId, ThreadId};
@@ -45,6 +46,12 @@ impl Coherence {
         ids.iter().for_each(|id| self.poll_directory_threads(*id));
         let delay = MAX_REVOCATION_DELAY.get_value();
         let has_replies = self.update_state(|state| {
+            // The revalidations of changed names fail, and their threads then wait for the lock unconfirmed.
+            if state.has_recent_hidden_caller() {
+                let end = self.0.kernel.read_clock() + UNCACHED_DURATION.get_value();
+                let directory = state.directories.get_mut(&state.aliases.get_kernel_id(inode));
+                directory.into_iter().for_each(|directory| directory.suspend_caching(end));
+            }
             for id in ids {
                 if state.has_locked_reply(id) {
                     state.ensure_directory(id).suspend_caching(self.0.kernel.read_clock() + delay);
@@ -63,11 +70,11 @@ impl Coherence {
     }
 
     /// True if the GETATTR of `thread` seems to hold the lock of `id`, and the threads of the unconfirmed
-    /// replies to wait for it. Of the threads that were blocked at a revocation, the oldest later GETATTR counts.
+    /// replies to wait for it. Of the threads that were blocked at a revocation, the oldest request counts.
     pub(crate) fn is_likely_lock_holder(&self, thread: ThreadId, id: KernelId) -> bool {
         let state = self.0.state.lock();
         let candidates = state.threads.iter().filter(|(_, other)| {
-            other.getattr_count_since_block > Some(0) && other.pending_reply.strong_count() > 0
+            other.getattr_count_since_block.is_some() && other.pending_reply.strong_count() > 0
         });
         let oldest = candidates.min_by_key(|(_, other)| other.request).map(|(id, _)| *id);
         let unconfirmed = state

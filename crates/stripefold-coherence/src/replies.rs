@@ -94,7 +94,7 @@ impl Coherence {
 
 impl State {
     /// Returns false if an entry of `directory` may have no timeout in the reply to `request`.
-    fn begin_grant(&mut self, request: &Request, kind: ReplyKind, directory: KernelId) -> bool {
+    pub fn begin_grant(&mut self, request: &Request, kind: ReplyKind, directory: KernelId) -> bool {
         let Some(thread) = self.threads.get(&request.thread) else { return false };
         // Without evidence that a reply is applied, its timeouts could not be taken back.
         thread.is_observable

@@ -12,6 +12,7 @@ use stripefold_protocol::timing::MAX_KERNEL_TIMEOUT_DELAY;
 use stripefold_protocol::{Inode, InodeId, Name};
 
 use crate::aliases::Aliases;
+use crate::changes::SHORT_TIMEOUTS_DURATION;
 use crate::directory::{CachedAnswer, Directory, Expiry, Hazard, HazardKind, Sequence};
 use crate::moved_directories::MoveAttempt;
 use crate::moved_sources::LookupHistory;
@@ -138,6 +139,8 @@ pub struct State {
     pub sources: BTreeSet<(InodeId, Option<Location>)>,
     /// `/proc` has hidden the system call of some thread.
     pub has_hidden_callers: bool,
+    /// Before this time, a GETATTR is likely to come from a lock holder that cannot be given `ESTALE`.
+    hidden_callers_until: Instant,
     pub longest_name_timeout: Duration,
     pub period: u64,
     /// The end of each recent period, the latest last.
@@ -161,6 +164,7 @@ impl State {
             name_count: 0,
             sources: BTreeSet::new(),
             has_hidden_callers: false,
+            hidden_callers_until: Instant::default(),
             longest_name_timeout: Duration::ZERO,
             period: 0,
             period_ends: VecDeque::new(),
@@ -181,6 +185,14 @@ impl State {
 
     pub fn has_hazards(&self, id: KernelId) -> bool {
         self.directories.get(&id).is_some_and(Directory::has_hazards)
+    }
+
+    pub fn record_hidden_caller(&mut self) {
+        self.hidden_callers_until = self.kernel.read_clock() + SHORT_TIMEOUTS_DURATION.get_value();
+    }
+
+    pub fn has_recent_hidden_caller(&self) -> bool {
+        self.kernel.read_clock() < self.hidden_callers_until
     }
 
     /// The time by which a `timeout` that has started has ended.

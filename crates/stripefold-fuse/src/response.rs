@@ -82,6 +82,12 @@ fn build_entry((attributes, timeouts): (FileAttr, EntryTimeouts)) -> EntryOut {
     EntryOut::new(INodeNo(id.0), attributes, [name_timeout, attribute_timeout])
 }
 
+/// An entry of a listing whose invalid size makes the kernel forget `node` instead of linking it.
+fn build_marker(node: INodeNo) -> EntryOut {
+    let attributes = FileAttr { size: u64::MAX, ..FileAttr::for_directory(node, 0) };
+    EntryOut::new(node, attributes, [Duration::ZERO; 2])
+}
+
 impl Response for () {
     fn encode_reply(&self, _: &Call) -> Bytes {
         Bytes::new()
@@ -267,20 +273,23 @@ impl Response for Listing {
             let target = (INodeNo(inode.0), FileKind::Directory);
             encoder.append_entry(target, name.as_bytes(), cookie, EntryOut::default());
         }
-        for (DirectoryEntry { name, entry, cookie }, found) in &self.entries {
-            // A grant counts as a lookup, so it is made only for an entry that fits.
-            if !encoder.has_room(name.as_bytes()) {
-                break;
-            }
-            let grant =
-                found.as_ref().and_then(|found| call.grant_entry(ReplyKind::Listing, name, found));
+        // A grant counts as a lookup, so it is made only for an entry that fits.
+        let count =
+            encoder.count_fitting_names(self.entries.iter().map(|(row, _)| row.name.as_bytes()));
+        let marker = (call.tracking.as_ref()).and_then(|request| {
+            call.adapter.coherence.create_listing_marker(request, call.kernel_id)
+        });
+        for (index, (DirectoryEntry { name, entry, cookie }, found)) in
+            self.entries[..count].iter().enumerate()
+        {
+            let attributes = match marker.filter(|_| index + 1 == count) {
+                Some(id) => Some(build_marker(INodeNo(id.0))),
+                None => (found.as_ref())
+                    .and_then(|found| call.grant_entry(ReplyKind::Listing, name, found))
+                    .map(build_entry),
+            };
             let target = (call.get_inode_number(entry.inode), entry.kind);
-            encoder.append_entry(
-                target,
-                name.as_bytes(),
-                *cookie,
-                grant.map(build_entry).unwrap_or_default(),
-            );
+            encoder.append_entry(target, name.as_bytes(), *cookie, attributes.unwrap_or_default());
         }
         encoder.into_bytes()
     }

@@ -66,6 +66,9 @@ impl RequestHandler {
                 self.0.cache_helper_directory(|| ());
             }
             let id = self.0.invalidator.to_kernel_id(nodeid);
+            if self.0.coherence.confirm_listing(id) {
+                continue;
+            }
             self.0.kernel_permissions.forget_inode(id, nlookup);
             self.0.coherence.forget_inode(id, nlookup);
         }

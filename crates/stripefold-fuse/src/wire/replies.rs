@@ -257,7 +257,17 @@ impl ListingEncoder {
     }
 
     pub fn has_room(&self, name: &[u8]) -> bool {
-        self.bytes.len() + self.format.compute_entry_length(name.len()) <= self.format.max_length
+        self.count_fitting_names([name]) == 1
+    }
+
+    /// How many of `names` can be appended in this order.
+    pub fn count_fitting_names<'a>(&self, names: impl IntoIterator<Item = &'a [u8]>) -> usize {
+        let mut length = self.bytes.len();
+        let is_fitting = |name: &&[u8]| {
+            length += self.format.compute_entry_length(name.len());
+            length <= self.format.max_length
+        };
+        names.into_iter().take_while(is_fitting).count()
     }
 
     /// Requires [`Self::has_room`]. `cookie` continues the listing after this entry. READDIR omits `entry`.

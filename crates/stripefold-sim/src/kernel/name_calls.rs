@@ -90,6 +90,11 @@ impl Thread {
                     (entry, name, cookie) = Entry::decode_listed_entry(&mut reply);
                     names.extend(name.clone());
                     let Some(name) = entry.node.and(name) else { continue };
+                    // `fuse_invalid_attr` and `fuse_force_forget`.
+                    if i64::try_from(entry.attributes.size).is_err() {
+                        entry.node.into_iter().for_each(|node| kernel.send_forget(node, 1));
+                        continue;
+                    }
                     let path = Path(directory.clone(), name);
                     let _lookup = kernel.begin_lookup(&path).await;
                     match kernel.find_dentry(&path) {

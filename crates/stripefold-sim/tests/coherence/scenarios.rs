@@ -335,3 +335,72 @@ fn hidden_rename_moves_no_timeout_that_a_lock_holder_would_wait_for() {
         });
     }
 }
+
+#[test]
+fn listing_is_confirmed_while_its_thread_waits_for_the_lock_of_a_hidden_caller() {
+    Simulation::new(1).run(|world| async move {
+        let cluster = SimulatedCluster::start(&world, ClusterOptions::default()).await;
+        let writer = cluster.add_mount("writer").await;
+        let id = writer.make_directory(InodeId::ROOT, "directory").await.unwrap();
+        for name in ["first", "second"] {
+            writer.make_directory(id, name).await.unwrap();
+        }
+        let visibility = Visibility::UnknownSystemCalls;
+        let options = KernelOptions { visibility, ..KernelOptions::HEALTHY };
+        let mount = cluster.with_kernel(Some(options)).add_mount("mount").await;
+        let [lister, changer] = [(); 2].map(|()| Thread::new(mount.get_kernel()));
+        let root = &mount.get_kernel().root;
+        changer.make_node(&Path::new(root, "file"), FileKind::Regular).await.unwrap();
+        let (directory, mut names) = (lister.resolve_directory("directory").await.unwrap(), vec![]);
+        for _ in 0..5 {
+            world.sleep(Duration::from_millis(500)).await;
+            names = lister.list_directory(&directory).await.unwrap();
+        }
+        let (request_count, path) =
+            (lister.get_request_count(), Path(directory.clone(), names[0].clone()));
+        let change_directory = async {
+            // OPENDIR and the first READDIRPLUS.
+            while lister.get_request_count() < request_count + 2 {
+                world.sleep(Duration::from_micros(1)).await;
+            }
+            let (_lock, start) = (directory.lock.write().await, world.now());
+            writer.client.remove_directory(id, &path.1).await.unwrap();
+            changer.stat_inode(&directory).await.unwrap();
+            world.now() - start
+        };
+        let (listing, stall) = futures::join!(lister.list_directory(&directory), change_directory);
+        assert_eq!(listing.unwrap(), names);
+        assert!(stall < Duration::from_millis(50), "[stall] the lock holder waited for {stall:?}");
+        assert!(changer.stat_path(&path).await.unwrap().1.is_none(), "[stale answer]");
+    });
+}
+
+#[test]
+#[should_panic(expected = "[stall] the lock holder waited")]
+fn known_issue_lookup_is_confirmed_while_its_thread_waits_for_the_lock_of_a_hidden_caller() {
+    Simulation::new(1).run(|world| async move {
+        let cluster = SimulatedCluster::start(&world, ClusterOptions::default()).await;
+        let writer = cluster.add_mount("writer").await;
+        let id = writer.make_directory(InodeId::ROOT, "directory").await.unwrap();
+        let visibility = Visibility::UnknownSystemCalls;
+        let options = KernelOptions { visibility, ..KernelOptions::HEALTHY };
+        let mount = cluster.with_kernel(Some(options)).add_mount("mount").await;
+        let [reader, changer] = [(); 2].map(|()| Thread::new(mount.get_kernel()));
+        let directory = reader.resolve_directory("directory").await.unwrap();
+        for index in 0..5 {
+            world.sleep(Duration::from_millis(500)).await;
+            reader.stat_path(&Path::new(&directory, index)).await.unwrap();
+        }
+        reader.stat_path(&Path::new(&directory, "name")).await.unwrap();
+        let (lock, start) = (directory.lock.write().await, world.now());
+        let change_directory = async {
+            writer.make_directory(id, "name").await.unwrap();
+            drop(changer.stat_inode(&directory).await);
+            drop(lock);
+            world.now() - start
+        };
+        let path = Path::new(&directory, "other");
+        let (_, stall) = futures::join!(reader.stat_path(&path), change_directory);
+        assert!(stall < Duration::from_millis(500), "[stall] the lock holder waited for {stall:?}");
+    });
+}

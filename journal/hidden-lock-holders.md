@@ -1,0 +1,40 @@
+# Stalls behind a hidden lock holder
+
+## Problem
+
+A [hidden caller](../docs/design/kernel-coherence.md#hidden-callers) that holds a directory lock in a GETATTR cannot be given `ESTALE`, so helpers must
+invalidate each changed name. They cannot while a reply that makes its dentry is unconfirmed, and the lock that would confirm it is held.
+
+One seed of `hidden_callers_in_an_owned_tree_wait_for_no_timeout` took 558 ms against a limit of 500 ms, and was wrongly replaced by another.
+The seeds are restored. A search of 300 seeds per workload showed that the cause of that seed was the rarest of three.
+
+| Unconfirmed reply | Stall | Seeds of 600 |
+|---|---|---|
+| A rename by a thread that `/proc` does not show | Until the moved timeout ends. Each such rename also delayed the next revocation by 100 ms | 1 |
+| A listing, whose thread waits for the lock to read the next part | Two lease terms | 3 |
+| A failed revalidation, whose thread waits for the lock to look the name up | Two lease terms | 1 |
+
+## Options
+
+| Reply | Option | Result |
+|---|---|---|
+| Rename | A helper looks for the moved inode at the target | Removed. It had one attempt, which failed for a directory that the mount had recorded elsewhere |
+| Rename | `ESTALE`, so that the repetition revalidates the source | Not built. The call can have used its one repetition |
+| Rename | **A helper ends the source's timeout while the RENAME is pending** | Chosen. The rename holds the lock, so the dentry is there. Only the first renames pay, since the directory is then uncached |
+| Rename | **A rename that moves no timeout needs no confirmation** | Chosen, for all callers |
+| Any | **A path walk verifies the names itself after 200 ms** | Chosen. The 558 ms were a walk that waited for a purge behind several holders in turn |
+| Any | Guess the holder only among GETATTRs that follow the revocation | Reverted. One stall of 4.2 s became 8.2 s, and two others stayed |
+| Listing | No timeouts | Not built. `ls -l` would cost a LOOKUP per name |
+| Listing | **The last entry has an invalid size** | Chosen. `parse_dirplusfile` links the entries in order, and sends a FORGET for one that it refuses. `strace` shows that request on Linux 7.3. It costs one FORGET and one LOOKUP per reply, so only mounts with hidden callers use it |
+| Revalidation | **No timeouts for 1 s after a revocation** | Chosen, on mounts with hidden callers. A revalidation fails only after a change |
+
+## Measurements
+
+The longest call of each seed in simulated milliseconds, for seeds 0 to 299 of the test's two workloads. The middle rows have the first three chosen options together.
+
+TABLE
+
+## What remains
+
+A thread can get a LOOKUP's reply with a timeout, and wait for the lock in its next call without another request. A revocation then waits 100 ms for the lock, and several
+such waits can add up. If the holder is hidden, the name has changed and the guess of the holder fails, the stall lasts two lease terms.

@@ -6,7 +6,7 @@ A [hidden caller](../docs/design/kernel-coherence.md#hidden-callers) that holds 
 invalidate each changed name. They cannot while a reply that makes its dentry is unconfirmed, and the lock that would confirm it is held.
 
 One seed of `hidden_callers_in_an_owned_tree_wait_for_no_timeout` took 558 ms against a limit of 500 ms, and was wrongly replaced by another.
-The seeds are restored. A search of 300 seeds per workload showed that the cause of that seed was the rarest of three.
+The seeds are restored. A search of 300 seeds per workload showed two more causes, with longer stalls.
 
 | Unconfirmed reply | Stall | Seeds of 600 |
 |---|---|---|
@@ -18,7 +18,7 @@ The seeds are restored. A search of 300 seeds per workload showed that the cause
 
 | Reply | Option | Result |
 |---|---|---|
-| Rename | A helper looks for the moved inode at the target | Removed. It had one attempt, which failed for a directory that the mount had recorded elsewhere |
+| Rename | A helper looks for the moved inode at the target | Removed. It had one attempt, which failed in that seed |
 | Rename | `ESTALE`, so that the repetition revalidates the source | Not built. The call can have used its one repetition |
 | Rename | **A helper ends the source's timeout while the RENAME is pending** | Chosen. The rename holds the lock, so the dentry is there. Only the first renames pay, since the directory is then uncached |
 | Rename | **A rename that moves no timeout needs no confirmation** | Chosen, for all callers |
@@ -32,9 +32,16 @@ The seeds are restored. A search of 300 seeds per workload showed that the cause
 
 The longest call of each seed in simulated milliseconds, for seeds 0 to 299 of the test's two workloads. The middle rows have the first three chosen options together.
 
-TABLE
+| Workload | Code | Median | p90 | Over 300 | 500 or more |
+|---|---|---|---|---|---|
+| `Mixed` | Before | 204 | 257 | 20 | 558; 4,145 |
+| | Renames and walks | 136 | 252 | 19 | 4,147 |
+| `UnknownSystemCalls` | Before | 193 | 253 | 19 | 4,030; 4,229; 4,328 |
+| | Renames and walks | 193 | 249 | 22 | 4,025; 4,030; 4,125; 4,199 |
 
 ## What remains
 
 A thread can get a LOOKUP's reply with a timeout, and wait for the lock in its next call without another request. A revocation then waits 100 ms for the lock, and several
 such waits can add up. If the holder is hidden, the name has changed and the guess of the holder fails, the stall lasts two lease terms.
+
+That guess, in `is_likely_lock_holder`, can also pick an `fstat`, which then gets `ESTALE`. In the seed that showed it, a second revocation had marked a GETATTR that was already waiting.

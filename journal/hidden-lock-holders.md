@@ -30,18 +30,22 @@ The seeds are restored. A search of 300 seeds per workload showed two more cause
 
 ## Measurements
 
-The longest call of each seed in simulated milliseconds, for seeds 0 to 299 of the test's two workloads. The middle rows have the first three chosen options together.
+The longest call of each seed in simulated milliseconds, for seeds 0 to 299 of the test's two workloads. The middle rows have the first three chosen options together,
+and no option was measured alone. The last rows precede one more invalidation of attributes in `expire_source`.
 
 | Workload | Code | Median | p90 | Over 300 | 500 or more |
 |---|---|---|---|---|---|
 | `Mixed` | Before | 204 | 257 | 20 | 558; 4,145 |
 | | Renames and walks | 136 | 252 | 19 | 4,147 |
+| | All five | 143 | 248 | 6 | None; the longest took 346 |
 | `UnknownSystemCalls` | Before | 193 | 253 | 19 | 4,030; 4,229; 4,328 |
 | | Renames and walks | 193 | 249 | 22 | 4,025; 4,030; 4,125; 4,199 |
+| | All five | 144 | 228 | 8 | None; the longest took 406. Seed 97 ended with a [wrong `ESTALE`](#what-remains) |
 
 ## What remains
 
 A thread can get a LOOKUP's reply with a timeout, and wait for the lock in its next call without another request. A revocation then waits 100 ms for the lock, and several
 such waits can add up. If the holder is hidden, the name has changed and the guess of the holder fails, the stall lasts two lease terms.
 
-That guess, in `is_likely_lock_holder`, can also pick an `fstat`, which then gets `ESTALE`. In the seed that showed it, a second revocation had marked a GETATTR that was already waiting.
+That guess, in `is_likely_lock_holder`, can also pick an `fstat`, which then gets `ESTALE`. In that seed it picked a thread whose change had just returned,
+probably because a second revocation had marked its waiting GETATTR. The reverted option would exclude those, but must then keep the count of a holder that is marked twice.

@@ -35,7 +35,7 @@ The [manual](../docs/known-issues.md) lists the open bugs with their tests. This
 
 | Test | Failures |
 |---|---|
-| `slow_receiver_does_not_limit_a_rebuild` | [1 of 23 other seeds](rebuild.md#a-slow-receiver-that-decodes), by under 1% of its rate |
+| `slow_receiver_does_not_limit_a_rebuild` | [1 of about 60 other seeds](rebuild.md#a-slow-receiver-that-decodes), by 4% of its rate |
 | The simulator's slow-link test | 1 of about 58 other seeds; none of 90 with the window for short uploads, and none of 60 more |
 | `a_log_is_clustered_despite_crashes_…` | One schedule before its likely cause was fixed; none of 40 seeds since, whose runs had 2.5 to 2.8 fragments against a limit of 2 |
 | [Seed 466](bugs/untraced-seeds.md) | Its scenario passes, and its cause was never traced |

@@ -325,7 +325,16 @@ healthy decoder had raised the batch's limit by a whole multiple, until the slow
 | A node multiplies its latency by its share of the remaining bytes | 23 | 0.62 | 0.48 |
 | A node's first decode runs alone; removed again | 24 | 0.57 | 0.44 |
 
-The test still fails on about one seed in 24, by under 1%. The 400 nodes ran without the last two steps.
+The 400 nodes ran without the last two steps. A wider search then failed 3 of 60 seeds, with as little as 0.40. In that one, the slow node refused within 40 ms, so it looked fastest and got many of a batch's
+attempts. Those raised the limit to 10 s within 2 s, and it accepted. A batch now asks the nodes that have refused it least often:
+
+| Step | Failed seeds of about 60 | Mean | Lowest |
+|---|---|---|---|
+| Before | 3 | 0.59 | 0.40 |
+| **Refusals decide before latencies** | 1 | 0.61 | 0.46 |
+| That, and the limit doubles every 12 attempts | 1 | 0.60 | 0.46 |
+
+In the remaining seed, the slow node completes its own two slots 2 s after all others.
 
 ## Mistakes
 

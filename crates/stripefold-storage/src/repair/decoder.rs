@@ -3,7 +3,7 @@
 //! A decode needs k times the restored bytes. If a source does it, the receiver gets each byte
 //! once, and the work goes to the nodes that have capacity (journal/rebuild.md).
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -79,9 +79,12 @@ pub async fn decode_remotely(
     let sources = pulls.iter().flat_map(|pull| &pull.sources);
     let mut candidates: BTreeSet<_> =
         sources.map(|source| source.node).filter(|id| *id != node.id).collect();
-    let mut calls = FuturesUnordered::new();
+    let (mut calls, mut refusal_counts) = (FuturesUnordered::new(), BTreeMap::<_, u32>::new());
     for attempt_count in 1..=MAX_ATTEMPT_COUNT {
-        let estimate = |id: &&NodeId| decoders.loads.estimate_delay(runtime, **id);
+        // A slow node refuses at once, so by its latency it would get most attempts and use up the limit.
+        let estimate = |id: &&NodeId| {
+            (refusal_counts.get(*id).copied(), decoders.loads.estimate_delay(runtime, **id))
+        };
         let Some(&decoder) = candidates.iter().min_by_key(estimate) else { break };
         // Two calls to one slow node would both be late.
         candidates.remove(&decoder);
@@ -107,6 +110,7 @@ pub async fn decode_remotely(
                 Ok(Some(Ok(fragments))) => return Ok(fragments),
                 Ok(Some(Err((busy_decoder, Error::Busy)))) => {
                     candidates.insert(busy_decoder);
+                    *refusal_counts.entry(busy_decoder).or_default() += 1;
                     break;
                 }
                 Ok(None) => break,

@@ -18,7 +18,7 @@ missed, no later one was possible. The failed run printed no bytes, so its cause
 
 | Option | Verdict |
 |---|---|
-| The move revokes the lease | A mapping's revocation is acknowledged after a timeout too, so a move could fail a store without any other writer |
+| The move itself revokes the lease | A mapping's revocation is acknowledged after a timeout too, so a move could fail a store without any other writer |
 | The shard records which leases protect stores | Complete, but needs a new request, a new table and an upgrade of a lease |
 | **The reader releases its lease when the directory's covers the file** | No new format. The periodic check asks for that lease at doubling intervals. An open file in a directory that stays busy is still not moved |
 
@@ -29,3 +29,8 @@ files that a job had removed. That equals an open descriptor, and showed two mis
 
 - The scan moved only linked files, so those 5 bytes kept a compressed pack of 11 KB with 2% in use. It now moves pinned files too. Compaction still leaves them, since it ignores data leases.
 - The checks counted the bytes of such a file as waste, even in a pack that was fully referenced.
+
+## A lease that no mount knows
+
+In one seed of 1,500, a copy of `AcquireLeases` arrived after a partition, and raised the index of a grant. The mount released the earlier index, which the shard rightly ignored. A lost release leaves the same record.
+Retrying releases would cover only the second case, and a release without an index could end a newer grant. So the leader revokes such leases, and moves the file only in a later scan, by which a mapping has its lease again.

@@ -108,6 +108,7 @@ pub enum Command {
     FinishDeletions(Vec<(GarbageItem<stripefold_protocol::Stripe>, bool)>),
     ReserveInodeNumbers,
     RecallExclusiveLease(InodeId),
+    RevokeDataLeases(Vec<InodeId>),
     ChangeLocks {
         session: SessionId,
         inode: InodeId,

@@ -88,6 +88,7 @@ pub(crate) fn dispatch_command(applier: &mut Applier, command: Command) -> Resul
         Command::ReserveInodeNumbers => {
             return Ok(Reply::InodeNumbers(reserved_files::reserve_inode_numbers(applier)));
         }
+        Command::RevokeDataLeases(files) => extent_moves::revoke_data_leases(applier, files),
         Command::RecallExclusiveLease(directory) => {
             write_leases::recall_write_lease(applier, directory)
         }

@@ -14,6 +14,7 @@ use crate::data::stripes::ReferenceChanges;
 use crate::data::{extents, packs, stripes};
 use crate::namespace::inodes;
 use crate::namespace::inodes::InodeRecord;
+use crate::namespace::leases::read_leases;
 use crate::records::garbage_queues::GarbageQueue;
 use crate::records::reader::Reader;
 
@@ -46,6 +47,10 @@ pub struct FileDigest {
 }
 
 impl Reader<'_> {
+    pub fn has_data_lease(&self, file: InodeId) -> bool {
+        self.state.leases.is_in_use(LeaseKey::Contents(file))
+    }
+
     /// Returns what can still be moved of `file`, which an earlier read has selected.
     pub fn select_movable_extents(&self, file: &FileRanges) -> Result<FileRanges> {
         let mut selection = FileRanges { index: self.index, extents: Vec::new(), ..*file };
@@ -63,7 +68,7 @@ impl Reader<'_> {
     /// equal bytes. A move out of a held stripe would free nothing, and charge a snapshot for it.
     fn find_movable_version(&self, record: &InodeRecord, source: &Extent) -> Result<Option<u64>> {
         // A mount that maps the file reads the bases of its pages from these extents.
-        if self.state.leases.is_in_use(LeaseKey::Contents(record.inode.id)) {
+        if self.has_data_lease(record.inode.id) {
             return Ok(None);
         }
         let (start, end, mut version) = (source.offset, source.get_end(), None);
@@ -92,6 +97,12 @@ impl Reader<'_> {
             inode_version: inode.version,
             hash: xxh3_64(&encode(&(inode, rows))),
         }))
+    }
+}
+
+pub(crate) fn revoke_data_leases(applier: &mut Applier, files: Vec<InodeId>) {
+    for file in files {
+        read_leases::revoke_holders(applier, LeaseKey::Contents(file), None);
     }
 }
 

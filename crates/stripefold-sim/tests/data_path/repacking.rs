@@ -6,6 +6,7 @@ use std::time::Duration;
 use bytesize::ByteSize;
 use stripefold_client::RevalidationCause;
 use stripefold_metadata::recovery::{create_backup, list_backups, release_backup};
+use stripefold_protocol::metadata::{AcquireLeases, LeaseKey};
 use stripefold_protocol::storage::{ReadFragment, ReadStripeRange};
 use stripefold_protocol::*;
 use stripefold_sim::checks::{check_overhead, check_references};
@@ -225,6 +226,29 @@ fn open_file_is_repacked_after_its_directory_was_busy() {
             fixture.wait_until_repacked().await;
             assert_eq!(fixture.take_moved_bytes(), data.len());
             assert!(fixture.reader.read(handle, 0, MIB).await.unwrap() == data);
+        },
+    );
+}
+
+#[test]
+fn file_is_repacked_despite_a_data_lease_that_its_mount_does_not_know() {
+    run_repack_test(
+        |_| {},
+        async |fixture, mount| {
+            mount.client.keep_sessions_open();
+            let files = fixture.write_small_files(&mount, 1).await;
+            let (inode, shard) = (files[0].0, files[0].0.get_shard());
+            // As a late copy of a request does, after the mount has released its lease.
+            let (session, keys) =
+                (mount.client.find_session(shard).unwrap(), vec![LeaseKey::Contents(inode)]);
+            let request =
+                AcquireLeases { session, cache: CacheId(1), urgent_keys: keys.clone(), keys };
+            let deadline = mount.client.get_runtime().now() + TIMEOUT;
+            let grants = mount.client.get_cluster().call_leader(shard, &request, deadline).await;
+            assert!(grants.unwrap()[0].is_some());
+            fixture.wait_for_overhead(FILE_LENGTH, 1.5).await;
+            assert_eq!(mount.client.find_session(shard), Some(session));
+            fixture.assert_contents(&files).await;
         },
     );
 }

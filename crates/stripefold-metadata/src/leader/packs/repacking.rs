@@ -1,7 +1,7 @@
 //! Scans the shard for cold data that takes too much space, and moves it into compressed stripes of
 //! the full code. See docs/design/repacking.md.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -38,6 +38,8 @@ const MAX_BATCH_EXTENT_COUNT: usize = 4096;
 const MAX_BATCH_BYTES: u64 = 64 << 20;
 /// A backup keeps the previous stripes, so repacking then needs further space.
 const MAX_USED_PERCENT_WITH_BACKUPS: u8 = 80;
+/// A file's data lease is revoked once in this many scans, since that drops the pages of a mapping.
+const SCANS_PER_REVOCATION: u64 = 64;
 
 /// Shared by the leaders of one node: the time until which its `repack_rate` is spent.
 #[derive(Default)]
@@ -54,6 +56,10 @@ struct Repacker {
     /// Single extents by directory, inode and offset.
     batch: BTreeMap<(InodeId, InodeId, u64), FileRanges>,
     batch_bytes: u64,
+    /// The files whose data leases were revoked in the last [`SCANS_PER_REVOCATION`] scans at most.
+    revoked_files: BTreeSet<InodeId>,
+    /// Those of this scan. It moves none of them, so that a mount which needs its lease can renew it.
+    newly_revoked_files: BTreeSet<InodeId>,
     /// The last failure in this scan, which continues with other files.
     error: Option<Error>,
 }
@@ -69,6 +75,8 @@ impl Leader {
             scan_number: 0,
             batch: BTreeMap::new(),
             batch_bytes: 0,
+            revoked_files: BTreeSet::new(),
+            newly_revoked_files: BTreeSet::new(),
             error: None,
         };
         let mut worker = self.create_worker("repack the cold files of shard");
@@ -187,6 +195,10 @@ impl Repacker {
         }
         self.flush_batch().await;
         (self.sampled_index, self.scan_number) = (first_cold_index, scan_number + 1);
+        if self.scan_number.is_multiple_of(SCANS_PER_REVOCATION) {
+            self.revoked_files.clear();
+        }
+        self.revoked_files.append(&mut self.newly_revoked_files);
         self.error.take().map_or(Ok(()), Err)
     }
 
@@ -220,9 +232,24 @@ impl Repacker {
         }
     }
 
-    async fn move_files(&mut self, files: Vec<FileRanges>) -> Result<()> {
+    /// A lost release or a repeated request leaves a lease that no mount uses, and that would keep its
+    /// file from moving until the session ends.
+    async fn revoke_data_leases(&mut self, files: &[FileRanges]) -> Result<()> {
+        let mut ids = Vec::from_iter(files.iter().map(|file| file.inode));
+        ids.retain(|id| !self.revoked_files.contains(id));
+        self.leader.read(|reader| ids.retain(|id| reader.has_data_lease(*id)));
+        ids.retain(|id| self.newly_revoked_files.insert(*id));
+        if !ids.is_empty() {
+            self.leader.propose(Command::RevokeDataLeases(ids)).await?;
+        }
+        Ok(())
+    }
+
+    async fn move_files(&mut self, mut files: Vec<FileRanges>) -> Result<()> {
         let leader = self.leader.clone();
         leader.wait_until_repackable().await;
+        self.revoke_data_leases(&files).await?;
+        files.retain(|file| !self.newly_revoked_files.contains(&file.inode));
         let mut files = leader.select_confirmed_files(files).await?;
         let extents = Vec::from_iter(files.iter().flat_map(|file| &file.extents));
         let spans = compute_spans(extents.iter().copied()).into_values();

@@ -114,8 +114,12 @@ impl ShardCache {
     /// so that the kernel can cache the directory again. That takes `report_count` requests.
     pub fn record_walk(&mut self, inode: &Inode, report_count: usize) {
         let (now, key) = (self.now, LeaseKey::Contents(inode.id));
-        // A grant can make the times valid without a report, and a refusal makes one useless.
-        if !self.has_lease(key) && (self.is_backing_off(key) || self.is_lease_requested(key)) {
+        // A grant or a new term can make the times valid without a report, and a refusal makes one useless.
+        let is_report_needless = match self.has_lease(key) {
+            true => !self.has_term(),
+            false => self.is_backing_off(key) || self.is_lease_requested(key),
+        };
+        if is_report_needless {
             return;
         }
         let state = &mut self.ensure_scope(LeaseKey::Attributes(inode.id)).directory;

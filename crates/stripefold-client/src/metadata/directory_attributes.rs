@@ -61,6 +61,10 @@ impl Metadata {
         }
         let inode = if !needs_times.await {
             let inode = Box::pin(self.get_parent_inode(id)).await?;
+            // The leases can have arrived meanwhile.
+            if let Some(reply) = self.find_directory(id) {
+                return Ok(reply);
+            }
             let is_unknown = |shard: &&ShardId| {
                 self.cache
                     .access_shard(**shard, |cache| cache.find_partition_attributes(id).is_none())

@@ -133,9 +133,13 @@ impl Space {
             && (inode.size > 0
                 || !self.metadata.mutations.is_directory_contended(inode.parent, now))
             && let Some(session) = self.metadata.sessions.find_shard_session(inode.id.get_shard())
-            && self.metadata.sessions.try_take_staging_credit(&session, length)
+            // With thousands of sessions this usually fails, which must not spend credit.
+            && let Some(share) = self.metadata.sessions.try_take_grant_share(session.clone(), length)
         {
-            reservation.staged_grant = self.metadata.sessions.try_take_grant_share(session, length);
+            match self.metadata.sessions.try_take_staging_credit(&session, length) {
+                true => reservation.staged_grant = Some(share),
+                false => share.cancel(),
+            }
         }
         reservation.staged_grant.is_some()
     }

@@ -264,6 +264,27 @@ fn stat_of_a_hot_directory_shows_each_completed_change_with_few_requests() {
 }
 
 #[test]
+fn path_walks_of_a_new_or_idle_mount_request_no_partition_report() {
+    run_farm(3, 2, async |farm| {
+        farm.make_output_directories().await;
+        let mount = &farm.mounts[1];
+        for _ in 0..2 {
+            farm.sleep(IDLE_DELAY).await;
+            let initial_count = farm.count_requests("GetPartitionReport");
+            let mut directory = ROOT;
+            for name in ["job", "0"] {
+                directory = mount.lookup(&create_location(directory, name)).await.unwrap().unwrap();
+                let needs_times = std::future::ready(false);
+                mount.client.get_needed_attributes(directory, needs_times).await.unwrap();
+            }
+            farm.sleep(Duration::from_millis(100)).await;
+            assert_eq!(farm.count_requests("GetPartitionReport"), initial_count);
+            assert!(mount.client.get_attributes(directory).now_or_never().is_some());
+        }
+    });
+}
+
+#[test]
 fn writers_of_a_split_directory_request_no_lease_at_each_pause() {
     run_configured_farm(3, 8, use_small_directories, async |farm| {
         let directory = make_split_directory(&farm.mounts[0]).await;

@@ -35,6 +35,7 @@ A saturated cluster gains nothing, because its queues have already formed batche
 
 The price is in the tail. A commit waits for the slower of two followers instead of the second fastest of four, and after a failure one
 commit waits for the timer. In the simulator, the loss of both chosen followers or of two disks delays no commit by 10 ms.
+On a network with jitter the price is also in the mean, so [no follower is deferred there](serial-round-trips.md#options-for-the-commit).
 
 ## Wrong guesses
 

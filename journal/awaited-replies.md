@@ -2,7 +2,7 @@
 
 **Problem.** Below `--own-children`, a file of `tar` took 1,500 us against a FUSE floor of 700, and `bench job` without a policy took 46% longer than with 0.3.0.
 
-All figures are from one otherwise idle VM with 32 cores, Linux 6.18 and one disk, with thin LTO. The variants were switches in one binary, based on `d3fe7e2c`.
+All figures are from otherwise idle VMs with 32 cores, Linux 6.18 and one disk, with thin LTO. The options were switches in one binary, based on `d3fe7e2c`.
 
 ## Timeline
 
@@ -46,7 +46,7 @@ Six runs in alternating order, with 600 files and a job of 180 units. Medians an
 All but the first row also kept a second reader from starting for a single caller. That rule was not measured by itself, and was not kept.
 
 **Polling for the reply** was chosen. The reader reads the socket and runs the connection's task itself, so neither the reactor's thread nor the reader has to wake, and the reply is handled in
-warm caches. It takes one core while the job's own core is idle. It replaces `--busy-poll` of mounts, which gained as much with [two polling threads](commit-latency.md#changes).
+warm caches. It takes one core while the job's own core is idle. It replaces `--busy-poll` of mounts, which needed [two polling threads](commit-latency.md#changes).
 A mount does it only after 32 requests with gaps of at most 4 ms, so the sparse operations of a farm's mounts cause no polling.
 
 **Sharing the caller's core** should have removed both wake-ups of each request. The scheduler leaves a woken thread on a core that runs only `SCHED_IDLE` threads, and the reader
@@ -55,3 +55,24 @@ longer polled either. It also needs `CAP_SYS_NICE`, and each thread that the rea
 
 **Polling of metadata nodes during concurrent commits** of one group shortened the plain job's publishing step from 0.56 s (0.47-0.65) to 0.48 s (0.37-0.52), both measured on top of the last row.
 That is 3% of the job. It was not kept, because it [costs half as much CPU time again](commit-latency.md#changes) where several mounts share a shard.
+
+## Each change by itself
+
+A later run on another such VM used the finished code, 2,000 files and three rounds. Each row adds one change, through `STRIPEFOLD_BUSY_POLL` and `STRIPEFOLD_FUSE_POLL`.
+
+| us per file | `tar x` | `git clone` | `rsync -a` | `rm -rf` | CPU s: mount; metadata nodes |
+|---|---|---|---|---|---|
+| Before | 1,428, 1,415, 1,355 | 1,400, 1,410, 1,232 | 2,295, 2,067, 1,938 | 193, 167, 136 | 4.9; 16.5 |
+| Metadata nodes poll for 4 ms instead of 2 | 1,424, 1,429, 1,326 | 1,330, 1,257, 1,153 | 2,053, 2,008, 1,845 | 154, 169, 156 | 4.9; 23.3 |
+| The reader polls for replies | 1,472, 1,975, 1,360 | 1,474, 1,470, 1,288 | 2,032, 1,722, 1,581 | 151, 135, 162 | 8.3; 24.5 |
+| It polls 500 us for a request instead of 100 | 1,384, 1,672, 1,144 | 1,219, 1,456, 1,116 | 1,603, 1,807, 1,603 | 147, 157, 126 | 8.8; 20.5 |
+
+The longer polling of metadata nodes gains 3 to 11% for `git` and `rsync` in each round. **The 17% of `tar` in the first table did not repeat**, and the last row is within the noise of the third.
+All three together take a fifth off `rsync`, for 80% more CPU time of the mount on otherwise idle cores. [Whole jobs](job-figures.md#the-run-at-bbba8b3b) gained nothing measurable.
+With a polling reader, some runs of `tar` are much slower than the others. That was not traced; polling threads of the mount and the nodes may share a physical core there.
+
+## What remains
+
+With polling nodes, a commit takes 705 us. The sync is 280 of them, the four receives 70, and the six handlers with their sends 37 to 82 each. Their profile is flat. Each request without a commit costs at least 30 us,
+and the mount's handlers add about 200 us to a file of `tar`. No single change is left that gains a tenth, except fewer waits: [witnesses](commit-latency.md#witnesses) at a round trip of 1 ms,
+or a kernel that runs the reader on the caller's core.

@@ -1,6 +1,21 @@
-# Earlier figures of jobs, and the run that replaced them
+# The runs behind the figures of jobs
 
 [performance.md](../docs/performance.md) has the current figures and targets. Several targets below are stricter than today's.
+
+## The run at `bbba8b3b`
+
+It alternated with `d3fe7e2c`, which lacks the [polling for replies](awaited-replies.md). Each pair is old, then new.
+
+| Round | Wait for the host's CPUs, s | No policy, s | `--own-children`, s | `tar`, us per file | `git clone` | `rsync` | `rm` | Durable compiles, s |
+|---|---|---|---|---|---|---|---|---|
+| 1 | 65; 41 | 15.5; 14.3 | 8.8; 8.9 | 1,459; 1,524 | 1,364; 1,371 | 2,384; 1,780 | 197; 167 | 3.8; 3.1 |
+| 2 | 2; 4 | 13.5; 14.0 | 8.2; 8.2 | 1,451; 1,555 | 1,384; 1,222 | 1,895; 1,726 | 168; 138 | 2.9; 2.7 |
+| 3 | 2; 12 | 13.2; 12.3 | 7.7; 7.9 | 1,348; 1,174 | 1,284; 1,186 | 2,220; 1,730 | 160; 132 | 2.8; 2.8 |
+
+Only `rsync` gained more than the ranges, and `rm` gained in each round. So the jobs' figures are lower than at `7543cf37` because of the machine, not the code.
+
+**The Linux job again gave no figure.** With `RUN_COUNT=3`, `scripts/workspace-job` was still running when its timeout of 240 s ended it. It stops at the first wrong output, and had reported none.
+The timeout was probably too short for four rounds, but a hang is not excluded. `git status` ran right after it, which can explain its two outliers.
 
 ## The run at `7543cf37`
 
@@ -30,6 +45,19 @@ These runs alternated with 0.4.0 on an otherwise idle VM with 32 AMD EPYC cores,
 | Whole job | 14.3 (13.9-17.1) | 14.3 (14.0-15.4) | 8.4 (8.1-8.6) |
 | Ratio to ext4 | 5.5 | 5.6 | 3.3 |
 | Target | | [0.3.0's 10.6 s](cost-of-the-fixes.md), **missed** | 1.8 times ext4, **missed** |
+
+## Figures of 0.2.0
+
+These were measured [shortly before 0.2.0](second-release-performance.md), with busy polling, early creates and removal leases:
+
+| Work | 0.2.0 | Comparison |
+|---|---|---|
+| `snapshot create` of Linux's source, s | 0.60 (0.55-0.62) | Target: 1, met |
+| `tree clone` of that snapshot, ms | 67 (48-73) | Target: 100, met |
+| `tree import` of Linux's source, s | 6.6 (6.5-7.9) | Target: 10.0, met; **missed** at 1 ms with 10.4 |
+| `make -j16` of git, s | 12.8 (11.9-13.1) | ext4: 10.9; target of 1.1x **missed** |
+| SQLite selects/s | 3,711 (3,097-4,245) | 0.1.0: 266; target of 20x **missed** |
+| Cold reads of 16 KiB per s | 42.3k (38.7k-45.4k) | MooseFS: 19.3k |
 
 ## Jobs of 0.3.0
 

@@ -9,6 +9,7 @@ use parking_lot::RwLock;
 use rustls::crypto::ring::cipher_suite::{
     TLS13_AES_128_GCM_SHA256, TLS13_CHACHA20_POLY1305_SHA256,
 };
+use rustls::crypto::ring::kx_group::{SECP384R1, X25519};
 use rustls::crypto::{CryptoProvider, ring};
 use rustls::pki_types::{ServerName, UnixTime};
 use rustls::server::WebPkiClientVerifier;
@@ -113,6 +114,9 @@ impl Configuration {
         #[allow(deprecated, reason = "ring lacks only post-quantum key exchange")]
         let provider = Arc::new(CryptoProvider {
             cipher_suites: vec![TLS13_AES_128_GCM_SHA256, TLS13_CHACHA20_POLY1305_SHA256],
+            // X25519 has the strength of the certificates and of AES-128. P-384 would triple the CPU
+            // time of a handshake (journal/handshakes.md), but release 0.4.0 offers it first.
+            kx_groups: vec![X25519, SECP384R1],
             ..ring::default_provider()
         });
         let mut roots = RootCertStore::empty();

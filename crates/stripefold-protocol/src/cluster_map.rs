@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::controller::ClusterMapUpdate;
 use crate::history::get_timeline;
-use crate::{ErasureCode, NodeId, PlacementGroupId, RaftGroupId, SharedSettings};
+use crate::{ErasureCode, NodeId, PlacementGroupId, PlacementGroups, RaftGroupId, SharedSettings};
 
 /// `host:port`.
 pub type Address = Arc<str>;
@@ -126,7 +126,7 @@ pub struct ClusterMap {
     /// Shards `0..shard_count` serve requests.
     pub shard_count: u16,
     /// Indexed by [`PlacementGroupId`]. Groups are never removed.
-    pub placement_groups: Vec<Arc<PlacementGroup>>,
+    pub placement_groups: PlacementGroups,
     /// The [`crate::Peer::certificate_id`] of each revoked certificate.
     pub revoked_certificates: Vec<u64>,
     #[serde(default)]
@@ -165,13 +165,21 @@ impl ClusterMap {
         self.get_replicas(group).iter().copied().filter(is_target).collect()
     }
 
+    /// True if a stored copy of `other` serves a recovery as well as this map: they differ
+    /// at most in the slow nodes, and in the version within its timeline.
+    pub fn is_equivalent_on_disk(&self, other: &Self) -> bool {
+        let mut normalized = Self { version: other.version, ..self.clone() };
+        normalized.policy.slow_nodes.clone_from(&other.policy.slow_nodes);
+        get_timeline(self.version) == get_timeline(other.version) && normalized == *other
+    }
+
     /// Returns the update that turns any map from `known_version` onwards into this one.
     pub fn create_update(&self, known_version: u64) -> ClusterMapUpdate {
         // A map of an abandoned timeline is replaced as a whole.
         let is_same_timeline = get_timeline(known_version) == get_timeline(self.version);
         let known_version = if is_same_timeline { known_version } else { 0 };
         let nodes = self.nodes.values().filter(|node| node.version > known_version);
-        let groups = self.placement_groups.iter().filter(|group| group.version > known_version);
+        let groups = self.placement_groups.iterate_newer_groups(known_version);
         let are_replicas_known = (1..=known_version).contains(&self.replica_plan.version);
         let changes = Self {
             version: self.version,
@@ -207,7 +215,7 @@ impl ClusterMap {
         self.shard_count = changes.shard_count;
         self.revoked_certificates = changes.revoked_certificates;
         self.policy = changes.policy;
-        for group in changes.placement_groups {
+        for group in changes.placement_groups.iter().cloned() {
             let index = group.id.0 as usize;
             if index == self.placement_groups.len() {
                 self.placement_groups.push(group);

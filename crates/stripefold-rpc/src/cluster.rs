@@ -208,8 +208,9 @@ impl ClusterState {
                 return false;
             }
             // An entry from `update_placement_group` can be ahead of both maps.
-            for (index, group) in current.placement_groups.iter().enumerate() {
-                if group.version > map.version && index < map.placement_groups.len() {
+            for group in current.placement_groups.iterate_newer_groups(map.version) {
+                let index = group.id.0 as usize;
+                if index < map.placement_groups.len() {
                     Arc::make_mut(&mut map).placement_groups[index] = group.clone();
                 }
             }

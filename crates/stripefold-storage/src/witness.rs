@@ -115,13 +115,14 @@ impl Witness {
     /// Blocks on the disk. Only a controller that has accepted the node can replace the stored map.
     pub async fn persist_maps(node: Arc<crate::node::Node>, platform: NodePlatform) {
         node.wait_until_joined().await;
-        let mut version = 0;
+        let mut stored_map = Arc::<ClusterMap>::default();
         let mut worker = Worker::new(&platform.runtime, "write the cluster map");
         loop {
-            let map = node.cluster.wait_for_map(|map| map.version > version).await;
+            let map =
+                node.cluster.wait_for_map(|map| !map.is_equivalent_on_disk(&stored_map)).await;
             let result = write_record_file(&*platform.disk, MAP_FILE_NAME, &map).await;
             if worker.record_result(result).is_some() {
-                version = map.version;
+                stored_map = map.clone();
             }
             // After a removal the operator discards the disk that the stored map can still need.
             let removal = node.cluster.wait_for_map(|next| has_removal(&map, next));

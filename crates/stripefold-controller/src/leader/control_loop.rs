@@ -6,7 +6,7 @@ use std::time::Duration;
 use rand::SeedableRng;
 use stripefold_platform::{Instant, Worker};
 
-use stripefold_protocol::{NodeId, NodeKind, RaftGroupId, Result};
+use stripefold_protocol::{ClusterMap, NodeId, NodeKind, RaftGroupId, Result};
 
 use super::Leader;
 use super::status::export_metrics;
@@ -29,6 +29,10 @@ const JOIN_PLANNING_DURATION: Duration = Duration::from_secs(6);
 const REPLACEMENT_DELAY: Duration = Duration::from_secs(5);
 /// Leadership is transferred after this time without heartbeats from a majority of storage nodes.
 const ISOLATION_TIMEOUT: Duration = Duration::from_secs(20);
+/// The time between two changes of the slow storage nodes. A node's share of the requests falls as
+/// the cluster grows, and the number of changes rises.
+const EXCLUSION_PAUSE_PER_NODE: Duration = Duration::from_millis(5);
+const MAX_EXCLUSION_PAUSE: Duration = Duration::from_secs(2);
 /// Optional moves per node at a time. A move of a small slot is mostly waiting for heartbeats.
 const LARGE_SLOT_MOVE_LIMIT: u32 = 4;
 const SMALL_SLOT_MOVE_LIMIT: u32 = 32;
@@ -45,6 +49,7 @@ pub(super) async fn run(leader: &Leader) {
         last_plan: (now, 0),
         last_exhausted_ids: BTreeSet::new(),
         last_replica_inputs: Default::default(),
+        next_exclusion_time: now,
     };
     let mut worker = Worker::new(runtime, "run the control loop");
     loop {
@@ -65,6 +70,7 @@ struct ControlLoop<'a> {
     /// The map version at the last change of the metadata tier, the reports and the slow nodes, as
     /// last planned.
     last_replica_inputs: (u64, BTreeMap<RaftGroupId, LeaderReport>, BTreeSet<NodeId>),
+    next_exclusion_time: Instant,
 }
 
 impl ControlLoop<'_> {
@@ -110,6 +116,7 @@ impl ControlLoop<'_> {
         let reports = reports.into_iter().map(|(group, (_, report))| (group, report)).collect();
         let node_versions = state.iterate_nodes(NodeKind::Metadata).map(|node| node.version);
         let slow_ids = leader.slow_nodes.lock().update_exclusions(&state.map, self.last_tick_time);
+        let slow_ids = self.pace_exclusions(&state.map, slow_ids);
         let inputs =
             (node_versions.fold(state.map.replica_plan.version, u64::max), reports, slow_ids);
         if inputs != self.last_replica_inputs {
@@ -122,6 +129,22 @@ impl ControlLoop<'_> {
             self.last_replica_inputs = inputs;
         }
         Ok(())
+    }
+
+    /// Returns the slow nodes for the next map. Changes of only storage nodes share a map version,
+    /// because each version costs a message to every process.
+    fn pace_exclusions(&mut self, map: &ClusterMap, ids: BTreeSet<NodeId>) -> BTreeSet<NodeId> {
+        let is_storage = |id| map.nodes.get(id).is_some_and(|node| node.kind == NodeKind::Storage);
+        if ids != map.policy.slow_nodes {
+            if self.last_tick_time < self.next_exclusion_time
+                && ids.symmetric_difference(&map.policy.slow_nodes).all(is_storage)
+            {
+                return map.policy.slow_nodes.clone();
+            }
+            let pause = EXCLUSION_PAUSE_PER_NODE * map.nodes.len() as u32;
+            self.next_exclusion_time = self.last_tick_time + pause.min(MAX_EXCLUSION_PAUSE);
+        }
+        ids
     }
 
     async fn plan_slots(&mut self, now: Instant) -> Result<()> {

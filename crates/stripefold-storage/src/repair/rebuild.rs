@@ -11,7 +11,7 @@ use stripefold_platform::{Backoff, Instant, Task};
 use stripefold_protocol::controller::ReportRebuildFailure;
 use stripefold_protocol::metadata::StripeState;
 use stripefold_protocol::{
-    ClusterMap, Errno, Error, NodeId, PlacementGroup, RaftGroupId, Result, Slot,
+    ClusterMap, Errno, Error, NodeId, PlacementGroup, PlacementGroups, RaftGroupId, Result, Slot,
 };
 
 use super::abandonment::{abandon_lost_stripes, select_abandoned};
@@ -67,6 +67,7 @@ pub async fn rebuild_slots(node: Arc<Node>) {
     let mut maps = node.cluster.watch_map();
     maps.mark_changed();
     let (mut jobs, mut second_passes) = (BTreeMap::new(), BTreeMap::new());
+    let mut searched_groups = PlacementGroups::default();
     let (mut report_time, mut _report) = (node.runtime.now(), None);
     loop {
         let has_failed_job = jobs.values().any(|job: &Job| job.get_recent_error(&node).is_some());
@@ -85,7 +86,14 @@ pub async fn rebuild_slots(node: Arc<Node>) {
                     second_passes.insert(slot, pass);
                 }
             }
-            Ok(()) = maps.changed() => update_jobs(&node, &node.cluster.get_map(), &mut jobs),
+            Ok(()) = maps.changed() => {
+                let map = node.cluster.get_map();
+                // The search for new jobs reads all slots of the cluster.
+                if !jobs.is_empty() || map.placement_groups != searched_groups {
+                    update_jobs(&node, &map, &mut jobs);
+                }
+                searched_groups = map.placement_groups.clone();
+            }
             () = node.runtime.sleep_until(report_time), if has_failed_job => {
                 report_time = node.runtime.now() + FAILURE_REPORT_INTERVAL;
                 _report = report_failures(&node, &jobs, report_time);

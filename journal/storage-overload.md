@@ -63,3 +63,35 @@ of 4, with half the earnings, gives 4.0 MB and the same number of requests. Spen
 requests for 200 packed files instead of 18, so a batch waits until the credit matches the unread files.
 
 The prefetch of neighboring directories had [shortened no job](previews.md), and is removed.
+
+## Short reads by 2,000 mounts
+
+At [full size](full-size.md), a warm job's 95 remote reads took 1.29 s, of which 7 reads took 0.9 s. They waited in cache nodes for the fetch of a whole
+fragment of 512 KiB, which took 70 ms on average. And the caches gained nothing: a holder sent 32 such copies, and still answered each mount's first read of its
+fragment. That is 44 MB, where all its reads together were 42 MB.
+
+`read_short_ranges` in `overload.rs` simulates an eighth of that: one stripe on 50 nodes with 100 MB/s each, a round trip of 2 ms, and 2,000 new clients
+that read 22 random ranges of 12 KiB. One seed, so one run each.
+
+| Design | Mean; p50; p99 in ms | All reads | Bytes sent per byte | Requests to holders | Probes |
+|---|---|---|---|---|---|
+| Before | 20.2; 9.9; 129 | 507 ms | 1.24 | 20,595 | 27,007 |
+| A quarter of the cache nodes, which refuse short reads until they have the fragment | **29.3**; 29.7; 72 | **712 ms** | 1.08 | 39,523 | 8,318 |
+| Fetches of 64 KiB, and a redirect for the whole stripe (chosen) | 9.9; 6.0; 57 | 262 ms | 1.08 | 4,616 | 3,887 |
+| The limit of all 50 links | | 225 ms | 1 | | |
+
+With 14 reads per client the means are 26.7, 31.0 and 11.9 ms.
+
+The wrong guess was that a reader should never wait for a fetch. The refused readers return to the holder, where the fetch has one connection among 250, so it
+did not complete before the load ended. Waiting is the backpressure that lets it through.
+
+The two chosen changes were measured only together, because each needs the other. A holder sees a mount's first read of a stripe, and can only guess how
+much follows. It guesses a sixteenth of each fragment. If that is too much, chunks keep the waste small. If it is too little, the mount returns after
+four times the guess and is counted again.
+
+Two smaller changes have no timing of their own:
+
+- A short read from an excluded holder was decoded, from 8 holders that were just as hot. Most excluded nodes had a p94 of 20 to 30 ms, so they usually
+  answer before the slowest of 8. About 5 reads per job were decoded, which were a fifth of its read requests.
+- Each miss earned credit for prefetches, so a job that reads random files wasted half of its bytes for ever: 61 files per job. Now the first miss in a
+  directory earns none. If it also starts no prefetch, 200 headers in 20 include paths take 64 round trips instead of 42, so it still does.

@@ -44,6 +44,15 @@ impl BlockLayout {
         Self::locate(stripe, 0, stripe.get_block_count())
     }
 
+    /// The ranges of these blocks within the response for `outer`, which contains them.
+    pub fn locate_in_response(&self, outer: &Self) -> Self {
+        let shift = |range: &Range<usize>, distance| range.start - distance..range.end - distance;
+        Self {
+            checksums: shift(&self.checksums, outer.checksums.start),
+            data: shift(&self.data, outer.data.start - outer.checksums.len()),
+        }
+    }
+
     pub fn get_payload_length(&self) -> usize {
         self.checksums.len() + self.data.len()
     }

@@ -19,6 +19,7 @@ pub mod usage;
 pub mod version_1;
 
 mod acl;
+pub mod cache_nodes;
 mod cluster_map;
 mod credentials;
 mod error;

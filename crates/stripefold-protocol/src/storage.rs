@@ -7,7 +7,7 @@ use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{NodeId, PlacementGroupId, Role, Stripe, StripeId, define_request};
+use crate::{BLOCK_SIZE, NodeId, PlacementGroupId, Role, Stripe, StripeId, define_request};
 
 /// Returns when the fragment is durable. Request payload: the checksum table, then the fragment.
 ///
@@ -41,15 +41,31 @@ impl ReadFragment {
         let (first_block, block_count) = (blocks.start, blocks.len() as u32);
         Self { stripe, fragment_index, first_block, block_count, latency_sample: None }
     }
+
+    pub fn get_length(&self) -> u32 {
+        self.block_count.saturating_mul(BLOCK_SIZE).min(self.stripe.get_fragment_length())
+    }
+
+    /// The holder answers a short read itself, which saves a round trip. Its redirect applies to all
+    /// data fragments, since the reader probably needs other small files of the stripe.
+    pub fn is_short(&self) -> bool {
+        self.block_count <= (self.stripe.get_block_count() / 8).clamp(8, 16)
+    }
+
+    /// The bytes per fragment that a client is expected to read after this read was redirected.
+    pub fn estimate_redirected_length(&self) -> u32 {
+        let divisor = if self.is_short() { 16 } else { 4 };
+        self.get_length().max(self.stripe.get_fragment_length() / divisor)
+    }
 }
 
-/// Like [`ReadFragment`], but for a hot fragment the holder returns no payload, and names the node
-/// to send a [`ReadCachedFragment`] to.
+/// Like [`ReadFragment`], but for a hot fragment the holder names the node to send a
+/// [`ReadCachedFragment`] to, and returns a payload only for a short read.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct ReadOrRedirect(pub ReadFragment);
 define_request!(1200, ReadOrRedirect => Option<NodeId>, Role::ANY, ReadFragment::NAME);
 
-/// Like [`ReadFragment`], but to any storage node. It fetches the fragment from `holder` once.
+/// Like [`ReadFragment`], but to any storage node. It fetches each block from `holder` once.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct ReadCachedFragment {
     pub read: ReadFragment,

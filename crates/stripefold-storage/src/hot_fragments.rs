@@ -4,34 +4,35 @@
 //! share of bytes at any number of readers (journal/storage-overload.md).
 
 use std::collections::VecDeque;
-use std::hash::BuildHasher;
+use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
+use futures::FutureExt;
+use futures::future::Shared;
 use parking_lot::Mutex;
-use rustc_hash::{FxBuildHasher, FxHashMap};
-use stripefold_erasure::BlockLayout;
-use stripefold_platform::Instant;
+use rustc_hash::FxHashMap;
+use stripefold_erasure::{BlockLayout, FragmentBlocks};
+use stripefold_platform::{Instant, Task};
+use stripefold_protocol::cache_nodes::CacheNodes;
 use stripefold_protocol::storage::{ReadCachedFragment, ReadFragment};
-use stripefold_protocol::{BLOCK_SIZE, Error, Membership, NodeId, NodeKind, Result, StripeId};
-use tokio::sync::OnceCell;
+use stripefold_protocol::{Error, NodeId, Result, StripeId};
+use stripefold_rpc::ClusterClient;
 
 use crate::node::Node;
 use crate::store::Fragment;
 
 /// A client reads a shorter fragment with one request, which costs about as much as a redirect.
 const MIN_FRAGMENT_LENGTH: u32 = 64 << 10;
-/// A redirect carries the data of a read of up to this many blocks, which saves a round trip.
-pub const MAX_REDIRECT_BLOCK_COUNT: u32 = 8;
 /// A batch of reads has this multiple of the fragment's length.
 const COPIES_PER_BATCH: u32 = 16;
-/// A redirected client keeps using the cache, so it counts as this fraction of a copy or more.
-const REDIRECTS_PER_COPY: u32 = 4;
 /// A fragment is hot while each batch takes less time than this.
 const MAX_BATCH_DURATION: Duration = Duration::from_secs(2);
 const MAX_CACHE_NODE_COUNT: usize = 32;
 const MAX_COUNTED_FRAGMENT_COUNT: usize = 16_384;
+/// A cache node fetches only the chunks that are read, so that a short read waits for few other bytes.
+const BLOCKS_PER_CHUNK: u32 = 16;
 const MAX_CACHED_FRAGMENT_COUNT: usize = 128;
 const CACHE_IDLE_TIMEOUT: Duration = Duration::from_secs(10);
 /// A fetch queues behind the holder's other responses. A silent connection ends it earlier.
@@ -50,96 +51,132 @@ struct Batch {
     index: usize,
     start_time: Instant,
     length: u32,
+    cache_node: Option<NodeId>,
+}
+
+/// One request to the holder, for consecutive chunks.
+#[derive(Clone)]
+struct Fetch {
+    blocks: Range<u32>,
+    payload: Shared<Task<Result<Bytes>>>,
+}
+
+impl Fetch {
+    fn has_failed(&self) -> bool {
+        self.payload.clone().now_or_never().is_some_and(|result| result.is_err())
+    }
 }
 
 struct CachedFragment {
     /// Includes the stripe's length, against which a reader's scope is checked.
     fragment: Fragment,
-    payload: Arc<OnceCell<Result<Bytes>>>,
+    /// They do not overlap.
+    fetches: Vec<Fetch>,
     last_use_time: Instant,
-}
-
-impl HotFragments {
-    /// Returns the index of the batch that `read` belongs to.
-    fn record_read(&self, read: &ReadFragment, now: Instant) -> usize {
-        let fragment_length = read.stripe.get_fragment_length();
-        if fragment_length < MIN_FRAGMENT_LENGTH {
-            return 0;
-        }
-        let (mut batches, key) = (self.batches.lock(), (read.stripe.id, read.fragment_index));
-        if batches.len() >= MAX_COUNTED_FRAGMENT_COUNT && !batches.contains_key(&key) {
-            return 0;
-        }
-        let start_batch = |index| Batch { index, start_time: now, length: 0 };
-        let batch = batches.entry(key).or_insert(start_batch(0));
-        if batch.length >= COPIES_PER_BATCH * fragment_length {
-            *batch = start_batch(batch.index + 1);
-        }
-        let min_length = if batch.index == 0 { 0 } else { fragment_length / REDIRECTS_PER_COPY };
-        batch.length +=
-            read.block_count.saturating_mul(BLOCK_SIZE).clamp(min_length, fragment_length);
-        batch.index
-    }
-
-    fn ensure_payload(&self, fragment: Fragment, now: Instant) -> Arc<OnceCell<Result<Bytes>>> {
-        let mut cache = self.cache.lock();
-        let index = cache.iter().position(|entry| entry.fragment == fragment);
-        let payload = (index.and_then(|index| cache.remove(index)).map(|entry| entry.payload))
-            .filter(|payload| payload.get().is_none_or(Result::is_ok))
-            .unwrap_or_default();
-        cache.push_front(CachedFragment { fragment, payload: payload.clone(), last_use_time: now });
-        cache.truncate(MAX_CACHED_FRAGMENT_COUNT);
-        payload
-    }
 }
 
 /// Counts `read`, whose stripe is valid. Returns `None` if this node should serve it.
 pub fn choose_cache_node(node: &Node, read: &ReadFragment) -> Option<NodeId> {
-    let batch_index = node.hot_fragments.record_read(read, node.runtime.now()).checked_sub(1)?;
-    let map = node.cluster.get_map();
-    let mut candidates: Vec<_> = (map.nodes.values())
-        .filter(|peer| peer.kind == NodeKind::Storage && peer.membership == Membership::In)
-        .filter(|peer| {
-            peer.is_up && peer.id != node.id && !map.policy.slow_nodes.contains(&peer.id)
-        })
-        .collect();
-    let data_count = usize::from(read.stripe.data_count);
-    // The other data fragments are probably hot too, and their fetches must not queue behind batches.
-    if candidates.len() >= 2 * data_count {
-        let slots = &map.get_placement_group(read.stripe.group)?.slots;
-        for slot in
-            read.stripe.iterate_slots().take(data_count).filter_map(|index| slots.get(index))
-        {
-            candidates.retain(|peer| peer.id != slot.holder);
-        }
+    let fragment_length = read.stripe.get_fragment_length();
+    if fragment_length < MIN_FRAGMENT_LENGTH {
+        return None;
     }
-    // The fragments of a stripe start at equal distances, so that their first batches use distinct nodes.
-    let first_index = FxBuildHasher.hash_one(read.stripe.id) as u32 as usize
-        + usize::from(read.fragment_index) * candidates.len() / data_count;
-    let index = (first_index + batch_index % MAX_CACHE_NODE_COUNT).checked_rem(candidates.len())?;
-    Some(candidates[index].id)
+    let (mut batches, key) =
+        (node.hot_fragments.batches.lock(), (read.stripe.id, read.fragment_index));
+    if batches.len() >= MAX_COUNTED_FRAGMENT_COUNT && !batches.contains_key(&key) {
+        return None;
+    }
+    let find_cache_node = |index: usize| {
+        let nodes = CacheNodes::new(&node.cluster.get_map(), read.stripe);
+        let id = nodes.find_node(read.fragment_index, index % MAX_CACHE_NODE_COUNT);
+        id.filter(|id| *id != node.id)
+    };
+    let start_batch = |index: usize| {
+        let cache_node = index.checked_sub(1).and_then(find_cache_node);
+        Batch { index, start_time: node.runtime.now(), length: 0, cache_node }
+    };
+    let batch = batches.entry(key).or_insert_with(|| start_batch(0));
+    if batch.length >= COPIES_PER_BATCH * fragment_length {
+        *batch = start_batch(batch.index + 1);
+    }
+    batch.length += match (batch.cache_node, read.is_short()) {
+        (None, false) => read.get_length(),
+        // The other holders redirect as many readers to this fragment's cache node.
+        (Some(_), true) => read.estimate_redirected_length() * u32::from(read.stripe.data_count),
+        _ => read.estimate_redirected_length(),
+    };
+    batch.cache_node
 }
 
 pub async fn read_cached_fragment(node: &Node, request: &ReadCachedFragment) -> Result<Vec<Bytes>> {
     let ReadCachedFragment { read, holder } = request;
     let fragment = Fragment { stripe: read.stripe, index: read.fragment_index };
     fragment.validate()?;
-    let layout = BlockLayout::locate(&read.stripe, read.first_block, read.block_count)?;
-    let payload = node.hot_fragments.ensure_payload(fragment, node.runtime.now());
-    let payload = payload.get_or_init(|| fetch_fragment(node, fragment, *holder)).await.clone()?;
-    Ok(vec![payload.slice(layout.checksums), payload.slice(layout.data)])
+    BlockLayout::locate(&read.stripe, read.first_block, read.block_count)?;
+    let blocks = read.first_block..read.first_block + read.block_count;
+    let (mut checksum_parts, mut data_parts) = (Vec::new(), Vec::new());
+    for fetch in ensure_fetches(node, fragment, *holder, &blocks) {
+        let common = blocks.start.max(fetch.blocks.start)..blocks.end.min(fetch.blocks.end);
+        let layout = locate_blocks(fragment, &common)?
+            .locate_in_response(&locate_blocks(fragment, &fetch.blocks)?);
+        let payload = fetch.payload.await?;
+        checksum_parts.push(payload.slice(layout.checksums));
+        data_parts.push(payload.slice(layout.data));
+    }
+    checksum_parts.append(&mut data_parts);
+    Ok(checksum_parts)
+}
+
+fn locate_blocks(fragment: Fragment, blocks: &Range<u32>) -> Result<BlockLayout> {
+    BlockLayout::locate(&fragment.stripe, blocks.start, blocks.len() as u32)
+}
+
+/// Returns the consecutive fetches that cover `blocks`, and starts the missing ones.
+fn ensure_fetches(
+    node: &Node,
+    fragment: Fragment,
+    holder: NodeId,
+    blocks: &Range<u32>,
+) -> Vec<Fetch> {
+    let mut cache = node.hot_fragments.cache.lock();
+    let index = cache.iter().position(|entry| entry.fragment == fragment);
+    let entry = index.and_then(|index| cache.remove(index));
+    let mut fetches = entry.map(|entry| entry.fetches).unwrap_or_default();
+    fetches.retain(|fetch| !fetch.has_failed());
+    let end = blocks.end.next_multiple_of(BLOCKS_PER_CHUNK).min(fragment.stripe.get_block_count());
+    let mut position = blocks.start - blocks.start % BLOCKS_PER_CHUNK;
+    let mut covering_fetches = Vec::new();
+    while position < end {
+        let existing = fetches.iter().find(|fetch| fetch.blocks.contains(&position)).cloned();
+        let fetch = existing.unwrap_or_else(|| {
+            let starts = fetches.iter().map(|fetch| fetch.blocks.start);
+            let blocks = position..starts.filter(|start| *start > position).fold(end, u32::min);
+            let request = fetch_blocks(node.cluster.clone(), fragment, holder, blocks.clone());
+            let fetch = Fetch { blocks, payload: node.runtime.spawn_scoped(request).shared() };
+            fetches.push(fetch.clone());
+            fetch
+        });
+        position = fetch.blocks.end;
+        covering_fetches.push(fetch);
+    }
+    cache.push_front(CachedFragment { fragment, fetches, last_use_time: node.runtime.now() });
+    cache.truncate(MAX_CACHED_FRAGMENT_COUNT);
+    covering_fetches
 }
 
 /// The readers verify the payload, and ask the holder if it is corrupt.
-async fn fetch_fragment(node: &Node, fragment: Fragment, holder: NodeId) -> Result<Bytes> {
-    let holder = node.cluster.get_map().nodes.get(&holder).cloned().ok_or(Error::Busy)?;
-    let Fragment { stripe, index } = fragment;
-    let request = ReadFragment::new(stripe, index, 0..stripe.get_block_count());
-    let rpc = node.cluster.get_rpc();
+async fn fetch_blocks(
+    cluster: ClusterClient,
+    Fragment { stripe, index }: Fragment,
+    holder: NodeId,
+    blocks: Range<u32>,
+) -> Result<Bytes> {
+    let holder = cluster.get_map().nodes.get(&holder).cloned().ok_or(Error::Busy)?;
+    let (rpc, request) = (cluster.get_rpc(), ReadFragment::new(stripe, index, blocks.clone()));
     let result = rpc.call_with_payload(&holder.address, &request, Vec::new(), FETCH_TIMEOUT).await;
     // A reader would attribute the holder's error to this node.
     let ((), payload) = result.map_err(|_| Error::Busy)?;
-    fragment.parse_payload(payload.clone())?;
+    FragmentBlocks::parse(&stripe, index, blocks, payload.clone())?;
     Ok(payload)
 }
 

@@ -210,9 +210,7 @@ impl Service {
             return Ok((None, self.read_fragment(read).await?.1));
         }
         match hot_fragments::choose_cache_node(&self.node, &read) {
-            Some(id) if read.block_count > hot_fragments::MAX_REDIRECT_BLOCK_COUNT => {
-                Ok((Some(id), Vec::new()))
-            }
+            Some(id) if !read.is_short() => Ok((Some(id), Vec::new())),
             cache_id => Ok((cache_id, self.read_fragment(read).await?.1)),
         }
     }

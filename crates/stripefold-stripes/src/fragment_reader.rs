@@ -9,37 +9,72 @@ use futures::channel::oneshot;
 use parking_lot::Mutex;
 use stripefold_erasure::FragmentBlocks;
 use stripefold_platform::Instant;
+use stripefold_protocol::cache_nodes::CacheNodes;
 use stripefold_protocol::storage::{ReadCachedFragment, ReadFragment, ReadOrRedirect};
 use stripefold_protocol::timing::Tunable;
-use stripefold_protocol::{NodeId, Result, Stripe, StripeId};
+use stripefold_protocol::{ClusterMap, NodeId, Result, Stripe, StripeId};
 
 use crate::nodes::{Call, Health, StorageNodes};
 
-const MAX_REDIRECT_COUNT: usize = 128;
+const MAX_REDIRECT_COUNT: usize = 256;
 /// Shorter than the time for which a node caches an unused fragment.
 const REDIRECT_VALIDITY: Tunable = Tunable::from_secs(5);
+/// A client returns to the holder after this multiple of the bytes that the holder has expected, so
+/// that the number of cache nodes follows the load.
+const MAX_LENGTH_FACTOR: u32 = 4;
 
 /// A stripe and the holder of one of its fragments.
 type Key = (StripeId, NodeId);
 
-/// The cache nodes of hot fragments, with their expiry times, oldest first.
+struct Redirect {
+    key: Key,
+    cache_node: NodeId,
+    expiry_time: Instant,
+    remaining_length: u32,
+}
+
+/// The cache nodes of hot fragments, oldest first.
 #[derive(Default)]
-pub struct Redirects(Mutex<VecDeque<(Key, NodeId, Instant)>>);
+pub struct Redirects(Mutex<VecDeque<Redirect>>);
 
 impl Redirects {
-    fn find_node(&self, key: Key, now: Instant) -> Option<NodeId> {
+    /// Charges `read` to the redirect of `key`, and returns its cache node.
+    fn use_redirect(&self, key: Key, read: &ReadFragment, now: Instant) -> Option<NodeId> {
         let mut entries = self.0.lock();
-        while entries.pop_front_if(|(_, _, expiry_time)| *expiry_time <= now).is_some() {}
-        entries.iter().find_map(|(other_key, node, _)| (*other_key == key).then_some(*node))
+        while entries.pop_front_if(|entry| entry.expiry_time <= now).is_some() {}
+        let entry = entries.iter_mut().find(|entry| entry.key == key)?;
+        entry.remaining_length = entry.remaining_length.checked_sub(read.get_length())?;
+        Some(entry.cache_node)
     }
 
-    fn insert_node(&self, key: Key, node: NodeId, now: Instant) {
+    fn insert_redirect(&self, key: Key, cache_node: NodeId, read: &ReadFragment, now: Instant) {
         let mut entries = self.0.lock();
+        entries.retain(|entry| entry.key != key);
         if entries.len() == MAX_REDIRECT_COUNT {
             entries.pop_front();
         }
-        entries.push_back((key, node, now + REDIRECT_VALIDITY.get_value()));
+        let expiry_time = now + REDIRECT_VALIDITY.get_value();
+        let remaining_length = MAX_LENGTH_FACTOR * read.estimate_redirected_length();
+        entries.push_back(Redirect { key, cache_node, expiry_time, remaining_length });
     }
+}
+
+/// The cache nodes of the stripe's other data fragments for the batch that `cache_node` serves.
+fn list_sibling_redirects(
+    map: &ClusterMap,
+    read: &ReadFragment,
+    cache_node: NodeId,
+) -> Option<Vec<(Key, NodeId)>> {
+    let (stripe, nodes) = (read.stripe, CacheNodes::new(map, read.stripe));
+    let batch_index = nodes.find_batch_index(read.fragment_index, cache_node)?;
+    let slots = &map.get_placement_group(stripe.group)?.slots;
+    let siblings = (0..stripe.data_count).zip(stripe.iterate_slots());
+    let redirects =
+        siblings.filter(|(index, _)| *index != read.fragment_index).filter_map(|(index, slot)| {
+            let (holder, node) = (slots.get(slot)?.holder, nodes.find_node(index, batch_index)?);
+            (node != holder).then_some(((stripe.id, holder), node))
+        });
+    Some(redirects.collect())
 }
 
 /// The caller verifies the result.
@@ -60,12 +95,17 @@ pub async fn read_blocks(
             .map(|result| parse_payload(result?.1))
     };
     let (map, key) = (nodes.cluster.get_map(), (stripe.id, call.node.id));
-    let cache_id = match nodes.redirects.find_node(key, nodes.runtime.now()) {
+    let cache_id = match nodes.redirects.use_redirect(key, &read, nodes.runtime.now()) {
         Some(id) => id,
         None => {
             let request = ReadOrRedirect(read.clone());
             let (id, payload) = nodes.call(call, &request, Vec::new(), report_late).await?;
-            id.inspect(|id| nodes.redirects.insert_node(key, *id, nodes.runtime.now()));
+            if let Some(id) = id {
+                let siblings = read.is_short().then(|| list_sibling_redirects(&map, &read, id));
+                for (key, id) in siblings.flatten().into_iter().flatten().chain([(key, id)]) {
+                    nodes.redirects.insert_redirect(key, id, &read, nodes.runtime.now());
+                }
+            }
             let Some(id) = id.filter(|_| payload.is_empty()) else { return parse_payload(payload) };
             id
         }

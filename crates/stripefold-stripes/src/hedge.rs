@@ -69,6 +69,10 @@ impl RequestClass {
         self.0 < 2
     }
 
+    pub fn is_short_read(self) -> bool {
+        self.0 == 0
+    }
+
     pub fn is_bulk(self) -> bool {
         self.0 % 2 == 1
     }

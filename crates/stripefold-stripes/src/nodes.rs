@@ -237,6 +237,11 @@ impl StorageNodes {
         health
     }
 
+    /// False if only the controller's exclusion makes `node` impaired.
+    pub fn has_own_evidence_against(&self, node: NodeId, now: Instant) -> bool {
+        self.update_node(node, |state| now < state.impaired_until)
+    }
+
     pub fn check_write_health(self: &Arc<Self>, node: &Arc<Node>, now: Instant) -> Health {
         let is_straggler = self.update_node(node.id, |state| now < state.straggler_until);
         self.check_health(node, now).max(if is_straggler {
@@ -441,7 +446,8 @@ impl StorageNodes {
         });
     }
 
-    /// Returns the reason for a hedge. Only mere slowness is charged to the budget.
+    /// Returns the reason for a hedge. Only mere slowness of a node that is not excluded is charged
+    /// to the budget.
     async fn wait_until_late(
         self: &Arc<Self>,
         call: &Call<'_>,
@@ -500,9 +506,18 @@ impl StorageNodes {
             if call.class.is_hedged_when_slow()
                 && now - start >= hedge_delay
                 && !self.is_overloaded()
-                && self.state.lock().policy.try_spend_hedge(call.hedge_request_count, call.length)
             {
-                return "slow";
+                if call.class.is_short_read()
+                    && self.cluster.get_map().policy.slow_nodes.contains(&call.node.id)
+                {
+                    self.update_node(call.node.id, |state| {
+                        state.impaired_until = now + DISK_PENALTY.get_value()
+                    });
+                    return "slow";
+                }
+                if self.state.lock().policy.try_spend_hedge(call.hedge_request_count, call.length) {
+                    return "slow";
+                }
             }
             previous_check = now;
             let interval = MIN_CHECK_INTERVAL

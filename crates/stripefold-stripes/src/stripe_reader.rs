@@ -16,6 +16,7 @@ use stripefold_protocol::{BLOCK_SIZE, Errno, Error, Node, NodeId, Result, Stripe
 
 use crate::compressed_reader::read_compressed_piece;
 use crate::fragment_reader::read_blocks;
+use crate::hedge::RequestClass;
 use crate::nodes::{Call, Health, StorageNodes};
 use crate::range_reader::read_permitted_ranges;
 
@@ -129,7 +130,8 @@ pub async fn read_stored_piece(
         1 => nodes.runtime.generate_index(stripe.get_fragment_count()) as u8,
         _ => target,
     };
-    let mut sources = list_sources(nodes, &stripe, preferred_index);
+    let is_short = RequestClass::for_read(piece.get_length()).is_short_read();
+    let mut sources = list_sources(nodes, &stripe, preferred_index, is_short);
     let is_blocked_by = |failed_nodes: &BTreeSet<NodeId>| {
         let usable = sources.iter().filter(|source| !failed_nodes.contains(&source.node.id));
         let mask = usable.fold(0u32, |mask, source| mask | 1 << source.fragment_index);
@@ -220,12 +222,17 @@ pub fn find_preferred_holder(
     stripe: &Stripe,
     target: u8,
 ) -> Option<Arc<Node>> {
-    let source = list_sources(nodes, stripe, target).into_iter().next()?;
+    let source = list_sources(nodes, stripe, target, false).into_iter().next()?;
     (source.fragment_index == target).then_some(source.node)
 }
 
 /// In order of preference: healthy nodes first, and among those the holders of `target`.
-fn list_sources(nodes: &Arc<StorageNodes>, stripe: &Stripe, target: u8) -> Vec<Source> {
+fn list_sources(
+    nodes: &Arc<StorageNodes>,
+    stripe: &Stripe,
+    target: u8,
+    is_short: bool,
+) -> Vec<Source> {
     let (map, now) = (nodes.cluster.get_map(), nodes.runtime.now());
     let slots = map.get_placement_group(stripe.group).map_or(&[][..], |group| &group.slots);
     let mut sources = Vec::with_capacity(stripe.get_fragment_count());
@@ -241,9 +248,19 @@ fn list_sources(nodes: &Arc<StorageNodes>, stripe: &Stripe, target: u8) -> Vec<S
         }
     }
     sources.sort_by_cached_key(|source| -> (Health, bool, bool) {
+        // Most responses of an excluded node still arrive before the last of k others.
+        let is_worth_trying = || {
+            is_short
+                && source.fragment_index == target
+                && !nodes.has_own_evidence_against(source.node.id, now)
+        };
         let health = match nodes.check_health(&source.node, now) {
             // Decoding would multiply the bytes by k.
-            Health::Impaired if stripe.data_count > 1 && nodes.is_overloaded() => Health::Healthy,
+            Health::Impaired
+                if stripe.data_count > 1 && (nodes.is_overloaded() || is_worth_trying()) =>
+            {
+                Health::Healthy
+            }
             health => health,
         };
         (health, source.fragment_index != target, !source.must_have_fragment)

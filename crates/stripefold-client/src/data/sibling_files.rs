@@ -16,8 +16,8 @@ const MAX_FILE_SIZE: u64 = 512 << 10;
 const MIN_FILE_WEIGHT: i64 = 4 << 10;
 /// From this miss on, each prefetches its directory. A compiler reads few headers per directory at first.
 const REQUIRED_MISS_COUNT: u32 = 3;
-/// A prefetch spends credit. A miss earns half its weight, up to this. It is small, because each of
-/// a thousand jobs that read random files wastes it.
+/// A prefetch spends credit. A further miss in a directory earns half its weight, up to this. It is
+/// small, because each of a thousand jobs that read random files wastes it.
 const INITIAL_CREDIT: i64 = 1 << 20;
 const MAX_CREDIT: i64 = 32 << 20;
 /// A hit earns this multiple of its weight.
@@ -232,6 +232,7 @@ impl Context {
             (*miss_count, *credit) = (0, INITIAL_CREDIT);
         }
         let directory = directories.ensure_directory((shard, inode.parent), now);
+        let is_first_read = directory.seen_files.is_empty();
         let unread_weight = directory.seen_files.insert(inode.id, 0);
         directory.unread_weight -= unread_weight.unwrap_or(0);
         let free_weight = self.get_max_unread_weight() - directory.unread_weight;
@@ -244,7 +245,9 @@ impl Context {
                     && *credit >= MAX_BATCH_WEIGHT.min(directory.unread_weight)
             }
             _ => {
-                *credit = (*credit + get_weight(inode) / 2).min(INITIAL_CREDIT).max(*credit);
+                if !is_first_read {
+                    *credit = (*credit + get_weight(inode) / 2).min(INITIAL_CREDIT).max(*credit);
+                }
                 *miss_count = miss_count.saturating_add(1);
                 let should_prefetch = *miss_count >= REQUIRED_MISS_COUNT && *credit > 0;
                 if let Some(writer) = directory.find_other_writer(inode) {

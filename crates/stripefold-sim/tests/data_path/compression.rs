@@ -37,7 +37,7 @@ impl Fixture {
         self.get_stripes(inode).await[0]
     }
 
-    fn get_holder_address(&self, stripe: &Stripe, fragment_index: u8) -> Address {
+    pub fn get_holder_address(&self, stripe: &Stripe, fragment_index: u8) -> Address {
         let holder = &self.get_holders(stripe)[usize::from(fragment_index)];
         let id = self.cluster.find_node_id(holder).unwrap();
         self.cluster.get_admin().get_map().nodes[&id].address.clone()

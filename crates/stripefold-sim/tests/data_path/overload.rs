@@ -4,12 +4,17 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use stripefold_client::{Client, OpenOptions};
-use stripefold_protocol::{InodeId, NodeKind};
+use stripefold_protocol::latency::{LatencyClass, NodeLatency, ReportLatencies};
+use stripefold_protocol::storage::{ReadCachedFragment, ReadFragment};
+use stripefold_protocol::{InodeId, NodeId, NodeKind, RaftGroupId, Role};
+use stripefold_rpc::ClusterClient;
+use stripefold_stripes::PackStore;
 
 use crate::fixture::*;
 
 const NODE_COUNT: usize = 24;
 const DEFAULT_TIMEOUT: Duration = Duration::from_secs(20);
+const ROUND_TRIP: Duration = Duration::from_millis(2);
 const READ_LENGTH: usize = 128 * KIB;
 
 type StoredFile = (InodeId, Vec<u8>);
@@ -131,6 +136,126 @@ fn all_nodes_share_the_reads_of_a_hot_file() {
             measure_overload(fixture, 10_000_000, clients.len() * MIB, reads).await;
         // The 8 holders alone would need 3 times the minimum.
         assert!(byte_ratio <= 1.1 && time_ratio < 2.5);
+    });
+}
+
+/// Each of `client_count` clients reads `read_count` random ranges of a stripe of 4 MiB, like the
+/// small files of an image. Returns the sorted latencies, and the sent bytes per byte read.
+async fn read_short_ranges(
+    fixture: &Fixture,
+    client_count: usize,
+    read_count: usize,
+) -> (Vec<Duration>, f64) {
+    const RANGE_LENGTH: usize = 12 * KIB;
+    let (inode, data) = fixture.write_file(4 * MIB).await;
+    let stripe = fixture.get_stripes(inode).await[0];
+    let connect_client = async |index| {
+        let platform = fixture.cluster.add_machine(&format!("job{index}")).start(Role::Client);
+        let config = fixture.cluster.get_admin().get_config().clone();
+        let cluster = ClusterClient::new(platform.runtime, platform.network, config);
+        cluster.wait_for_map_version(fixture.cluster.get_admin().get_map().version).await;
+        PackStore::new(cluster)
+    };
+    let stores = join_all((0..client_count).map(connect_client)).await;
+    fixture.world.get_network().set_latency(ROUND_TRIP / 2..=ROUND_TRIP / 2);
+    let mut latencies = Vec::new();
+    let read_ranges = async |store: &PackStore| {
+        let mut latencies = Vec::new();
+        for _ in 0..read_count {
+            let index = fixture.world.get_runtime().generate_index(data.len() / RANGE_LENGTH);
+            let offset = index * RANGE_LENGTH;
+            let read = store.read_range(stripe, offset as u32, RANGE_LENGTH as u32);
+            let (bytes, latency) = fixture.measure_duration(read).await;
+            assert!(bytes.unwrap() == data[offset..][..RANGE_LENGTH]);
+            latencies.push(latency);
+        }
+        latencies
+    };
+    let reads = async { latencies = join_all(stores.iter().map(read_ranges)).await.concat() };
+    let length = client_count * read_count * RANGE_LENGTH;
+    let (byte_ratio, _) = measure_overload(fixture, 100_000_000, length, reads).await;
+    latencies.sort();
+    (latencies, byte_ratio)
+}
+
+#[test]
+fn cache_nodes_serve_most_short_reads_of_a_hot_stripe() {
+    run_on_large_cluster(DEFAULT_TIMEOUT, async |fixture| {
+        let (latencies, byte_ratio) = read_short_ranges(fixture, 512, 22).await;
+        let count = latencies.len();
+        let mean = latencies.iter().sum::<Duration>() / count as u32;
+        println!(
+            "mean {mean:?}, p50 {:?}, p99 {:?}",
+            latencies[count / 2],
+            latencies[count * 99 / 100]
+        );
+        let counts = ["ReadFragment", "ReadCachedFragment"].map(|name| fixture.take_count(name));
+        assert!(counts[1] > 2 * counts[0] && byte_ratio <= 1.2, "{counts:?}");
+    });
+}
+
+#[test]
+fn cache_node_fetches_each_chunk_once_and_only_if_it_is_read() {
+    run_on_large_cluster(DEFAULT_TIMEOUT, async |fixture| {
+        // The last of the 113 blocks of a fragment is partial.
+        let stripe = fixture.get_stripes(fixture.write_file(3600 * KIB + 8).await.0).await[0];
+        let holder = fixture.cluster.find_node_id(&fixture.get_holders(&stripe)[0]).unwrap();
+        let [holder_address, cache_address] =
+            [0, 8].map(|index| fixture.get_holder_address(&stripe, index));
+        let rpc = fixture.cluster.get_admin().get_rpc();
+        for (blocks, expected_fetch_count) in
+            [(17..20, 1), (16..32, 0), (63..65, 1), (112..113, 1), (3..113, 3), (0..113, 0)]
+        {
+            let read = ReadFragment::new(stripe, 0, blocks);
+            let response = rpc.call_with_payload(&holder_address, &read, vec![], DEFAULT_TIMEOUT);
+            let expected = response.await.unwrap();
+            fixture.take_count("ReadFragment");
+            let request = ReadCachedFragment { read, holder };
+            let response = rpc.call_with_payload(&cache_address, &request, vec![], DEFAULT_TIMEOUT);
+            assert!(response.await.unwrap() == expected);
+            assert_eq!(fixture.take_count("ReadFragment"), expected_fetch_count);
+        }
+    });
+}
+
+/// Reports the storage nodes `slow_ids` as slow, and all others as fast, for one second.
+async fn report_slow_nodes(fixture: &Fixture, slow_ids: &[NodeId]) {
+    let ids = fixture.storage_nodes.iter().filter_map(|node| fixture.cluster.find_node_id(node));
+    let samples = Vec::from_iter(ids.map(|node| {
+        let latency = Duration::from_millis(if slow_ids.contains(&node) { 100 } else { 1 });
+        NodeLatency { node, class: LatencyClass::ShortRead, latency, is_congested: false }
+    }));
+    for _ in 0..10 {
+        let request = ReportLatencies(samples.clone());
+        fixture.cluster.call_leader(RaftGroupId::CONTROLLER, &request).await.unwrap();
+        fixture.sleep_milliseconds(100).await;
+    }
+}
+
+#[test]
+fn short_read_from_an_excluded_node_is_decoded_only_while_that_node_is_late() {
+    run_on_large_cluster(DEFAULT_TIMEOUT, async |fixture| {
+        let (inode, data) = fixture.write_file(4 * MIB).await;
+        let stripe = fixture.get_stripes(inode).await[0];
+        let (holder, admin) = (&fixture.get_holders(&stripe)[0], fixture.cluster.get_admin());
+        let id = fixture.cluster.find_node_id(holder).unwrap();
+        report_slow_nodes(fixture, &[id]).await;
+        admin.wait_for_map(|map| map.policy.slow_nodes.contains(&id)).await;
+        let store = PackStore::new(admin.clone());
+        // Returns the number of decodes and of late requests.
+        let read_ranges = async || {
+            for offset in (0..20).map(|index| index * KIB) {
+                let read = store.read_range(stripe, offset as u32, KIB as u32);
+                let (bytes, latency) = fixture.measure_duration(read).await;
+                assert!(bytes.unwrap() == data[offset..][..KIB] && latency.as_millis() < 40);
+            }
+            ["stripefold_client_decoded_reads_total", "stripefold_client_late_requests_total"]
+                .map(|name| fixture.take_count(name))
+        };
+        assert_eq!(read_ranges().await, [0, 0]);
+        let network = fixture.world.get_network();
+        network.set_send_delay(&holder.machine, 1.0, Duration::from_millis(80));
+        assert_eq!(read_ranges().await, [20, 1]);
     });
 }
 

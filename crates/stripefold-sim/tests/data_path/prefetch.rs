@@ -263,6 +263,13 @@ fn random_reads_in_a_large_directory_prefetch_a_bounded_amount() {
             }
             let file_count = fixture.take_count(FILE_COUNTER);
             assert!((200..=256 + 10).contains(&file_count), "{file_count} files");
+
+            // The credit is spent, and the first read in a directory earns none.
+            for directory in &write_tree(&writer, 11, 10, FILE_COUNT).await[1..] {
+                let file = list_names(&fixture.reader, *directory).await[0].entry.inode;
+                read_file(&fixture.reader, file).await.unwrap();
+            }
+            assert_eq!(fixture.take_count(FILE_COUNTER), 0);
         },
     );
 }

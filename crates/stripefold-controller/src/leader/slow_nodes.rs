@@ -45,6 +45,13 @@ const HALF_LIVES_PER_EXCLUSION: f64 = 12.0;
 /// A successor can be overloaded until the leaders are balanced again. Its exclusion must not return
 /// the shards to the node that caused that.
 const MIN_METADATA_EXCLUSION_AGE: Duration = Duration::from_secs(10);
+/// A metadata node is *starved* if its p75 has this value, and this multiple of the median node's p90,
+/// for this long. A transfer then costs its clients little, even if the cause turns out to be load.
+const MIN_STARVED_LATENCY: Duration = Duration::from_millis(500);
+const STARVED_FACTOR: u32 = 10;
+const MIN_STARVATION_DURATION: Duration = Duration::from_secs(3);
+/// Keeps the exclusions of starved nodes from following a hot shard quickly.
+const STARVED_EXCLUSION_SPACING: Duration = Duration::from_secs(30);
 /// Assumed for the exclusions of an earlier controller leader.
 const INHERITED_LATENCY: Duration = Duration::from_millis(50);
 
@@ -56,6 +63,9 @@ pub struct SlowNodes {
     overload_end: Instant,
     /// The last exclusion of each node.
     exclusions: BTreeMap<NodeId, Exclusion>,
+    /// Since when each metadata node has had the latency of a starved one.
+    starvation_starts: BTreeMap<NodeId, Instant>,
+    next_starved_exclusion_time: Instant,
 }
 
 #[derive(Clone, Copy)]
@@ -88,7 +98,14 @@ impl SlowNodes {
         let duration = MIN_EXCLUSION_DURATION;
         let exclusion = Exclusion { end: now + duration, duration, latency: INHERITED_LATENCY };
         let exclusions = excluded_ids.iter().map(|id| (*id, exclusion)).collect();
-        Self { samples: VecDeque::new(), next_report_time: now, overload_end: now, exclusions }
+        Self {
+            samples: VecDeque::new(),
+            next_report_time: now,
+            overload_end: now,
+            exclusions,
+            starvation_starts: BTreeMap::new(),
+            next_starved_exclusion_time: now,
+        }
     }
 
     /// Returns the pause before the client's next report.
@@ -126,13 +143,14 @@ impl SlowNodes {
             nodes.values_mut().for_each(|samples| samples.sort_unstable());
         }
         classes.retain(|_, nodes| nodes.len() >= MIN_NODE_COUNT);
+        self.exclude_starved_node(map, &classes, now);
         let mutation_p90 = classes.get(&LatencyClass::Mutation).map(compute_typical_p90);
         for (class, nodes) in &classes {
             // Under load, queries queue on the busiest nodes first. While they are faster than two
             // ordinary mutations, that costs less than the capacity that an exclusion removes.
             let min_latency = mutation_p90.filter(|_| *class == LatencyClass::Query);
             for slow_node in find_slow_nodes(nodes, 2 * min_latency.unwrap_or_default()) {
-                self.exclude_node(map, slow_node, now);
+                self.exclude_slow_node(map, slow_node, now);
             }
         }
         self.exclusions
@@ -182,8 +200,60 @@ impl SlowNodes {
         }
     }
 
-    fn exclude_node(&mut self, map: &ClusterMap, slow_node: SlowNode, now: Instant) {
+    /// Ignores the node's load and an overload of others, because no sample tells whether a hot shard
+    /// would be as slow on another machine.
+    fn exclude_starved_node(
+        &mut self,
+        map: &ClusterMap,
+        classes: &BTreeMap<LatencyClass, BTreeMap<NodeId, NodeSamples>>,
+        now: Instant,
+    ) {
+        let mut latencies = BTreeMap::new();
+        for (_, nodes) in classes.iter().filter(|(class, _)| !STORAGE_CLASSES.contains(class)) {
+            let threshold =
+                compute_typical_p90(nodes).saturating_mul(STARVED_FACTOR).max(MIN_STARVED_LATENCY);
+            let p75s = nodes.iter().map(|(id, samples)| (*id, samples[samples.len() * 3 / 4].0));
+            latencies.extend(p75s.filter(|(_, latency)| *latency >= threshold));
+        }
+        latencies.retain(|id, _| !self.is_excluded(*id, now));
+        let get_start = |id| self.starvation_starts.get(id).copied().unwrap_or(now);
+        self.starvation_starts = latencies.keys().map(|id| (*id, get_start(id))).collect();
+        latencies.retain(|id, _| now - self.starvation_starts[id] >= MIN_STARVATION_DURATION);
+        if let Some((id, latency)) = latencies.into_iter().max_by_key(|(_, latency)| *latency)
+            && now >= self.next_starved_exclusion_time
+        {
+            self.exclude_node(map, id, latency, now);
+            if self.is_excluded(id, now) {
+                self.next_starved_exclusion_time = now + STARVED_EXCLUSION_SPACING;
+            }
+        }
+    }
+
+    fn is_excluded(&self, id: NodeId, now: Instant) -> bool {
+        self.exclusions.get(&id).is_some_and(|exclusion| now < exclusion.end)
+    }
+
+    fn exclude_slow_node(&mut self, map: &ClusterMap, slow_node: SlowNode, now: Instant) {
         let SlowNode { id, latency, has_extra_load } = slow_node;
+        let is_metadata = |id: &NodeId| {
+            map.nodes.get(id).is_some_and(|node| node.kind == NodeKind::Metadata && node.is_up)
+        };
+        // The new leaders of an excluded node's shards would otherwise be excluded in turn.
+        if is_metadata(&id) && !self.is_excluded(id, now) {
+            let peer_ids = self.exclusions.keys().copied().filter(is_metadata);
+            let peer_ids = Vec::from_iter(peer_ids.filter(|peer| self.is_excluded(*peer, now)));
+            if has_extra_load && !peer_ids.is_empty() {
+                return self.end_harmful_exclusions(peer_ids, latency, now);
+            }
+            let is_recent = |peer| self.exclusions[peer].get_age(now) < METADATA_EXCLUSION_SPACING;
+            if now < self.overload_end || peer_ids.iter().any(is_recent) {
+                return;
+            }
+        }
+        self.exclude_node(map, id, latency, now);
+    }
+
+    fn exclude_node(&mut self, map: &ClusterMap, id: NodeId, latency: Duration, now: Instant) {
         let Some(node) = map.nodes.get(&id).filter(|node| node.is_up) else { return };
         let duration = match self.exclusions.get(&id) {
             Some(previous) if now < previous.end => return,
@@ -201,17 +271,6 @@ impl SlowNodes {
                 self.exclusions.get(&peer.id).filter(|exclusion| now < exclusion.end)?;
             Some((exclusion.estimate_latency(now), peer.id))
         });
-        // The new leaders of an excluded node's shards would otherwise be excluded in turn.
-        if node.kind == NodeKind::Metadata {
-            let peer_ids: Vec<_> = excluded_peers.clone().map(|(_, peer)| peer).collect();
-            if now < self.overload_end || has_extra_load && !peer_ids.is_empty() {
-                return self.end_harmful_exclusions(peer_ids, latency, now);
-            }
-            let is_recent = |peer| self.exclusions[peer].get_age(now) < METADATA_EXCLUSION_SPACING;
-            if peer_ids.iter().any(is_recent) {
-                return;
-            }
-        }
         if excluded_peers.clone().count() >= limit {
             // A slightly slow node must not keep a much slower one in service.
             let is_replaceable = |(_, peer): &(_, NodeId)| {
@@ -241,7 +300,8 @@ struct SlowNode {
     id: NodeId,
     /// The median of its late requests.
     latency: Duration,
-    /// It has more requests than the median node, beyond what chance explains.
+    /// It has more requests than the median node, beyond what chance explains, and no other node
+    /// answers as many in time.
     has_extra_load: bool,
 }
 
@@ -274,7 +334,10 @@ fn find_slow_nodes(nodes: &BTreeMap<NodeId, NodeSamples>, min_latency: Duration)
             && late_samples.len()
                 >= MIN_SAMPLE_COUNT.max(samples.len() / REQUESTS_PER_LATE_REQUEST)
             && periods.into_iter().filter(is_period_late).count() >= MIN_LATE_PERIOD_COUNT;
-        let has_extra_load = samples.len() > median_count * 9 / 8 + 3 * median_count.isqrt();
+        let exceeds = |count: usize| samples.len() > count * 9 / 8 + 3 * count.isqrt();
+        let is_fast_peer =
+            |peer: &NodeSamples| !exceeds(peer.len()) && peer[peer.len() * 9 / 10].0 < threshold;
+        let has_extra_load = is_slow && exceeds(median_count) && !nodes.values().any(is_fast_peer);
         is_slow.then(|| SlowNode {
             id,
             latency: late_samples[late_samples.len() / 2].0,
@@ -432,6 +495,38 @@ mod tests {
         };
         let exclusions = list_exclusions(200, get_loads);
         assert!(exclusions[19] == [6] && exclusions[30..].concat().is_empty(), "{exclusions:?}");
+    }
+
+    #[test]
+    fn slow_successor_is_excluded_if_another_successor_is_fast() {
+        let get_loads = |period| {
+            let successors = if period < 20 { [NORMAL; 2] } else { [(20, 20), (20, 2000)] };
+            [&[NORMAL; 6][..], &[SLOW], &successors].concat()
+        };
+        let exclusions = list_exclusions(60, get_loads);
+        assert!(exclusions[19] == [6] && exclusions[24..].iter().all(|ids| *ids == [6, 8]));
+    }
+
+    #[test]
+    fn starved_node_is_excluded_despite_its_load_and_an_overload() {
+        for loads in [[CONGESTED, CONGESTED, (10, 800)], [NORMAL, NORMAL, (80, 800)]] {
+            let exclusions = list_exclusions(20, |_| [&[NORMAL; 4][..], &loads].concat());
+            assert!(
+                exclusions[..12].concat().is_empty() && exclusions[14] == [6],
+                "{exclusions:?}"
+            );
+        }
+    }
+
+    #[test]
+    fn exclusions_follow_a_hot_shard_at_most_every_30_s() {
+        let get_loads = |period| {
+            let mut loads = vec![NORMAL; 12];
+            loads[usize::from(period > 12)] = (80, 800);
+            loads
+        };
+        let exclusions = list_exclusions(140, get_loads);
+        assert!(exclusions[12..132].iter().all(|ids| *ids == [0]) && exclusions[132] == [0, 1]);
     }
 
     #[test]

@@ -49,7 +49,7 @@ impl ReadFragment {
     /// The holder answers a short read itself, which saves a round trip. Its redirect applies to all
     /// data fragments, since the reader probably needs other small files of the stripe.
     pub fn is_short(&self) -> bool {
-        self.block_count <= (self.stripe.get_block_count() / 8).clamp(8, 16)
+        self.block_count <= (self.stripe.get_block_count() / 2).clamp(4, 16)
     }
 
     /// The bytes per fragment that a client is expected to read after this read was redirected.

@@ -23,10 +23,12 @@ use stripefold_rpc::ClusterClient;
 use crate::node::Node;
 use crate::store::Fragment;
 
-/// A client reads a shorter fragment with one request, which costs about as much as a redirect.
-const MIN_FRAGMENT_LENGTH: u32 = 64 << 10;
+/// Sending a shorter fragment costs about as much as a redirect.
+const MIN_FRAGMENT_LENGTH: u32 = 20 << 10;
 /// A batch of reads has this multiple of the fragment's length.
 const COPIES_PER_BATCH: u32 = 16;
+/// A few copies of a short fragment are too little load to justify a further round trip.
+const MIN_BATCH_LENGTH: u32 = 2 << 20;
 /// A fragment is hot while each batch takes less time than this.
 const MAX_BATCH_DURATION: Duration = Duration::from_secs(2);
 const MAX_CACHE_NODE_COUNT: usize = 32;
@@ -96,7 +98,7 @@ pub fn choose_cache_node(node: &Node, read: &ReadFragment) -> Option<NodeId> {
         Batch { index, start_time: node.runtime.now(), length: 0, cache_node }
     };
     let batch = batches.entry(key).or_insert_with(|| start_batch(0));
-    if batch.length >= COPIES_PER_BATCH * fragment_length {
+    if batch.length >= MIN_BATCH_LENGTH.max(COPIES_PER_BATCH * fragment_length) {
         *batch = start_batch(batch.index + 1);
     }
     batch.length += match (batch.cache_node, read.is_short()) {

@@ -139,6 +139,35 @@ fn all_nodes_share_the_reads_of_a_hot_file() {
     });
 }
 
+/// The records of an image, which each new mount reads, have such short fragments.
+#[test]
+fn other_nodes_share_the_reads_of_a_hot_stripe_of_256_kib() {
+    run_on_large_cluster(DEFAULT_TIMEOUT, async |fixture| {
+        let (inode, data) = fixture.write_file(256 * KIB).await;
+        let stripe = fixture.get_stripes(inode).await[0];
+        let stores = connect_stores(fixture, 512).await;
+        let reads = join_all(stores.iter().map(async |store| {
+            assert!(store.read_range(stripe, 0, stripe.length).await.unwrap() == data);
+        }));
+        let (byte_ratio, time_ratio) =
+            measure_overload(fixture, 10_000_000, stores.len() * data.len(), reads).await;
+        // The 8 holders alone would need 3 times the minimum.
+        assert!(byte_ratio <= 1.1 && time_ratio < 2.5);
+    });
+}
+
+/// Clients of the storage nodes, without the sessions of a mount.
+async fn connect_stores(fixture: &Fixture, count: usize) -> Vec<PackStore> {
+    let connect_store = async |index| {
+        let platform = fixture.cluster.add_machine(&format!("job{index}")).start(Role::Client);
+        let config = fixture.cluster.get_admin().get_config().clone();
+        let cluster = ClusterClient::new(platform.runtime, platform.network, config);
+        cluster.wait_for_map_version(fixture.cluster.get_admin().get_map().version).await;
+        PackStore::new(cluster)
+    };
+    join_all((0..count).map(connect_store)).await
+}
+
 /// Each of `client_count` clients reads `read_count` random ranges of a stripe of 4 MiB, like the
 /// small files of an image. Returns the sorted latencies, and the sent bytes per byte read.
 async fn read_short_ranges(
@@ -149,14 +178,7 @@ async fn read_short_ranges(
     const RANGE_LENGTH: usize = 12 * KIB;
     let (inode, data) = fixture.write_file(4 * MIB).await;
     let stripe = fixture.get_stripes(inode).await[0];
-    let connect_client = async |index| {
-        let platform = fixture.cluster.add_machine(&format!("job{index}")).start(Role::Client);
-        let config = fixture.cluster.get_admin().get_config().clone();
-        let cluster = ClusterClient::new(platform.runtime, platform.network, config);
-        cluster.wait_for_map_version(fixture.cluster.get_admin().get_map().version).await;
-        PackStore::new(cluster)
-    };
-    let stores = join_all((0..client_count).map(connect_client)).await;
+    let stores = connect_stores(fixture, client_count).await;
     fixture.world.get_network().set_latency(ROUND_TRIP / 2..=ROUND_TRIP / 2);
     let mut latencies = Vec::new();
     let read_ranges = async |store: &PackStore| {

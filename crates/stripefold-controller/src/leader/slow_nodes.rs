@@ -212,8 +212,15 @@ impl SlowNodes {
         for (_, nodes) in classes.iter().filter(|(class, _)| !STORAGE_CLASSES.contains(class)) {
             let threshold =
                 compute_typical_p90(nodes).saturating_mul(STARVED_FACTOR).max(MIN_STARVED_LATENCY);
-            let p75s = nodes.iter().map(|(id, samples)| (*id, samples[samples.len() * 3 / 4].0));
-            latencies.extend(p75s.filter(|(_, latency)| *latency >= threshold));
+            for (id, samples) in nodes {
+                let p75 = samples[samples.len() * 3 / 4].0;
+                // The window still shows a stall that has ended.
+                if p75 >= threshold
+                    && samples.iter().any(|(latency, period)| *latency >= threshold && *period < 2)
+                {
+                    latencies.insert(*id, p75);
+                }
+            }
         }
         latencies.retain(|id, _| !self.is_excluded(*id, now));
         let get_start = |id| self.starvation_starts.get(id).copied().unwrap_or(now);

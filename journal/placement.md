@@ -108,3 +108,21 @@ no slot. With one more failure, the existing rule for groups with two lost slots
 - When a replica moves, a voter that is down is removed just before the learner's promotion, so the group never depends
   on the new voter.
 - Drains and rebalancing move one slot per group, and only while all its holders are up.
+
+## The cost of a map version
+
+At full size the controller excluded storage nodes 190 times in 4 minutes. They were the eight nodes each of machines whose hosts took their CPU time, so the
+exclusions were right. But each was a map version, and so was its end.
+
+CPU time with 420 nodes and 14,546 groups, in a loop over 25 maps, three alternating runs:
+
+| Per version that changes only the slow nodes | Before | After |
+|---|---|---|
+| The update | 457 bytes | The same |
+| Each process copies and installs the map | 675, 388, 394 us | 14, 11, 9 us, since versions share the table of groups |
+| Each storage node searches all slots for rebuilds | 792, 625, 541 us | Skipped unless a group has changed or a rebuild runs |
+| Each storage node stores the map, at most every 2 s | 2.2 MB, and 3.2 to 3.7 ms to encode it | Skipped |
+
+The controller also collects such changes for 2 s at that size. Metadata nodes still store each version, because a recovery compares its number with that of a replica.
+
+Wrong guess: that mounts recompute a placement per version. They have no derived table.

@@ -95,3 +95,6 @@ Two smaller changes have no timing of their own:
   answer before the slowest of 8. About 5 reads per job were decoded, which were a fifth of its read requests.
 - Each miss earned credit for prefetches, so a job that reads random files wasted half of its bytes for ever: 61 files per job. Now the first miss in a
   directory earns none. If it also starts no prefetch, 200 headers in 20 include paths take 64 round trips instead of 42, so it still does.
+
+A new mount also reads the records of its image, whose fragments were shorter than the 64 KiB from which a fragment could be hot. With 2,000 new mounts,
+lookups waited over 1 s for those holders. The limit is now 20 KiB, with at least 2 MiB per batch.

@@ -112,3 +112,16 @@ Concurrent creates now wait for the directory's lease instead of each reading it
   A second peak run, one with files of 512 bytes and the idle p99 of that cluster were lost too. The idle p99 is from 242 creates of one client on the preceding cluster.
 - The first run's metadata node with a delay had been excluded already, so that fault shows nothing.
 - Rehearsals had no leader that stepped down, which is what exposed the livelock.
+
+## Starved leaders
+
+The brief's whole load on 2,000 mounts stalled twice, for 14 and over 20 s. Each time one leader's host took 56 to 61% of its CPU time, and the rules that
+protect hot nodes protected it too.
+
+| Stall | Mean `Mutate` | Why the node stayed | Change |
+|---|---|---|---|
+| It had taken over a third shard | 282 ms; 17, 32 and 59 ms on the other nodes with three | Its extra load, or the congestion of others; the log does not tell which. The controller instead ended the previous exclusion, and paused for 60 s | Load explains a latency only if no other node answers as many requests in time |
+| It led one of two hot shards | 842 ms; 319 ms on the other | The same branch, and no peer was fast | After 3 s with a p75 of 500 ms, the node is excluded as a trial, at most one per 30 s |
+
+Unit tests replay both shapes. The gain on machines is not measured. A node's own report of its stolen CPU time would decide the second case without a trial, but
+covers only that one cause.

@@ -98,3 +98,13 @@ Two smaller changes have no timing of their own:
 
 A new mount also reads the records of its image, whose fragments were shorter than the 64 KiB from which a fragment could be hot. With 2,000 new mounts,
 lookups waited over 1 s for those holders. The limit is now 20 KiB, with at least 2 MiB per batch.
+512 simulated new clients read one stripe at once. The left column has 152 KiB, which is still too short to be cached, at proportionally lower link rates.
+
+| Bytes sent per byte needed | Not cached | 256 KiB, cached |
+|---|---|---|
+| 100 MB/s per node | 2.74, in 171 ms | 1.03, in 111 ms |
+| 30 MB/s | **9.6**, in 4.0 s | **7.5**, in 2.2 s |
+| 10 MB/s | **A node is marked down** | **10.1**, in 8.6 s |
+
+The last two rows are an open bug. A client without latency samples suspects a node that is silent for 40 ms, and here it suspects most holders at once and asks all
+the others. Long reads have a guard, which suspects no node while requests to over three failure domains are overdue. Short reads need the same; that is not built.

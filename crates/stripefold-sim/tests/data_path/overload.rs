@@ -167,6 +167,12 @@ fn known_issue_first_short_reads_of_many_clients_behind_a_long_queue_are_not_amp
     assert_hot_stripe_of_256_kib_is_shared(30_000_000);
 }
 
+#[test]
+#[should_panic(expected = "the reads are amplified")]
+fn known_issue_first_short_reads_of_many_clients_on_slow_links_are_not_amplified() {
+    assert_hot_stripe_of_256_kib_is_shared(10_000_000);
+}
+
 /// Clients of the storage nodes, without the sessions of a mount.
 async fn connect_stores(fixture: &Fixture, count: usize) -> Vec<PackStore> {
     let connect_store = async |index| {

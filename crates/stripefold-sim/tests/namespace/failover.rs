@@ -87,8 +87,9 @@ fn slow_node_loses_its_shards_and_regains_them_later() {
             let network = cluster.get_world().get_network();
             network.set_link_rate(machine, 100_000);
             let start = scenario.now();
-            let run_load = async || {
-                create_files(a, directory, &scenario.now().as_nanos().to_string(), 64).await;
+            let mut indexes = 0..;
+            let mut run_load = async || {
+                create_files(a, directory, &indexes.next().unwrap().to_string(), 64).await;
                 scenario.sleep(Duration::from_millis(50)).await;
             };
             let expected_warning =
@@ -112,7 +113,7 @@ fn slow_node_loses_its_shards_and_regains_them_later() {
             }
             network.set_link_rate(machine, 1 << 30);
             assert!(is_excluded().await);
-            scenario.sleep(Duration::from_secs(70)).await;
+            scenario.sleep(Duration::from_secs(70) - (scenario.now() - exclusion_time)).await;
             assert_eq!(count_led_shards().await, 2);
         });
     }

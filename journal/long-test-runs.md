@@ -132,6 +132,9 @@ selects the body. 76 failed their check, `unfenced-takeover` among them. The pat
 | `apply-late-operation`, `skip-refused-operation` | No seed failed in 5 minutes of CPU time each. A write lease now rarely ends before its session | They name the scenarios that catch them |
 | `compact-overwritten-range` | Compaction now reads each extent from its own stripe, so 42 of 75 seeds only wasted space | It expects `packing` or `overhead` |
 
+The last run, at `d85e3430`, used such a build again. All 81 patches applied without fuzz and failed their check: 50 in a seed, at the latest in seed 163, and 31 in a test.
+Each of those seeds and tests passes without its patch. `takeover_ends_the_write_leases_of_the_former_owner` catches `unfenced-takeover`.
+
 ## The searches for 0.5.0
 
 | Commit | Seeds | Failures |
@@ -139,9 +142,12 @@ selects the body. 76 failed their check, `unfenced-takeover` among them. The pat
 | `c86ff1ef` | A few hundred, not counted | Seed 169: a snapshot got `EBUSY` from the automatic tree of a paused mount. It now waits like other calls |
 | `8a9b4935` | 500, and 60 upgrades that then set `--own-children` | Two had a [false `EIO`](bugs/stale-hole-refused-a-store.md). In one, a pack of 45 bytes kept 5 bytes that no linked file uses |
 | Just before `f8beb4be` | 360, and 470 of `kernel-files` with `appends` | None |
+| `2c1ce78d` | About 700 | Three [sparse packs](bugs/files-that-were-never-repacked.md#a-removed-file-that-is-still-in-use). In seed 512 an evicted mount passed on the `EBUSY` of a silent owner; it now reports its fence |
+| `d3fe7e2c` | About 1,300, from seed 700 | Seed 1422 lost a `chown` in an owned tree, which the workload had not synced. Seed 1869 had a [lease that no mount knew](bugs/files-that-were-never-repacked.md#a-lease-that-no-mount-knows). Seed 1970 had a sparse pack beside `kernel-jobs`, like the three above, and was not traced |
+| Just before `a868226f`, with those fixes | 400 of `kernel-files` with `packs`, and 150 of `trees` in owned trees with evictions, of which at least 4 had failed before | None |
+| `a868226f` | 400, from seed 5000 | None |
 
-The last two rows used that combined build without a mutant, so their odd seeds scale other constants than a plain build does. The pack's ninth file had probably been removed
-while a kernel cached it. A move would then free nothing, which the `[overhead]` check does not consider. That is not confirmed.
+The rows of `8a9b4935` and `f8beb4be` used that combined build without a mutant, so their odd seeds scale other constants than a plain build does. The last two rows used one that keeps the line numbers.
 
 ## Seed searches
 

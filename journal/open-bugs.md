@@ -36,6 +36,8 @@ The [manual](../docs/known-issues.md) lists the open bugs with their tests. This
 | Test | Failures |
 |---|---|
 | `slow_receiver_does_not_limit_a_rebuild` | [1 of about 60 other seeds](rebuild.md#a-slow-receiver-that-decodes), by 4% of its rate |
+| `slow_node_loses_its_shards_…` | 2 of 100 seed offsets at `a868226f`, both traced. Late heartbeats cost the node its shards in an election, and the transfers back to it time out. It then has no samples, so it is never excluded. The test should require the exclusion only with an `election_timeout` that rules elections out, and a failed transfer should count as a sample |
+| `missing_knowledge_of_calls_…` | A stale mode, once in 40 seeds, on a schedule that only the mutant `skip-cached-source` gives. Threads starved for up to 3 s, for which the manual permits one such race. Not traced |
 | The simulator's slow-link test | 1 of about 58 other seeds; none of 90 with the window for short uploads, and none of 60 more |
 | `a_log_is_clustered_despite_crashes_…` | One schedule before its likely cause was fixed; none of 40 seeds since, whose runs had 2.5 to 2.8 fragments against a limit of 2 |
 | [Seed 466](bugs/untraced-seeds.md) | Its scenario passes, and its cause was never traced |

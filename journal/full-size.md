@@ -8,7 +8,8 @@ And at which load does the cluster stop following? One machine holds about 100 m
 20 metadata machines of 8 cores, 400 storage nodes on 50 machines of 4 cores in 25 racks, and 2,000 real mounts on 80 machines of 6 cores. The settings are the defaults, except
 for `node_out_timeout` of 5 s, so that the rebuild begins during the jobs, and a `storage_capacity`. The nodes hold 59 GB, not petabytes.
 Each mount runs one job of `bench farm`, and appends to a log with an `fsync` once per second. Two seconds after the start, all 8 nodes of one storage machine are stopped.
-Each machine's `/proc` counters were read once per second, and the metrics of all nodes and mounts around each round. Every byte was verified, and no job failed.
+Each machine's `/proc` counters were read once per second, and the metrics of all nodes and mounts around each round. A mount's counts include its log's appends, which are about a tenth of its mutations.
+Every byte that was read was verified, and no job failed.
 
 The network is a tunnel that runs on the machines' cores. Its round trip is 2 ms when idle. The hosts take 5 to 12% of the average machine's CPU time, and up to 63% of one's.
 
@@ -102,5 +103,53 @@ and took 282 ms against 10 to 59 ms on the others. Every worker visits every sha
 
 | Why it lasted | State |
 |---|---|
-| The controller takes a slow node with more requests than the median for an overloaded one, and keeps its shards there | Open. Latencies cannot tell the two apart. The node would have to report the time for which its threads were ready and not running |
+| The controller took a slow node with more requests than the median for an overloaded one, and kept its shards there | It now [excludes a starved node](tail-latency.md) despite its load, except the leader of the only busy shard |
 | Each mount reported up to 10 slow operations at once. Their searches for blockers and paths were half of that node's requests | A mount now prepares one report at a time, and searches for no blocker of an operation that has ended. The gain is not measured |
+
+## After the changes
+
+The first cluster's sizes on new machines, whose hosts took twice as much CPU time. Each build started two new clusters there, in the order new, old, new, old. The new build is `d85e3430` but for two commits on
+repacking and on a rebuild's decoders. It has the changes above, and those of [hot stripes](storage-overload.md), [handshakes](handshakes.md), [map versions](placement.md) and [replication](serial-round-trips.md). The cluster measures them only together.
+
+This is the new build's first round with the dead storage machine.
+
+| | Half had finished | 90% | The last | Mean duration | What it waited for, per job |
+|---|---|---|---|---|---|
+| Clone | 1.0 | 1.1 | 1.3 | 0.79 | The shared shard; 0.2 to 0.6 s in the other rounds |
+| Read 150 inputs | 1.9 | 3.1 | 4.6 | 1.22 | 123 reads of fragments: typically under 5 ms, and under 100 ms for 99% |
+| Write 20 objects | 2.9 | 4.9 | 7.7 | 1.18 | A create: 23 ms on average, typically under 25 ms, and under 250 ms for 99% |
+| Publish them | 5.7 | 8.0 | 11.0 | 2.67 | The same, and a rename: 41 ms on average, and under 250 ms for 99% |
+| Wait for another job | 6.7 | 8.6 | 11.0 | 0.93 | A job on the next machine |
+| Verify its objects | 7.1 | 9.3 | 11.7 | 0.46 | 20 lookups and reads |
+| Remove; **the whole job** | **7.2** | **9.4** | **11.8** | 0.07 | **6 times the limit. The long tail is 2.4 s** |
+| **Up to the 90%, share of the cores' time** | **Computing** | **Sending** | **Other kernel work** | **Taken by the host** | **Idle** |
+| Metadata machines | 14% | 9% | 7% | 15% | 55%. Their disks were 28% busy |
+| Storage machines | 14% | 9% | 4% | 10% | 63%. Their disks were 27% busy |
+| Client machines | 20% | 5% | 1% | 18% | 56% |
+
+Of the last 200 jobs, at least 115 ran on seven machines whose hosts took 52 to 64% of their CPU time, and 36 on machines that waited for those.
+
+| Both clusters of each build | Old | New |
+|---|---|---|
+| Median job in the three warm rounds, s | 20.9, 14.4, 6.5; 10.4, 7.9, 5.8 | 7.7, 7.2, 6.6; 7.7, 7.9, 5.1 |
+| Their mean time for the reads, s | 2.5, 2.2, 1.5; 3.2, 3.1, 1.9 | **1.9, 1.2, 1.2; 2.1, 2.0, 1.1** |
+| Their mean time to publish, s | 7.6, 6.2, 2.5; 3.0, 2.2, 1.9 | 3.0, 2.7, 2.7; 2.9, 3.1, 2.1 |
+| Median job on new mounts, s | 15.2; 12.9 | 13.2; 8.9 |
+| Median job through `workspace run`, s | 44.9; not run | **7.5; 11.9** |
+| Closed loop, creates/s | 46,800; 22,600 and 38,800 | 26,200; 34,100 and 47,500 |
+| Streams written, GB/s | 3.2; 3.4 | **2.4; 2.3** |
+
+**The reads are a third faster, and `workspace run` several times. Commits show no gain beyond the hosts' noise, and streams were written more slowly both times.** The old build had excluded 6 and 9 storage nodes as slow
+before that phase, and the new one none. So the streams probably waited for starved nodes that the former, slower reads had exposed. That is not proven.
+
+The reference cluster ran once more with `d85e3430`, to see whether 1,000 jobs now take 5 s. They took [5.8 to 6.2 s](../docs/scale.md#1000-mounts).
+
+## What stands in the way
+
+| Obstacle | Measurement | What would remove it |
+|---|---|---|
+| 100 durable changes in series per job | 2.0 to 3.0 s of a job, at 17 to 25 ms each; the limit assumes 4.5 ms. Even the best leaders need 6.5 ms for a commit, since a loaded round trip takes 5 ms | Machines that are not starved. Owned workspaces save 20 of them. A create that shares the commit of its `close` needs a lease of the name |
+| Small files take a further round trip to the storage nodes | 4.3 fragments per file. Among 2,000 sessions a space grant is too small for staging | Staging without a grant |
+| Every job visits every shard, so the slowest leader sets the pace | One node at 159 ms against 7 to 21 ms on most left the closed loop 26,200/s. It stayed for 15 s, after an overload had ended all exclusions | A node that reports the time for which its threads were ready and not running |
+| New directories start on one shard | 300 to 26,000 creates in the first second | A policy that splits a directory when it is made |
+| The tail | Machines with half their CPU time | The scheduler repeats their jobs |

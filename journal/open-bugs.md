@@ -29,6 +29,7 @@ The [manual](../docs/known-issues.md) lists the open bugs with their tests. This
 | A [rename into a former child](bugs/rename-into-a-former-child.md) | Let a helper walk the child's new path, and repeat the call |
 | A [sticky removal](bugs/sticky-removal-in-a-user-namespace.md) by root in another PID namespace gets `ESTALE` | Assume its capabilities as `find_credentials` does, which would skip the repeated check for user 0 without them |
 | `status` says [`unavailable`](bugs/status-unavailable-during-a-leadership-transfer.md) during transfers | Count a group as leaderless only after 1 s without a report |
+| Streams on 400 nodes were [written 28% more slowly](full-size.md#after-the-changes) after the changes to hot stripes and exclusions | Sample long writes for the exclusion of slow storage nodes |
 | The rebuild's [rate and p99 on 400 nodes](rebuild.md#a-minute-on-400-nodes) | Reassign the slots of a receiver whose disk stalls, which [caused its tail](rebuild.md#what-the-logs-of-those-runs-show) |
 
 ## Tests that have failed without a known cause

@@ -104,3 +104,12 @@ The workload `owned-trees` no longer catches `unfenced-takeover`: over 900 seeds
 its log, the workload excuses each missed claim that is not yet published once a takeover has started. The mutant hides only such claims.
 `takeover_ends_the_write_leases_of_the_former_owner` catches it instead. Telling the two apart would need to know at the end whether that owner
 has replayed, was fenced or has died; that was not built.
+
+## The checks of 0.5.0
+
+Checkers that were written from the manual, apart from the code and its tests, ran twice against the unchanged program of `d85e3430`: 3.1 million operations under 627 faults. Those were kills, pauses, partitions,
+packet loss, power loss, old, empty and damaged disks, paused and cut-off mounts, and a second loss during a rebuild. They included a rolling upgrade from 0.4.0, and data that the programs of all four releases had written.
+One of 98 checks failed, because it did not allow the 0.2 s by which an open file's link count lags after `tree remove`. Shared mappings gave 27 `EIO`s of the documented kinds.
+
+The same checkers had found three losses in `d3fe7e2c`, which are fixed: the rename of a published directory was not synced, and expiry removed new clones and new copies of `tree import --update`.
+They do not cover quotas, the revocation of certificates, `accept-rollback`, XFS or added latency.

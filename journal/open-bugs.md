@@ -39,6 +39,7 @@ The [manual](../docs/known-issues.md) lists the open bugs with their tests. This
 | `slow_receiver_does_not_limit_a_rebuild` | [1 of about 60 other seeds](rebuild.md#a-slow-receiver-that-decodes), by 4% of its rate |
 | `slow_node_loses_its_shards_…` | 2 of 100 seed offsets at `a868226f`, both traced. Late heartbeats cost the node its shards in an election, and the transfers back to it time out. It then has no samples, so it is never excluded. The test should require the exclusion only with an `election_timeout` that rules elections out, and a failed transfer should count as a sample |
 | `missing_knowledge_of_calls_…` | A stale mode, once in 40 seeds, on a schedule that only the mutant `skip-cached-source` gives. Threads starved for up to 3 s, for which the manual permits one such race. Not traced |
+| `node_does_not_join_a_cluster_whose_previous_upgrade_is_incomplete`, which only `scripts/check-upgrade` runs | 1 of 4 runs under load printed "request timed out" instead of the refused version. Probably the last attempt's timeout replaces the earlier error |
 | The simulator's slow-link test | 1 of about 58 other seeds; none of 90 with the window for short uploads, and none of 60 more |
 | `a_log_is_clustered_despite_crashes_…` | One schedule before its likely cause was fixed; none of 40 seeds since, whose runs had 2.5 to 2.8 fragments against a limit of 2 |
 | [Seed 466](bugs/untraced-seeds.md) | Its scenario passes, and its cause was never traced |
@@ -52,6 +53,7 @@ The [manual](../docs/known-issues.md) lists the open bugs with their tests. This
 | Random seeds no longer catch `apply-late-operation` and `skip-refused-operation`; only scenario tests do | Longer faults in the seeds with owned trees |
 | The `Trees` workload syncs each `chown` in an owned tree, so it no longer requires that other mounts see an unsynced one | Sync only in seeds whose faults can lose the log |
 | `other_nodes_share_the_reads_of_a_hot_stripe_of_256_kib` was written for links of 10 MB/s, failed there, and runs at 100 MB/s. Two expected-failure tests keep the slower links | Fix the amplification of short reads |
+| The simulator ends a fault with flipped bits once the fragments of all linked files are intact, but omits those of snapshots. [Seed 1857](long-test-runs.md#the-searches-for-050) fails for that | Audit the stripes of images too |
 | Upgrade seeds with owned trees sync each new name, also before the upgrade | Sync only after the activation |
 | `kernel-files` gives half of its steps to shared files | Run both kinds per step |
 | No test checks the cleanup after `SIGTERM` with callers in another PID namespace | A test beside the one with `SIGKILL` |
@@ -66,6 +68,7 @@ history without those commits. [The write-back rule](write-back-rule.md#what-rem
 
 | Report | Attempt |
 |---|---|
+| Writes on a full cluster with `repack_age` at 2 s stall for up to 57 s | With the default, none exceeded 25 s |
 | `resolve_load` keeps a base that differs from its reply | Known only by reading |
 | The compaction of a pack ignores data leases, so a mapping that has dropped its copy of a page can lack the base for a merge, and fail `fsync` | Known only by reading |
 | A lookup that fails in an outage detaches the mounts below it | Linux 7.3 keeps them. By their source, older kernels do not |

@@ -54,6 +54,10 @@ The [manual](../docs/known-issues.md) lists the open bugs with their tests. This
 | The `Trees` workload syncs each `chown` in an owned tree, so it no longer requires that other mounts see an unsynced one | Sync only in seeds whose faults can lose the log |
 | `other_nodes_share_the_reads_of_a_hot_stripe_of_256_kib` was written for links of 10 MB/s, failed there, and runs at 100 MB/s. Two expected-failure tests keep the slower links | Fix the amplification of short reads |
 | The simulator ends a fault with flipped bits once the fragments of all linked files are intact, but omits those of snapshots. [Seed 1857](long-test-runs.md#the-searches-for-050) fails for that | Audit the stripes of images too |
+| Since 0.4.0, four tests in `posix/appends.rs`, three `…beside_a_page_fault_…` tests and two tests of truncations in `posix/mappings.rs` accept `EIO` from a sync. They still check the bytes | End the false `EIO`s, and require success again |
+| Six tests in `posix/permissions.rs` accept a first `ESTALE` for hidden callers, and one of them any error | Fix the first `fchmod` of a hidden caller |
+| `directory_that_is_moved_during_the_removal_…` allows 19 `ESTALE`s in 60 rounds, where 0.4.0 allowed none. `moved_directory_keeps_its_entries_beside_lookups` has half its rounds in one parent, and holds no child open | Restore both |
+| `close_fails_if_another_mount_has_created_the_name` and `source_is_absent_once_the_target_is_visible_…` have lost a deadline. `open_file_is_saved_and_the_idle_lease_is_released` allows 7 s instead of 1 s | Bound the takeover and the visibility again |
 | Upgrade seeds with owned trees sync each new name, also before the upgrade | Sync only after the activation |
 | `kernel-files` gives half of its steps to shared files | Run both kinds per step |
 | No test checks the cleanup after `SIGTERM` with callers in another PID namespace | A test beside the one with `SIGKILL` |

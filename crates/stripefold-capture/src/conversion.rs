@@ -3,8 +3,8 @@
 use bytes::Bytes;
 use stripefold_protocol::image::{ImageEncoder, ImageInode, ImageNames, ImageTree};
 use stripefold_protocol::{
-    EXECUTE_ACCESS, Extent, ExtentData, Feature, FileKind, InodeId, MAX_EMBEDDED_INLINE_BYTES,
-    READ_ACCESS, Result, SecurityXattr, UserCredentials,
+    EXECUTE_ACCESS, Extent, ExtentData, FileKind, InodeId, MAX_EMBEDDED_INLINE_BYTES, READ_ACCESS,
+    Result, SecurityXattr, UserCredentials,
 };
 
 use crate::context::concatenate_parts;
@@ -81,9 +81,7 @@ impl<C: CaptureContext> CapturedTree<'_, C> {
         let (directory, (content, last_stripes)) = (encoder.finish_tree(), encoder.take_content());
         footer.descendant_count = directory.inode_count - ancestor_keys.len() as u64;
         let mut content = Vec::from(content);
-        if self.context.get_cluster().get_map().supports(Feature::CloneOrigins) {
-            content.extend(footer.encode_records(encoder.get_position())?);
-        }
+        content.extend(footer.encode_records(encoder.get_position())?);
         stripes.extend(last_stripes);
         parts.extend(image.store_content(content.into(), stripes).await?);
         runtime.spawn_blocking(Box::new(move || drop(encoder)));

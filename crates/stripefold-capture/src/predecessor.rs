@@ -13,9 +13,7 @@ use stripefold_protocol::image::{
     compose_clone_number, hash_clone_prefix, is_image_id,
 };
 use stripefold_protocol::metadata::NewInode;
-use stripefold_protocol::{
-    AccessRules, Extent, Feature, FileKind, InodeId, Result, UserCredentials,
-};
+use stripefold_protocol::{AccessRules, Extent, FileKind, InodeId, Result, UserCredentials};
 use stripefold_stripes::KeyCursor;
 
 use crate::CaptureContext;
@@ -84,7 +82,7 @@ impl<C: CaptureContext> CapturedTree<'_, C> {
     /// The clone that has reserved `inode`, or else a range of inodes that show their ids.
     async fn find_origin(&self, inode: InodeId) -> Result<Result<AttachedTree, Range<u64>>> {
         let context = self.context;
-        if !is_image_id(inode) || !context.get_cluster().get_map().supports(Feature::CloneOrigins) {
+        if !is_image_id(inode) {
             return Ok(Err(0..0));
         }
         Ok(match context.query_shard(inode.get_shard(), FindCloneOrigin { inode }).await? {

@@ -15,7 +15,7 @@ use stripefold_protocol::image::{
     AttachedTree, CLONE_PREFIX_COUNT, CloneOrigin, FindCloneOrigin, HasAttachment, PinId,
     compose_clone_number, hash_clone_prefix, is_image_id,
 };
-use stripefold_protocol::{Error, Feature, InodeId, Result};
+use stripefold_protocol::{Error, InodeId, Result};
 use stripefold_stripes::KeyCursor;
 
 use crate::data::Files;
@@ -164,9 +164,7 @@ impl InodeNumbers {
         if let Some(tree) = self.table.lock().find_clone(id) {
             return Ok(tree);
         }
-        if !self.metadata.can_read_images()
-            || !self.metadata.get_cluster().get_map().supports(Feature::CloneOrigins)
-        {
+        if !self.metadata.can_read_images() {
             return Ok(None);
         }
         let (origin, is_unreadable) = self.read_clone_origin(id).await?;

@@ -98,7 +98,7 @@ pub struct LeaderReport {
 pub struct ProbeMetadata;
 define_request!(12, ProbeMetadata => (NodeId, Vec<LeaderReport>), Role::NODE);
 
-/// Returns the counters of the groups that the node serves. Needs `Feature::LeaderWork`.
+/// Returns the counters of the groups that the node serves.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct GetLeaderWork {
     /// From the earlier counters. New trees avoid these shards.

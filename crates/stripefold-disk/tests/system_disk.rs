@@ -28,25 +28,25 @@ fn directory_is_exclusive_and_versioned() {
     let disk = SystemDisk::open(directory.path()).unwrap();
     assert!(disk.list_files().unwrap().is_empty());
     assert_eq!(SystemDisk::open(directory.path()).err().unwrap().kind(), ErrorKind::ResourceBusy);
-    disk.rename_file("stripefold-format-4", "stripefold-format-6").unwrap();
+    disk.rename_file("stripefold-format-5", "stripefold-format-7").unwrap();
     drop(disk);
     let error = SystemDisk::open(directory.path()).err().unwrap();
-    assert!(error.to_string().contains("format version 6"), "{error}");
+    assert!(error.to_string().contains("format version 7"), "{error}");
 }
 
 #[test]
 fn marker_admits_only_the_previous_release_and_none_after_the_activation() {
-    for old_version in 1..=4 {
+    for old_version in 1..=5 {
         let directory = tempfile::tempdir().unwrap();
         let get_path = |version| directory.path().join(format!("stripefold-format-{version}"));
-        let list_markers = || Vec::from_iter((1..=5).filter(|version| get_path(*version).exists()));
+        let list_markers = || Vec::from_iter((1..=6).filter(|version| get_path(*version).exists()));
         std::fs::write(get_path(old_version), "").unwrap();
         let disk = SystemDisk::open(directory.path()).unwrap();
-        assert_eq!(list_markers(), [4]);
+        assert_eq!(list_markers(), [5]);
         futures::executor::block_on(SystemDisk::record_activation(&*disk)).unwrap();
         drop(disk);
         SystemDisk::open(directory.path()).unwrap();
-        assert_eq!(list_markers(), [5]);
+        assert_eq!(list_markers(), [6]);
     }
 }
 

@@ -264,14 +264,7 @@ impl Tree {
         expected: Option<InodeId>,
     ) -> Result<()> {
         self.check_writable(directory)?;
-        let mode = match (self.client.can_send_conditions(), state.data_version) {
-            (true, _) => RenameMode::ReplaceUnchanged(state),
-            (false, None) => RenameMode::Replace,
-            (false, Some(_)) => {
-                let message = "a conditional replacement needs an upgrade of all nodes";
-                return Err(Error::new(S3ErrorCode::ServiceUnavailable, message));
-            }
-        };
+        let mode = RenameMode::ReplaceUnchanged(state);
         let has_privilege = &|_: (_, &_), _: &_| self.user.has_capability(Capability::Fowner);
         let remover =
             Remover { uid: Some(self.user.uid), has_privilege, expected_directory: expected };

@@ -83,7 +83,7 @@ pub struct ReportRebuildFailure {
 }
 define_request!(3800, ReportRebuildFailure => (), Role::NODE);
 
-/// Replaces [`StorageHeartbeat`] with [`crate::Feature::RebuildRate`]. The response has the rate of
+/// Replaces [`StorageHeartbeat`]. The response has the rate of
 /// rebuilds in percent of `min_rebuild_rate`, or `None` while no node reports client latencies.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct HeartbeatWithLatencies {

@@ -108,7 +108,7 @@ pub struct Inode {
     pub extents: Option<Vec<Extent>>,
 }
 
-/// Snapshots and clones do not keep these. Setting one needs [`crate::Feature::Policies`].
+/// Snapshots and clones do not keep these.
 #[derive(Clone, Copy)]
 pub enum DirectoryFlag {
     /// The directory has [`crate::metadata::PolicyRule::OwnChildren`].

@@ -10,42 +10,11 @@ use serde::{Deserialize, Serialize};
 pub enum Feature {
     /// The markers that make the previous release refuse data directories and backups.
     FormatMarkers,
-    /// The footers of images, images that continue another, and the requests for the origins of clones.
-    CloneOrigins,
-    /// `Operation::CreateWholeFile`.
-    WholeFiles,
-    /// `GetLeaderWork`, from which the controller spreads the leaders of busy shards.
-    LeaderWork,
-    /// The controller sets one rate for all rebuilds.
-    RebuildRate,
-    /// Listings of fragments have log positions, and digests tell which ranges to list.
-    SlotInventories,
-    /// The packer of cold files, its requests to followers, and compressed stripes.
-    Repacking,
-    /// The policies and flags of directories, automatic trees, and the workflow that removes expired files.
-    Policies,
-    /// `ListChangedRanges`.
-    ChangedRanges,
-    /// `PollChanges`, and the reads of committed state.
-    Watches,
-    /// `ReportBlockedRevocation`.
-    BlockedRevocations,
-    /// `FileChange::RequireOwners`, `XattrCondition::OwnedBy`, `RenameMode::ReplaceUnchanged` and
-    /// `GetErasureVersion`.
-    ConditionalChanges,
-    /// Logged creates and renames of directories, logged links, and the logs of restricted clients.
-    LoggedDirectories,
-    /// `LoggedChange::LeaseData`.
-    LoggedDataLeases,
-    /// The workflow that renames a file into a partition of another shard with two serial commits.
-    EarlyMoves,
-    /// `GatherPartitionReports`.
-    GatheredReports,
 }
 
 impl Feature {
     /// The protocol version that has added every feature.
-    pub const VERSION: u16 = 5;
+    pub const VERSION: u16 = 6;
 }
 
 /// An inclusive range. The default is this program's.
@@ -63,7 +32,7 @@ impl Default for ProtocolVersions {
 
 impl ProtocolVersions {
     /// The version of the previous release. This program uses its requests and records unconditionally.
-    pub const OLDEST: u16 = 4;
+    pub const OLDEST: u16 = 5;
 
     pub fn contains(self, version: u16) -> bool {
         (self.oldest..=self.newest).contains(&version)

@@ -66,7 +66,7 @@ pub(crate) async fn exchange_greetings(
     {
         format!(
             "peer has protocol {versions}, and the cluster has not activated version {}; \
-             complete its upgrade to release 0.4.0 first",
+             complete its upgrade to release 0.5.0 first",
             ProtocolVersions::OLDEST
         )
     } else if versions.intersect(own_versions).is_none() {

@@ -27,9 +27,6 @@ pub(crate) struct Applier<'a> {
     pub entry_time: Timestamp,
     /// The command is from a log of format 1, whose exclusive leases covered only absent names.
     pub is_format_1: bool,
-    pub has_early_moves: bool,
-    pub has_changed_ranges: bool,
-    pub has_policies: bool,
     pub busy_shards: &'a [ShardId],
 
     /// The cache on whose behalf the entry changes data.
@@ -54,9 +51,6 @@ impl<'a> Applier<'a> {
             store,
             index,
             is_format_1: false,
-            has_early_moves: false,
-            has_changed_ranges: false,
-            has_policies: false,
             busy_shards: &[],
 
             cache: CacheId::default(),

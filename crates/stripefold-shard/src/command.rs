@@ -36,15 +36,6 @@ use crate::workflows::steps::{ExecuteStep, StepOutput, StepValue};
 pub struct TimedCommand {
     pub time: Timestamp,
     pub command: Command,
-    /// The cluster supports [`stripefold_protocol::Feature::EarlyMoves`].
-    #[serde(skip)]
-    pub has_early_moves: bool,
-    /// The cluster supports [`stripefold_protocol::Feature::ChangedRanges`].
-    #[serde(skip)]
-    pub has_changed_ranges: bool,
-    /// The cluster supports [`stripefold_protocol::Feature::Policies`].
-    #[serde(skip)]
-    pub has_policies: bool,
     /// New trees avoid these.
     #[serde(skip)]
     pub busy_shards: Option<Arc<[ShardId]>>,

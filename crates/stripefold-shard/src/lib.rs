@@ -150,14 +150,7 @@ impl ShardState {
     fn execute_command(
         &mut self,
         index: u64,
-        TimedCommand {
-            time,
-            command,
-            has_early_moves,
-            has_changed_ranges,
-            has_policies,
-            busy_shards,
-        }: TimedCommand,
+        TimedCommand { time, command, busy_shards }: TimedCommand,
         store: &mut GroupStore,
         is_format_1: bool,
     ) -> Result<Output> {
@@ -170,14 +163,7 @@ impl ShardState {
         }
         self.header.clock = time.max(Timestamp(self.header.clock.0 + 1));
         let busy_shards = busy_shards.as_deref().unwrap_or_default();
-        let mut applier = Applier {
-            is_format_1,
-            has_early_moves,
-            has_changed_ranges,
-            has_policies,
-            busy_shards,
-            ..Applier::new(self, store, index)
-        };
+        let mut applier = Applier { is_format_1, busy_shards, ..Applier::new(self, store, index) };
         let reply = separate_fatal_error(dispatch::dispatch_command(&mut applier, command))?
             .unwrap_or_else(Reply::Refused);
         workflows::splits::start_splits(&mut applier)?;

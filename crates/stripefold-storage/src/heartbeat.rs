@@ -10,7 +10,7 @@ use parking_lot::Mutex;
 use stripefold_protocol::controller::{
     HeartbeatVerdict, HeartbeatWithLatencies, SlotAssignment, StorageHeartbeat, StorageUsage,
 };
-use stripefold_protocol::{ClusterMap, Feature, RaftGroupId, Result};
+use stripefold_protocol::{ClusterMap, RaftGroupId, Result};
 use tokio::sync::Notify;
 
 use crate::node::{Node, find_slot};
@@ -146,12 +146,9 @@ async fn send_heartbeat(
     let deadline = node.runtime.now() + HEARTBEAT_INTERVAL;
     let remaining_bytes = heartbeat.usage.rebuild_remaining_bytes;
     let client_latencies = node.pacer.take_client_latencies();
-    let (verdict, rate_percent) = if map.supports(Feature::RebuildRate) {
-        let request = HeartbeatWithLatencies { heartbeat, client_latencies };
-        node.cluster.call_leader(RaftGroupId::CONTROLLER, &request, deadline).await?
-    } else {
-        (node.cluster.call_leader(RaftGroupId::CONTROLLER, &heartbeat, deadline).await?, None)
-    };
+    let request = HeartbeatWithLatencies { heartbeat, client_latencies };
+    let (verdict, rate_percent) =
+        node.cluster.call_leader(RaftGroupId::CONTROLLER, &request, deadline).await?;
     if let HeartbeatVerdict::Accepted { mean_remaining_bytes, .. } = verdict {
         node.pacer.set_rebuild_rate(rate_percent, remaining_bytes, mean_remaining_bytes);
     }

@@ -220,7 +220,6 @@ impl ShardCache {
         &mut self,
         [source, target]: [(Partition, &Name); 2],
         mode: RenameMode,
-        can_rename_directory: bool,
         time: Timestamp,
     ) -> Option<()> {
         let (entry, replaced) =
@@ -230,7 +229,7 @@ impl ShardCache {
             Some(replaced) => mode == RenameMode::Replace && replaced != entry && !is_directory,
             None => matches!(mode, RenameMode::Replace | RenameMode::NoReplace),
         };
-        if !is_valid || is_directory && (!can_rename_directory || self.is_tree_root(entry.inode)) {
+        if !is_valid || is_directory && self.is_tree_root(entry.inode) {
             return None;
         }
         let [source, target] =

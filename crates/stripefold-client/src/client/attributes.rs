@@ -8,7 +8,7 @@ use stripefold_protocol::metadata::{
     AttributeChanges, Effects, FileChange, GetErasureVersion, Operation, Owners,
 };
 use stripefold_protocol::{
-    Errno, Error, Feature, FileKind, Inode, InodeId, MAX_FILE_SIZE, Result, SecurityXattr,
+    Errno, Error, FileKind, Inode, InodeId, MAX_FILE_SIZE, Result, SecurityXattr,
 };
 
 use super::Client;
@@ -61,12 +61,10 @@ impl Client {
         Ok(if self.0.files.is_dirty(inode.id) { self.0.files.overlay(inode).0 } else { inode })
     }
 
-    /// True if a truncation or a hole after `data_version` has removed bytes of `inode`. False during an
-    /// upgrade from 0.4.0.
+    /// True if a truncation or a hole after `data_version` has removed bytes of `inode`.
     pub async fn has_erased_bytes(&self, inode: InodeId, data_version: u64) -> Result<bool> {
         let (sessions, request) = (&self.0.metadata.sessions, GetErasureVersion { inode });
-        Ok(self.can_send_conditions()
-            && sessions.query_shard(inode.get_shard(), &request).await?.value > data_version)
+        Ok(sessions.query_shard(inode.get_shard(), &request).await?.value > data_version)
     }
 
     /// The kind of `inode`, if it is cached.
@@ -116,7 +114,6 @@ impl Client {
     ) -> Result<AttributeReply> {
         self.prepare_attribute_change(inode, false, &changes).await?;
         let (metadata, file) = (&self.0.metadata, self.0.files.reopen(inode));
-        let owners = owners.filter(|_| self.can_send_conditions());
         if let Some(file) = &file {
             file.get_overlaid_inode().0.check_writable()?;
             if self.0.files.can_permissions_precede_data(inode, &changes)
@@ -147,10 +144,6 @@ impl Client {
         let file_changes = removal.into_iter().chain(owners.map(FileChange::RequireOwners));
         let attributes = metadata.context.clock.date_changes(changes, false);
         self.commit_attributes(inode, file_changes.collect(), attributes).await
-    }
-
-    pub fn can_send_conditions(&self) -> bool {
-        self.get_cluster().get_map().supports(Feature::ConditionalChanges)
     }
 
     async fn prepare_attribute_change(

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use stripefold_protocol::metadata::{NewInode, WholeFile};
 use stripefold_protocol::usage::Usage;
-use stripefold_protocol::{Feature, Inode, InodeId, Name, Result};
+use stripefold_protocol::{Inode, InodeId, Name, Result};
 
 use super::Client;
 use super::names::take_created_inode;
@@ -21,9 +21,6 @@ impl Client {
         data: &Bytes,
         xattr: Option<(Bytes, Bytes)>,
     ) -> Result<Option<Arc<Inode>>> {
-        if !self.get_cluster().get_map().supports(Feature::WholeFiles) {
-            return Ok(None);
-        }
         let inode = self.restrict_new_inode(self.apply_inheritance(directory, inode).await?)?;
         let usage = Usage { bytes: data.len() as u64, ..Usage::ONE_INODE };
         let _quota_charge = self.reserve_name_quota(directory, name, usage).await?;

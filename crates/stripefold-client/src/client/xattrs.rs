@@ -82,12 +82,9 @@ impl Client {
         if name.len() + value.map_or(0, <[u8]>::len) > MAX_XATTR_BYTES {
             return Err(Errno::ArgumentTooLong.into());
         }
-        let (condition, owners) = match condition {
-            XattrCondition::OwnedBy(_) if !self.can_send_conditions() => {
-                (XattrCondition::None, None)
-            }
-            XattrCondition::OwnedBy(owners) => (condition, Some(owners)),
-            _ => (condition, None),
+        let owners = match condition {
+            XattrCondition::OwnedBy(owners) => Some(owners),
+            _ => None,
         };
         // `cp -p` and `install` make the first two calls instead of `chmod`.
         match (SecurityXattr::from_name(name), value.map(Acl::parse)) {

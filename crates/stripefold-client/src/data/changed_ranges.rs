@@ -3,8 +3,8 @@
 
 use std::ops::Range;
 
+use stripefold_protocol::Result;
 use stripefold_protocol::metadata::{ChangedRange, ListChangedRanges, RangeChange};
-use stripefold_protocol::{Feature, Result};
 
 use super::file::File;
 use super::page_merge::{PAGE_LENGTH, PageState, apply_stores};
@@ -89,10 +89,6 @@ impl File {
         range: Range<u64>,
     ) -> Result<ChangedRanges> {
         let metadata = &self.context.metadata;
-        if !metadata.get_cluster().get_map().supports(Feature::ChangedRanges) {
-            let change = ChangedRange { range, data_version: u64::MAX, kind: RangeChange::Write };
-            return Ok(ChangedRanges { ranges: vec![change], min_version: u64::MAX });
-        }
         let cache = metadata.cache.get_cache_id();
         let request = ListChangedRanges { inode: self.id, cache, data_version, range };
         let reply = Box::pin(metadata.sessions.query_shard(self.id.get_shard(), &request)).await?;

@@ -9,7 +9,7 @@ use futures::future::try_join_all;
 use stripefold_protocol::metadata::{
     GatherPartitionReports, GetPartitionReport, HotThreshold, LeaseKey, PartitionAttributes,
 };
-use stripefold_protocol::{CacheId, Errno, Feature, Inode, InodeId, Result, ShardId};
+use stripefold_protocol::{CacheId, Errno, Inode, InodeId, Result, ShardId};
 
 use super::Metadata;
 use crate::{AttributeReply, Validity};
@@ -117,7 +117,7 @@ impl Metadata {
         let mut remaining_shards = &shards[..];
         let was_hot = self.cache.access_shard(home_shard, |cache| cache.was_directory_hot(id));
         let mut batch_length = FIRST_BATCH_LENGTH;
-        let mut can_gather = self.context.cluster.get_map().supports(Feature::GatheredReports);
+        let mut can_gather = true;
         while !remaining_shards.is_empty() && (needs_times || !is_hot(&inode, &reports)) {
             let should_gather = needs_times && (was_hot || is_hot(&inode, &reports));
             if should_gather && can_gather && remaining_shards.len() > FIRST_BATCH_LENGTH {

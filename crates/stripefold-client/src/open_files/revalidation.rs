@@ -13,7 +13,7 @@ use parking_lot::Mutex;
 use stripefold_platform::{BoxFuture, Instant};
 use stripefold_protocol::metadata::{LeaseKey, ReportBlockedRevocation};
 use stripefold_protocol::timing::Tunable;
-use stripefold_protocol::{Feature, Inode, InodeId, Result, Timestamp};
+use stripefold_protocol::{Inode, InodeId, Result, Timestamp};
 
 use super::{OpenFiles, OpenInode};
 use crate::FileHandle;
@@ -175,16 +175,13 @@ impl OpenFiles {
         self.0.metadata.page_cache.invalidation.get_or_init(|| Box::new(invalidate_pages));
     }
 
-    /// Sends [`ReportBlockedRevocation`]. Before that feature, each repeated report counts as a deadlock.
+    /// Sends [`ReportBlockedRevocation`].
     pub async fn report_blocked_revocation(
         &self,
         inode: InodeId,
         is_repeated: bool,
     ) -> Result<bool> {
         let (metadata, cluster) = (&self.0.metadata, self.get_cluster());
-        if !cluster.get_map().supports(Feature::BlockedRevocations) {
-            return Ok(is_repeated);
-        }
         let session = metadata.sessions.get_session(inode.get_shard()).await?.get_handle();
         let request = ReportBlockedRevocation { session, inode, is_repeated };
         cluster.call_leader(session.shard, &request, metadata.context.create_deadline()).await

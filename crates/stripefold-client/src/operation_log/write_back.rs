@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use stripefold_protocol::metadata::{AttributeChanges, LeaseKey, NewInode, Owners, RenameMode};
 use stripefold_protocol::{
-    Feature, FileKind, Inode, InodeId, Name, Permission, Scope, SecurityXattr, ShardId, Timestamp,
+    FileKind, Inode, InodeId, Name, Permission, Scope, SecurityXattr, ShardId, Timestamp,
 };
 
 use super::OperationLog;
@@ -15,13 +15,7 @@ const MAX_PATH_LENGTH: usize = 256;
 
 impl OperationLog {
     fn is_write_back_enabled(&self) -> bool {
-        let cluster = &self.context.cluster;
-        cluster.get_settings().exclusive_leases
-            && (!self.get_scope().needs_capabilities() || self.can_log_directories())
-    }
-
-    fn can_log_directories(&self) -> bool {
-        self.context.cluster.get_map().supports(Feature::LoggedDirectories)
+        self.context.cluster.get_settings().exclusive_leases
     }
 
     fn get_scope(&self) -> Scope {
@@ -81,8 +75,7 @@ impl OperationLog {
         let partition = self.cache.locate_name(directory, name);
         let claim_guard = is_excluding.then(|| self.claim_lock.lock());
         // The root of a nested tree goes to the shard that its creator selects.
-        let can_log = (inode.kind != FileKind::Directory
-            || inode.device == 0 && self.can_log_directories())
+        let can_log = (inode.kind != FileKind::Directory || inode.device == 0)
             && inode.validate().is_ok()
             && self.can_log_new_name(partition)
             && self.sessions.try_reserve_create(partition.shard);
@@ -109,7 +102,6 @@ impl OperationLog {
         let claim_guard = self.claim_lock.lock();
         let can_log = partition.shard == inode.id.get_shard()
             && self.can_log_new_name(partition)
-            && self.can_log_directories()
             && self.is_inode_permitted(inode)
             && self.sessions.try_reserve_create(partition.shard);
         let linked = can_log.then(|| self.cache.access_shard(partition.shard, log)).flatten();
@@ -130,7 +122,7 @@ impl OperationLog {
         let shard = source.0.shard;
         let log = |cache: &mut ShardCache| {
             let time = self.context.clock.choose_time();
-            cache.log_rename([source, target], mode, self.can_log_directories(), time)
+            cache.log_rename([source, target], mode, time)
         };
         let claim_guard = self.claim_lock.lock();
         let can_log = target.0.shard == shard
@@ -183,8 +175,8 @@ impl OperationLog {
 
     /// See [`ShardCache::log_data_lease`].
     pub fn log_data_lease(&self, id: InodeId) -> Option<(u64, Arc<Inode>)> {
-        let can_log = self.context.cluster.get_map().supports(Feature::LoggedDataLeases)
-            && self.cache.find_inode(id).is_some_and(|inode| self.is_inode_permitted(&inode));
+        let can_log =
+            self.cache.find_inode(id).is_some_and(|inode| self.is_inode_permitted(&inode));
         let log =
             |cache: &mut ShardCache| cache.log_data_lease(id, self.context.clock.choose_time());
         can_log.then(|| self.cache.access_shard(id.get_shard(), log))?

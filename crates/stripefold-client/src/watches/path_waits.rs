@@ -9,7 +9,7 @@ use stripefold_protocol::metadata::{
     FoundEntry, GetCommittedInodes, GetInodes, Lookup, LookupCommitted, MAX_PAGE_LENGTH, WatchKey,
 };
 use stripefold_protocol::{
-    EXECUTE_ACCESS, Errno, Error, Feature, FileKind, Inode, InodeId, Name, Result, UserCredentials,
+    EXECUTE_ACCESS, Errno, Error, FileKind, Inode, InodeId, Name, Result, UserCredentials,
     get_entry_shard,
 };
 
@@ -34,7 +34,6 @@ impl Watches {
         path: &[u8],
         user: &UserCredentials,
     ) -> Result<PathWaitResult> {
-        self.check_watches_supported()?;
         let mut backoff = OUTAGE_BACKOFF;
         loop {
             let (queue, mut subscriptions) = (Arc::default(), Vec::new());
@@ -46,16 +45,6 @@ impl Watches {
                 Err(error) => self.wait_after_outage(error, &mut backoff).await?,
             }
         }
-    }
-
-    pub(super) fn check_watches_supported(&self) -> Result<()> {
-        let error = || Error::Invalid("watches need an upgrade of all nodes".into());
-        self.metadata
-            .get_cluster()
-            .get_map()
-            .supports(Feature::Watches)
-            .then_some(())
-            .ok_or_else(error)
     }
 
     /// Returns `error` unless a later attempt can succeed.

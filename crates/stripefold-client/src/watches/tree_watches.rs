@@ -62,7 +62,6 @@ struct WatchedDirectory {
 
 impl Watches {
     pub fn watch_tree(&self, root: InodeId) -> Result<TreeWatcher> {
-        self.check_watches_supported()?;
         let (queue, directories, paths, last_tag, due_paths, next_round_time) = Default::default();
         let watches = self.clone();
         let mut watcher = TreeWatcher {

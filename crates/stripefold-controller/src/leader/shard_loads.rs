@@ -7,7 +7,7 @@ use std::time::Duration;
 use futures::future::join_all;
 use stripefold_platform::{Instant, Worker};
 use stripefold_protocol::controller::Administer;
-use stripefold_protocol::{ClusterMap, Feature, NodeId, NodeKind, RaftGroupId, Result, ShardId};
+use stripefold_protocol::{ClusterMap, NodeId, NodeKind, RaftGroupId, Result, ShardId};
 
 use super::Leader;
 use crate::messages::{GetLeaderWork, LeaderWork, PROBE_TIMEOUT};
@@ -76,8 +76,7 @@ impl Leader {
 
     /// Returns `None` during a failover or a transfer.
     async fn sample_work(&self, busy_shards: Vec<ShardId>) -> Option<Sample> {
-        let state =
-            Some(self.get_state()).filter(|state| state.map.supports(Feature::LeaderWork))?;
+        let state = self.get_state();
         let time = self.cluster.get_runtime().now();
         let request = &GetLeaderWork { busy_shards };
         let query_node = |node| async move {

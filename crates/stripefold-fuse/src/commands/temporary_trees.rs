@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 use stripefold_client::TemporaryTreeHandle;
 use stripefold_coherence::KernelId;
 use stripefold_protocol::metadata::{NewInode, TemporaryTree, TreeContent};
-use stripefold_protocol::{EXECUTE_ACCESS, Feature, FileKind, Name, WRITE_ACCESS};
+use stripefold_protocol::{EXECUTE_ACCESS, FileKind, Name, WRITE_ACCESS};
 
 use super::clone::{CloneSource, prepare_clone};
 use super::{CommandContext, DirectoryToken, MountCommand};
@@ -52,7 +52,7 @@ impl MountCommand for CreateTemporaryTree {
 }
 
 /// Creates a clone that expiry passes skip while this channel is open, and that stays afterwards.
-/// Replies false and creates nothing if the cluster does not support policies yet.
+/// The reply is always true; commands of release 0.5.0 expect it.
 #[derive(Serialize, Deserialize)]
 pub struct CreateKeptTree {
     pub name: Name,
@@ -65,9 +65,6 @@ impl MountCommand for CreateKeptTree {
     const IS_MUTATING: bool = true;
 
     async fn execute(self, context: &CommandContext) -> Result<bool> {
-        if !context.client.get_cluster().get_map().supports(Feature::Policies) {
-            return Ok(false);
-        }
         let (image, options, _writer) = prepare_clone(context, self.source).await?;
         let content = TreeContent::KeptImage(image.into(), options);
         let (directory, creator) = (context.directory, context.credentials.clone());

@@ -7,7 +7,7 @@ use std::task::{Context, Poll, ready};
 use futures::FutureExt;
 use futures::future::BoxFuture;
 use stripefold_protocol::clients::DirectoryLoad;
-use stripefold_protocol::{Feature, Result, Timestamp};
+use stripefold_protocol::{Result, Timestamp};
 use stripefold_raft::Urgency;
 use stripefold_shard::{Command, Output, Reply, ShardState, TimedCommand};
 
@@ -73,19 +73,8 @@ impl Leader {
         urgency: Urgency<ShardState>,
     ) -> impl Future<Output = Result<Output>> + Send + use<> {
         let time = self.node.clock.choose_time_after(observed_time);
-        let map = self.cluster.get_map();
-        let [has_early_moves, has_changed_ranges, has_policies] =
-            [Feature::EarlyMoves, Feature::ChangedRanges, Feature::Policies]
-                .map(|feature| map.supports(feature));
         let busy_shards = self.node.busy_shards.find_shards(self.runtime.now());
-        let command = TimedCommand {
-            time,
-            command,
-            has_early_moves,
-            has_changed_ranges,
-            has_policies,
-            busy_shards,
-        };
+        let command = TimedCommand { time, command, busy_shards };
         let proposal = self.is_current().then(|| self.executor.execute(command, urgency));
         let leader = self.clone();
         let completion = async move {

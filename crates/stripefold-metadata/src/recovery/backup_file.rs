@@ -14,10 +14,11 @@ use stripefold_shard::KeyPage;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 /// The number is the protocol version whose records the file can have. An older program would ignore them.
-const MAGICS: [&[u8; 20]; 4] = [MAGIC_2, b"stripefold-backup-3\n", MAGIC_4, MAGIC_5];
+const MAGICS: [&[u8; 20]; 5] =
+    [MAGIC_2, b"stripefold-backup-3\n", b"stripefold-backup-4\n", MAGIC_5, MAGIC_6];
 const MAGIC_2: &[u8; 20] = b"stripefold-backup-2\n";
-const MAGIC_4: &[u8; 20] = b"stripefold-backup-4\n";
 const MAGIC_5: &[u8; 20] = b"stripefold-backup-5\n";
+const MAGIC_6: &[u8; 20] = b"stripefold-backup-6\n";
 const MAX_VALUE_LENGTH: u64 = 256 << 20;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -47,9 +48,9 @@ pub struct BackupFile<F> {
 impl<F: Write> BackupFile<F> {
     pub fn create(mut file: F, cluster_id: ClusterId, manifest: &Manifest) -> Result<Self> {
         file.write_all(if manifest.map.supports(Feature::FormatMarkers) {
-            MAGIC_5
+            MAGIC_6
         } else {
-            MAGIC_4
+            MAGIC_5
         })?;
         let mut writer = Self { file, checksum: 0 };
         writer.write_value(manifest)?;
@@ -75,7 +76,7 @@ impl<F: Read> BackupFile<F> {
         let (mut reader, mut magic) = (Self { file, checksum: 0 }, Vec::new());
         reader.file.by_ref().take(MAGIC_2.len() as u64).read_to_end(&mut magic)?;
         if !MAGICS.iter().any(|known_magic| magic == *known_magic) {
-            let [actual, expected] = [&magic[..], MAGIC_5].map(<[u8]>::escape_ascii);
+            let [actual, expected] = [&magic[..], MAGIC_6].map(<[u8]>::escape_ascii);
             return Err(Error::Invalid(format!(
                 "the file starts with \"{actual}\", expected \"{expected}\""
             )));
@@ -132,7 +133,7 @@ mod tests {
 
     #[test]
     fn format_is_that_of_the_active_version() {
-        for (active_version, version) in [(2, 4), (4, 4), (5, 5)] {
+        for (active_version, version) in [(2, 5), (5, 5), (6, 6)] {
             let file = write_file(active_version);
             assert!(file.starts_with(format!("stripefold-backup-{version}\n").as_bytes()));
             let (mut reader, manifest) = BackupFile::open(&file[..], ClusterId(1)).unwrap();

@@ -67,7 +67,7 @@ pub struct LoggedOperation {
 /// Each needs the write leases of its directories, and those that cover its inodes.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum LoggedChange {
-    /// Its number is from [`super::ReserveInodeNumbers`]. A directory needs [`crate::Feature::LoggedDirectories`].
+    /// Its number is from [`super::ReserveInodeNumbers`].
     /// Except in a replay, the session gets its three leases, with [`LoggedOperation::grant_index`] as their index.
     Create {
         directory: InodeId,
@@ -81,19 +81,18 @@ pub enum LoggedChange {
     },
     SetAttributes(AttributeChanges),
     /// `replaced` is the file whose only name is `target`. A directory replaces nothing, stays below
-    /// an ancestor in its shard, and needs [`crate::Feature::LoggedDirectories`].
+    /// an ancestor in its shard.
     Rename {
         source: (InodeId, Name),
         target: (InodeId, Name),
         replaced: Option<InodeId>,
     },
-    /// Needs [`crate::Feature::LoggedDirectories`].
     Link {
         directory: InodeId,
         name: Name,
     },
     /// The session gets the lease of the file's data, with [`LoggedOperation::grant_index`] as its index. A replay
-    /// skips it. Needs [`crate::Feature::LoggedDataLeases`].
+    /// skips it.
     LeaseData,
 }
 

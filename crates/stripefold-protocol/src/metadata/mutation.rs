@@ -166,7 +166,7 @@ pub enum Operation {
     /// Like `Rename`. Fails with `Stale` if the source or the target refers to another inode than the
     /// one that is given for it, or if an expected target directory is absent.
     RenameExpected(Rename, [Option<InodeId>; 2]),
-    /// Fails with `Exists` if the name is present. Needs [`crate::Feature::WholeFiles`].
+    /// Fails with `Exists` if the name is present.
     CreateWholeFile(Box<WholeFile>),
 }
 

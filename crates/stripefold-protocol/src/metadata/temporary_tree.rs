@@ -20,7 +20,6 @@ pub enum TreeContent {
     EmptyDirectory(NewInode),
     Image(Box<ImageTree>, AttachOptions),
     /// Like `Image`, but the timeout drops only the record, which hides the tree from expiry passes.
-    /// Needs [`crate::Feature::Policies`].
     KeptImage(Box<ImageTree>, AttachOptions),
 }
 

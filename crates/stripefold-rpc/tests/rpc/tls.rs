@@ -211,18 +211,18 @@ async fn peer_with_further_protocol_versions_is_served() {
     let (ping, pong_kind) = (encode_header(3, 0, 0, 0), vec![4]);
     let greeting =
         |versions: &[u8]| [b"SFRP", versions, &CLUSTER_ID.0.to_le_bytes(), &[0]].concat();
-    connection.writer.write_all(&[greeting(&[1, 0, 5, 0]), ping].concat()).await.unwrap();
+    connection.writer.write_all(&[greeting(&[1, 0, 6, 0]), ping].concat()).await.unwrap();
     connection.writer.flush().await.unwrap();
     let mut response = vec![0; 18];
     connection.reader.read_exact(&mut response).await.unwrap();
-    assert_eq!(response, [greeting(&[4, 0, 1, 0]), pong_kind].concat());
+    assert_eq!(response, [greeting(&[5, 0, 1, 0]), pong_kind].concat());
 }
 
 #[tokio::test]
 async fn previous_release_is_refused_until_its_version_is_active() {
     let fixture = Fixture::start(Role::Node).await;
     let create_network = || TlsNetwork::create(&fixture.issue_credentials(Role::Node)).unwrap();
-    for (active_version, is_served) in [(None, false), (Some(3), false), (Some(4), true)] {
+    for (active_version, is_served) in [(None, false), (Some(4), false), (Some(5), true)] {
         let (network, address) = (create_network(), choose_address());
         let config = ClusterConfig {
             cluster_id: CLUSTER_ID,
@@ -239,7 +239,7 @@ async fn previous_release_is_refused_until_its_version_is_active() {
         let server = Server::start_in_cluster(&cluster, &*network, &address, router, 0);
         let _server = server.await.unwrap();
         let mut connection = create_network().connect(&address).await.unwrap();
-        let greeting = [b"SFRP", &[2, 0, 2, 0][..], &CLUSTER_ID.0.to_le_bytes(), &[0]].concat();
+        let greeting = [b"SFRP", &[4, 0, 1, 0][..], &CLUSTER_ID.0.to_le_bytes(), &[0]].concat();
         connection.writer.write_all(&[greeting, encode_header(3, 0, 0, 0)].concat()).await.unwrap();
         connection.writer.flush().await.unwrap();
         let result = connection.reader.read_exact(&mut [0; 18]).await;

@@ -78,7 +78,7 @@ fn list_replaced_ranges(mut size: u64, changes: &[FileChange]) -> Vec<(Range<u64
 pub(crate) fn record_changed_ranges(applier: &mut Applier, inode: &Inode, changes: &[FileChange]) {
     // New files would displace all others.
     let is_new = inode.size == 0 && !applier.state.leases.is_in_use(LeaseKey::Contents(inode.id));
-    if is_new || !applier.has_changed_ranges {
+    if is_new {
         return;
     }
     let mut ranges = list_replaced_ranges(inode.size, changes);

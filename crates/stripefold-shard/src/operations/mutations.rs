@@ -207,7 +207,7 @@ fn start_rename(
     if let Some(target) = target {
         return Ok(Workflow::RenameOverInode { rename, target });
     }
-    if applier.has_early_moves && is_early_move(applier, &rename)? {
+    if is_early_move(applier, &rename)? {
         return Ok(Workflow::MoveFile(rename));
     }
     let is_within_split_directory = rename.source_directory == rename.target_directory

@@ -85,9 +85,7 @@ pub(crate) fn create_attachment(
         let record = TreeRecord { attachment: pin, first_id: ids.start, range };
         applier.store.put_new(build_tree_key(ids.end - 1), encode(&record));
     }
-    if applier.has_policies {
-        policies::write_clone_time(applier, pin);
-    }
+    policies::write_clone_time(applier, pin);
     let mut materializer = Materializer::new(applier, pin, attachment, private_tree, ids);
     let entry = materializer.create_directory(parent, tree.root, tree.directory);
     materializer.finish()?;

@@ -24,7 +24,7 @@ use parking_lot::Mutex;
 use rand::{RngCore, SeedableRng};
 use stripefold_client::Client;
 use stripefold_platform::BoxFuture;
-use stripefold_protocol::{Feature, InodeId, Result, UserCredentials};
+use stripefold_protocol::{InodeId, Result, UserCredentials};
 use stripefold_sim_platform::World;
 
 use self::kernel::KernelWorkload;
@@ -114,9 +114,7 @@ pub(crate) async fn create_workload(
         return start_workload(kind, root, mount, false).await;
     }
     let root;
-    if !mount.client.get_cluster().get_map().supports(Feature::Policies) {
-        root = mount.make_directory(InodeId::ROOT, name).await?;
-    } else if matches!(kind, Exclusive | WriteBack | KernelJobs) {
+    if matches!(kind, Exclusive | WriteBack | KernelJobs) {
         root = mount.make_directory(InodeId::ROOT, name).await?;
         mount.own_children(root).await?;
     } else {

@@ -7,7 +7,7 @@ use futures::future::join;
 use stripefold_client::{Client, FileHandle, OpenOptions};
 use stripefold_protocol::metadata::{FileLock, LockMode};
 use stripefold_protocol::usage::Usage;
-use stripefold_protocol::{Errno, InodeId, NodeKind, ProtocolVersions};
+use stripefold_protocol::{Errno, InodeId, NodeKind};
 
 use crate::fixture::*;
 
@@ -224,22 +224,6 @@ async fn check_store_to_a_rewritten_byte(
     assert!(client.read(handle, 0, 8 * KIB).await.unwrap() == expected, "the records have mixed");
     assert_eq!(client.fsync(handle).await, Err(Errno::Io.into()));
     fixture.assert_content(inode, &expected).await;
-}
-
-#[test]
-fn store_to_a_rewritten_byte_is_refused_during_an_upgrade() {
-    run_test_with_versions(
-        2,
-        ProtocolVersions { newest: ProtocolVersions::OLDEST, ..Default::default() },
-        |_| {},
-        async |fixture| {
-            let (inode, _) = fixture.write_file(8 * KIB).await;
-            let handle = open_mappable_file(&fixture.writer, inode).await;
-            let pages =
-                fixture.writer.get_open_files().load_pages(0, handle, 0, 8 * KIB).await.unwrap();
-            check_store_to_a_rewritten_byte(fixture, (inode, handle), pages.to_vec()).await;
-        },
-    );
 }
 
 #[test]

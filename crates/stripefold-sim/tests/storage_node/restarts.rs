@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use futures::{StreamExt, stream};
-use stripefold_protocol::{InodeId, NodeKind, ProtocolVersions};
+use stripefold_protocol::{InodeId, NodeKind};
 use stripefold_sim::{ClusterOptions, SimulatedCluster, create_location};
 use stripefold_sim_platform::Simulation;
 
@@ -23,12 +23,11 @@ struct RestartCost {
     read_without_index: u64,
 }
 
-fn measure_restart(file_count: usize, newest_version: u16) -> RestartCost {
+fn measure_restart(file_count: usize) -> RestartCost {
     Simulation::new(0).with_poll_limit(u64::MAX).run(async |world| {
         let mut options = ClusterOptions::default();
         options.settings.garbage_retention = Duration::from_secs(3600);
-        let versions = ProtocolVersions { newest: newest_version, ..Default::default() };
-        let cluster = SimulatedCluster::start_with_versions(&world, options, versions).await;
+        let cluster = SimulatedCluster::start(&world, options).await;
         let (nodes, mount) = (cluster.get_nodes(NodeKind::Storage), cluster.add_mount("a").await);
         let write_file = async |index: usize| {
             let location = create_location(InodeId::ROOT, index.to_string());
@@ -68,15 +67,14 @@ fn measure_restart(file_count: usize, newest_version: u16) -> RestartCost {
         let stored = usage.stored_bytes / nodes.len() as u64;
         let cost = RestartCost { stored, sent: sent - idle_sent, read, read_without_index };
         let fragment_count = usage.fragment_count / nodes.len() as u64;
-        println!("version {newest_version}, {fragment_count} fragments per node: {cost:?}");
+        println!("{fragment_count} fragments per node: {cost:?}");
         cost
     })
 }
 
 #[test]
 fn a_restart_neither_lists_the_fragments_nor_reads_their_payloads() {
-    let [small, large] =
-        [400, 4000].map(|count| measure_restart(count, ProtocolVersions::default().newest));
+    let [small, large] = [400, 4000].map(measure_restart);
     assert!(large.sent < small.sent * 3 / 2);
     // The last segment, and the first page of the scrub.
     assert!(large.read < large.stored / 4);
@@ -85,10 +83,8 @@ fn a_restart_neither_lists_the_fragments_nor_reads_their_payloads() {
 
 #[test]
 #[ignore = "a measurement of some minutes; docs/benchmarking.md has its command"]
-fn measure_restart_with_and_without_digests() {
-    for newest_version in [4, ProtocolVersions::default().newest] {
-        for file_count in [5000, 50_000] {
-            measure_restart(file_count, newest_version);
-        }
+fn measure_restarts_of_large_nodes() {
+    for file_count in [5000, 50_000] {
+        measure_restart(file_count);
     }
 }

@@ -9,7 +9,7 @@ use futures::stream::FuturesUnordered;
 use futures::{StreamExt, TryStreamExt, stream};
 use serde::{Deserialize, Serialize};
 use stripefold_erasure::Decoder;
-use stripefold_protocol::{Feature, Result, StripeId};
+use stripefold_protocol::{Result, StripeId};
 use tokio::sync::SemaphorePermit;
 
 use super::decoder::decode_remotely;
@@ -67,9 +67,8 @@ pub async fn restore_fragments(
     fragments: Vec<ListedFragment>,
 ) -> Result<Vec<ListedFragment>> {
     let mut batches: Vec<Vec<ListedFragment>> = Vec::new();
-    // A batch costs each source a seek. Release 0.4.0 answers only half of the longest pull.
-    let is_batch_long = node.store.scheduler.is_rotating
-        && node.cluster.get_map().supports(Feature::SlotInventories);
+    // A batch costs each source a seek.
+    let is_batch_long = node.store.scheduler.is_rotating;
     let max_bytes = if is_batch_long { MAX_PULL_BYTES } else { node.store.get_max_plan_bytes() };
     let (mut batch_bytes, mut seek_count) = (0, 0);
     for listed in fragments {

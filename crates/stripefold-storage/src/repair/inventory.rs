@@ -10,8 +10,7 @@ use serde::{Deserialize, Serialize};
 use stripefold_platform::Backoff;
 use stripefold_protocol::metadata::StripeState;
 use stripefold_protocol::{
-    Error, Feature, PlacementGroup, Result, Role, SessionId, ShardId, Slot, StripeId,
-    define_request,
+    Error, PlacementGroup, Result, Role, SessionId, ShardId, Slot, StripeId, define_request,
 };
 
 use super::abandonment::select_abandoned;
@@ -46,7 +45,7 @@ pub async fn compare_inventories(node: &Node, should_list_all: bool) {
     let slots = node.list_held_slots(&node.cluster.get_map(), true);
     let slots = slots.into_iter().map(|(slot, _)| slot).collect();
     let compare = |slot, group: Arc<PlacementGroup>| async move {
-        if should_list_all || !node.cluster.get_map().supports(Feature::SlotInventories) {
+        if should_list_all {
             return compare_slot(node, slot, group).await;
         }
         let (ranges, has_missed_holder) = find_differing_ranges(node, slot, &group).await;

@@ -7,8 +7,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use stripefold_disk::LogPosition;
 use stripefold_protocol::{
-    Address, Error, Feature, NodeId, PlacementGroup, Request, Result, Role, Stripe, StripeId,
-    define_request,
+    Address, Error, NodeId, PlacementGroup, Request, Result, Role, Stripe, StripeId, define_request,
 };
 
 use super::pacer::Activity;
@@ -48,8 +47,7 @@ pub struct FragmentPage {
     pub slot_bytes: u64,
 }
 
-/// Replaces [`ListFragments`] with [`Feature::SlotInventories`]. The response also has the log position
-/// of each stripe.
+/// Like [`ListFragments`], but the response also has the log position of each stripe.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct ListFragmentRange {
     pub listing: ListFragments,
@@ -91,7 +89,6 @@ pub fn list_sources(group: &PlacementGroup) -> Vec<Source> {
 }
 
 impl Source {
-    /// Before [`Feature::SlotInventories`], the page has no positions and can exceed `request.last`.
     pub async fn list_fragments(
         self,
         node: &Node,
@@ -99,10 +96,8 @@ impl Source {
     ) -> Result<PositionedPage> {
         if self.node == node.id {
             serve_listing(node, request).await
-        } else if node.cluster.get_map().supports(Feature::SlotInventories) {
-            Ok(call_node(node, self.node, &request).await?.0)
         } else {
-            Ok((call_node(node, self.node, &request.listing).await?.0, Vec::new()))
+            Ok(call_node(node, self.node, &request).await?.0)
         }
     }
 

@@ -33,11 +33,8 @@ impl DurableWorkspace {
         }
         let (source, _source_channel) = snapshot.open_source()?;
         let (channel, name) = CommandChannel::open_parent(path)?;
-        let reply = channel.run_command_if_supported(&CreateKeptTree { name, source });
-        // During an upgrade, the mount or the cluster can lack kept trees.
-        if reply.map_err(|error| add_refused_path(error, &snapshot.path))? != Some(true) {
-            clone_reference(snapshot, path, None)?;
-        }
+        let reply = channel.run_command(&CreateKeptTree { name, source }, drop);
+        reply.map_err(|error| add_refused_path(error, &snapshot.path))?;
         Ok(Self { _kept_tree: Some(channel), ..Self::open_clone(path, None)? })
     }
 

@@ -327,7 +327,7 @@ fn format_version_2_is_readable_after_a_crash() {
     let cluster = &restored.cluster;
     start_all_but(cluster, &cluster.local, "storage-5");
     check_tree(&cluster.get_mountpoint(0));
-    assert!(cluster.get_process("metadata-0").data_directory.join("stripefold-format-4").exists());
+    assert!(cluster.get_process("metadata-0").data_directory.join("stripefold-format-5").exists());
     restored.start_and_check();
     check_workspaces(&restored.cluster);
 }

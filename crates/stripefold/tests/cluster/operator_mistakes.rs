@@ -146,10 +146,10 @@ fn directory_is_marked_against_earlier_releases_once_their_version_has_ended() {
     let cluster = start_small_cluster();
     for name in ["metadata-0", "storage-0"] {
         let directory = cluster.get_process(name).data_directory;
-        wait_until("the marker is renamed", || directory.join("stripefold-format-5").exists());
+        wait_until("the marker is renamed", || directory.join("stripefold-format-6").exists());
         cluster.kill_process(name);
         cluster.start_process(name);
-        assert!(!directory.join("stripefold-format-4").exists());
+        assert!(!directory.join("stripefold-format-5").exists());
     }
 }
 

@@ -85,7 +85,7 @@ fn builds_pass_through_a_node_failure_during_the_upgrade_from_the_previous_relea
         });
         let node_directory = cluster.get_process("metadata-0").data_directory;
         wait_until("the directory is marked", || {
-            node_directory.join("stripefold-format-5").exists()
+            node_directory.join("stripefold-format-6").exists()
         });
         let snapshot = Path::new(snapshot.trim()).strip_prefix(&mounts[0]).unwrap();
         let script = format!(
@@ -114,16 +114,16 @@ fn builds_pass_through_a_node_failure_during_the_upgrade_from_the_previous_relea
 
     terminate_process(&cluster, "storage-0");
     create_previous_launcher(&cluster).start_process("storage-0").unwrap_err();
-    assert!(cluster.read_log("storage-0").contains("format version 5"));
+    assert!(cluster.read_log("storage-0").contains("format version 6"));
 }
 
 #[test]
 #[ignore = "needs STRIPEFOLD_PREVIOUS_BINARY"]
 fn node_does_not_join_a_cluster_whose_previous_upgrade_is_incomplete() {
-    let restored = RestoredCluster::extract_archive("format-v3-crashed");
+    let restored = RestoredCluster::extract_archive("format-v4-crashed");
     let (cluster, launcher) = (&restored.cluster, create_previous_launcher(&restored.cluster));
     start_all_but(cluster, &launcher, "storage-5");
-    let reason = "complete its upgrade to release 0.4.0 first";
+    let reason = "complete its upgrade to release 0.5.0 first";
     let message = run_failing_command(&mut cluster.create_command(&["admin", "backup", "list"]));
     assert!(message.contains(reason), "{message}");
     for name in ["metadata-0", "storage-0"] {

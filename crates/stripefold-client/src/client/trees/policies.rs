@@ -7,9 +7,7 @@ use stripefold_protocol::metadata::{
     ChangePolicy, ExpiryReport, GetPolicy, Operation, OwnershipChange, Policy, PolicyRule,
     PolicyStatus, RunPolicy, Versioned,
 };
-use stripefold_protocol::{
-    DirectoryFlag, Error, Feature, Inode, InodeId, Request, Result, UserCredentials,
-};
+use stripefold_protocol::{DirectoryFlag, Error, Inode, InodeId, Request, Result, UserCredentials};
 
 use super::Trees;
 use crate::client::attributes::take_changed_inode;
@@ -20,9 +18,6 @@ impl Trees<'_> {
         directory: InodeId,
         request: &impl Request<Response = Versioned<T>>,
     ) -> Result<Versioned<T>> {
-        if !self.client.get_cluster().get_map().supports(Feature::Policies) {
-            return Err(Error::Unavailable("policies need an upgrade of all nodes".into()));
-        }
         self.client.drain_inode_log(directory).await?;
         self.client.0.metadata.sessions.query_shard(directory.get_shard(), request).await
     }

@@ -10,7 +10,7 @@ use parking_lot::Mutex;
 use stripefold_platform::Instant;
 use stripefold_protocol::timing::Tunable;
 use stripefold_protocol::{
-    ErasureCode, Error, Feature, InodeId, MAX_FRAGMENT_LENGTH, Membership, NodeKind, Result, Stripe,
+    ErasureCode, Error, InodeId, MAX_FRAGMENT_LENGTH, Membership, NodeKind, Result, Stripe,
 };
 use stripefold_shard::{
     Command, ExtentMove, FileDigest, FileRanges, FileRecords, PackSource, Reader, RepackCriteria,
@@ -106,8 +106,7 @@ impl Leader {
             let is_blocked = |Reader { state, .. }: Reader<'_>| {
                 state.needs_repair() || is_space_short && !state.list_backups().is_empty()
             };
-            if map.supports(Feature::Repacking)
-                && !self.read(is_blocked)
+            if !self.read(is_blocked)
                 // If a lagging replica became the only one, it would refer to the deleted stripes.
                 && self.are_followers_caught_up()
                 && let Some(code) = self.packs.store.find_writable_code()

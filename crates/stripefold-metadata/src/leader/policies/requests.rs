@@ -11,7 +11,7 @@ use stripefold_protocol::metadata::{
     Versioned,
 };
 use stripefold_protocol::timing::Tunable;
-use stripefold_protocol::{CacheId, Error, Feature, InodeId, Result, Scope};
+use stripefold_protocol::{CacheId, Error, InodeId, Result, Scope};
 use stripefold_shard::{Command, Reader};
 
 use super::pass::{Pass, SharedReport};
@@ -48,7 +48,6 @@ impl Leader {
         scope: Scope,
         request: ChangePolicy,
     ) -> Result<Versioned<()>> {
-        self.check_policies_supported()?;
         let directory = request.directory;
         let top = self.find_top_directory(directory, scope.root, &request.policy.setter).await?;
         let index = self.propose(Command::ChangePolicy(Box::new(request), top)).await?.index;
@@ -59,17 +58,11 @@ impl Leader {
         self.query(|_| Ok(())).await
     }
 
-    fn check_policies_supported(&self) -> Result<()> {
-        let error = || Error::Unavailable("some nodes do not support policies yet".into());
-        self.cluster.get_map().supports(Feature::Policies).then_some(()).ok_or_else(error)
-    }
-
     pub async fn poll_requested_pass(
         self: &Arc<Self>,
         scope: Scope,
         request: RunPolicy,
     ) -> Result<Versioned<(ExpiryReport, bool)>> {
-        self.check_policies_supported()?;
         let (id, index) = (request.id, self.query(|_| Ok(())).await?.index);
         let pass = {
             let mut passes = self.policies.requested_passes.lock();

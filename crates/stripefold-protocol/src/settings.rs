@@ -58,6 +58,9 @@ pub struct Settings {
     /// A leader answers reads without a round trip while its followers' leases last. Turn it off
     /// if clocks can run more than 20% apart or stand still (journal/leader-lease-reads.md).
     pub leader_lease_reads: bool,
+    /// Only tests set it, to log short write sets in parts too.
+    #[serde(skip)]
+    pub write_set_split_length: Option<usize>,
     /// From this round trip to a shard's leader on, a client collects the replicas' acknowledgements
     /// itself. That saves half a round trip and costs a message per replica (journal/early-replies.md).
     #[serde(with = "humantime_serde")]
@@ -157,6 +160,7 @@ impl Default for Settings {
             scrub_interval: Duration::from_secs(14 * 24 * 3600),
             min_rebuild_rate: ByteSize::mib(10),
             rotating_disks: None,
+            write_set_split_length: None,
 
             inline_limit: ByteSize::kib(64),
             min_fragment_size: ByteSize::kib(16),

@@ -10,6 +10,8 @@ use serde::{Deserialize, Serialize};
 pub enum Feature {
     /// The markers that make the previous release refuse data directories and backups.
     FormatMarkers,
+    /// A write set that exceeds a log entry is logged in parts.
+    SplitWriteSets,
 }
 
 impl Feature {

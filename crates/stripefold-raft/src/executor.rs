@@ -16,16 +16,23 @@ use crate::deferral::{BUSY_PERIOD, Waiters};
 use crate::group::{GroupCore, receive_result};
 use crate::node::Node;
 use crate::replica::{Completion, EntryTicket, Replica, WriteSetEntry};
+use crate::write_set::find_max_value_length;
+use crate::write_set_parts::split_write_set;
 use crate::{CacheMisses, Group, GroupStore, MAX_COMMAND_LENGTH, StateMachine};
 
 const MAX_QUEUE_LENGTH: usize = 1 << 16;
 const MAX_BATCH_LENGTH: usize = 64;
 /// A batch ends with the write set that reaches this size, since only a whole batch is refused.
 const MAX_BATCH_SIZE: usize = 1 << 20;
+/// A split write set has at least this many parts, so that they are far shorter than the limit.
+const MIN_PART_COUNT: usize = 12;
+
+/// Returns the length above which a write set is split, or `None` while a replica cannot join parts.
+pub type SplitLength = Box<dyn Fn() -> Option<usize> + Send + Sync>;
 
 /// A state machine whose [`StateMachine::apply`] takes write sets.
 pub trait Executable: StateMachine {
-    type Command: Send + 'static;
+    type Command: Clone + Send + 'static;
     type Reply: Send + 'static;
 
     /// Returns the state from which execution continues after `applied_index`.
@@ -79,7 +86,12 @@ pub struct Executor<M: Executable> {
 
 impl<M: Executable> Executor<M> {
     /// The executor works until it is dropped or `stop` completes.
-    pub fn start(group: Group<M>, term: u64, stop: BoxFuture<'static, ()>) -> Self {
+    pub fn start(
+        group: Group<M>,
+        term: u64,
+        split_length: SplitLength,
+        stop: BoxFuture<'static, ()>,
+    ) -> Self {
         let (sender, receiver) = mpsc::channel(MAX_QUEUE_LENGTH);
         let node = group.node.clone();
         let batch_lock = Arc::<Mutex<()>>::default();
@@ -89,7 +101,7 @@ impl<M: Executable> Executor<M> {
             tokio::select! {
                 biased;
                 () = stop => Ok(()),
-                result = run_executor(group, term, receiver, &task_lock, &task_waiters) => result,
+                result = run_executor(group, term, split_length, receiver, &task_lock, &task_waiters) => result,
             }
         });
         node.runtime.spawn_inline_or_on_thread("raft-execute", task);
@@ -132,12 +144,14 @@ impl<M: Executable> Executor<M> {
 async fn run_executor<M: Executable>(
     group: Group<M>,
     term: u64,
+    split_length: SplitLength,
     mut receiver: mpsc::Receiver<Request<M>>,
     batch_lock: &Mutex<()>,
     waiters: &Waiters,
 ) -> Result<()> {
     let _exclusive_guard = group.core.executor_lock.lock().await;
     let (mut requests, mut busy_end, runtime) = (Vec::new(), None, &group.node.runtime);
+    let mut splitting = Splitting { split_length, part_count: 0 };
     // A batch that the log refuses leaves the copy ahead of it, so another copy takes over.
     while let Some(mut copy) = StateCopy::create(&group).await {
         loop {
@@ -155,7 +169,7 @@ async fn run_executor<M: Executable>(
             group.node.log_window.wait_for_space().await;
             let _batch_guard = batch_lock.lock().await;
             copy.prefetch(&group.node, &requests);
-            if !copy.execute_batch(&group.node, &group.core, term, &mut requests)? {
+            if !copy.execute_batch(&group.node, &group.core, term, &mut splitting, &mut requests)? {
                 break;
             }
         }
@@ -178,6 +192,32 @@ async fn receive_immediate_request<M: Executable>(
         biased;
         () = receiving => {}
         () = waiters.wait_for_waiter() => {}
+    }
+}
+
+struct Splitting {
+    split_length: SplitLength,
+    /// The entries that precede that of the next command. A command dates its changes with the index of
+    /// the entry that applies them, so it is executed again once its length is known.
+    part_count: u32,
+}
+
+impl Splitting {
+    /// Returns the number of parts that `write_set` needs, which is 0 if it fits in an entry.
+    fn count_parts(&self, write_set: &[u8]) -> Result<u32> {
+        let (length, split_length) = (write_set.len(), (self.split_length)());
+        let indivisible_length = match split_length {
+            Some(split_length) if length <= split_length => return Ok(0),
+            // Snapshots and backups send each value in one message.
+            Some(_) => find_max_value_length(write_set),
+            None => length,
+        };
+        if indivisible_length > MAX_COMMAND_LENGTH {
+            return Err(Error::Invalid(format!(
+                "a command changes {indivisible_length} bytes at once, but the limit is {MAX_COMMAND_LENGTH}"
+            )));
+        }
+        Ok(split_length.map_or(0, |split_length| (length * MIN_PART_COUNT / split_length) as u32))
     }
 }
 
@@ -226,8 +266,10 @@ impl<M: Executable> StateCopy<M> {
         node: &Arc<Node>,
         core: &Arc<GroupCore>,
         term: u64,
+        splitting: &mut Splitting,
         requests: &mut Vec<Request<M>>,
     ) -> Result<bool> {
+        let mut part_count = std::mem::take(&mut splitting.part_count);
         let _proposal_guard = core.proposal_lock.lock();
         let replica = core.replica.lock();
         let (admission, stored_index) =
@@ -248,21 +290,40 @@ impl<M: Executable> StateCopy<M> {
 
         let (mut entries, mut size, mut is_logged) = (Vec::with_capacity(requests.len()), 0, true);
         let mut remaining_requests = std::mem::take(requests).into_iter();
-        for ((command, urgency, sender), index) in remaining_requests.by_ref().zip(first_index..) {
-            let (reply, write_set) =
-                self.store.record_write_set(|store| self.machine.execute(index, command, store));
+        for (command, urgency, sender) in remaining_requests.by_ref() {
+            let index = first_index + entries.len() as u64 + u64::from(part_count);
+            let execute = |store: &mut _| self.machine.execute(index, command.clone(), store);
+            let (reply, mut write_set) = self.store.record_write_set(execute);
             let reply = reply?;
-            if write_set.len() > MAX_COMMAND_LENGTH {
-                let error = Error::Invalid(format!(
-                    "a command changes {} bytes, but the limit is {MAX_COMMAND_LENGTH}",
-                    write_set.len()
-                ));
-                tracing::error!(group = %core.id, %error, "refused a command");
-                drop(sender.send(Err(error)));
-                is_logged = false;
-                break;
+            match splitting.count_parts(&write_set) {
+                // The parts may be twice as long as planned, since a later index can have more bytes.
+                Ok(needed_count) if needed_count <= 2 * part_count => {}
+                result => {
+                    match result {
+                        Ok(needed_count) => {
+                            splitting.part_count = needed_count;
+                            requests.push((command, urgency, sender));
+                        }
+                        Err(error) => {
+                            tracing::error!(group = %core.id, %error, "refused a command");
+                            drop(sender.send(Err(error)));
+                        }
+                    }
+                    is_logged = false;
+                    break;
+                }
             }
             size += write_set.len();
+            if part_count > 0 {
+                metrics::counter!("stripefold_raft_split_write_sets_total").increment(1);
+                let parts;
+                (parts, write_set) = split_write_set(&write_set, std::mem::take(&mut part_count));
+                entries.extend(parts.into_iter().map(|write_set| WriteSetEntry {
+                    write_set,
+                    ticket: None,
+                    complete: Box::new(drop),
+                }));
+            }
             let ticket = if let Urgency::Immediate(ticket) = urgency { ticket } else { None };
             let ticket = ticket.map(|TicketRequest { ticket, preview }| EntryTicket {
                 ticket,

@@ -47,6 +47,7 @@ mod transport;
 mod value_checksum;
 mod witness;
 mod write_set;
+mod write_set_parts;
 
 pub use apply::StateMachine;
 pub use cache_misses::CacheMisses;

@@ -9,6 +9,7 @@ use stripefold_protocol::{Error, Result};
 
 use crate::GroupStore;
 use crate::group_store::Change;
+use crate::write_set_parts::JOIN_VERSION;
 
 pub const WRITE_SET_VERSION: u8 = 2;
 
@@ -54,6 +55,9 @@ impl GroupStore {
         write_set: &Bytes,
         mut observe: impl FnMut(&[u8], Option<&[u8]>) -> Result<()>,
     ) -> Result<()> {
+        let is_join = write_set.first() == Some(&JOIN_VERSION);
+        let joined = is_join.then(|| self.take_write_set_parts(write_set)).transpose()?;
+        let write_set = joined.as_ref().unwrap_or(write_set);
         let Some((&WRITE_SET_VERSION, mut changes)) = write_set.split_first() else {
             return Err(Error::Invalid(format!(
                 "a log entry has version {:?}, but this program reads {WRITE_SET_VERSION}",
@@ -73,7 +77,7 @@ impl GroupStore {
     }
 }
 
-fn encode_write_set(mut changes: Vec<RecordedChange>) -> Bytes {
+pub(crate) fn encode_write_set(mut changes: Vec<RecordedChange>) -> Bytes {
     let get_length = |change: &RecordedChange| change.value.as_ref().map(Bytes::len);
     let lengths =
         changes.iter().map(|change| 8 + change.key.len() + get_length(change).unwrap_or(0));
@@ -94,6 +98,13 @@ fn encode_write_set(mut changes: Vec<RecordedChange>) -> Bytes {
         bytes.extend_from_slice(last.value.as_deref().unwrap_or_default());
     }
     bytes.into()
+}
+
+/// The length of the longest value in `write_set`, which [`encode_write_set`] has returned.
+pub(crate) fn find_max_value_length(write_set: &[u8]) -> usize {
+    let mut changes = &write_set[1..];
+    let changes = std::iter::from_fn(|| decode_change(&mut changes));
+    changes.filter_map(|change| Some(change.value?.len())).max().unwrap_or(0)
 }
 
 fn decode_change<'a>(changes: &mut &'a [u8]) -> Option<RecordedChange<&'a [u8]>> {
@@ -150,6 +161,6 @@ mod tests {
             GroupStore::new_in_memory().apply_write_set(&Bytes::from_static(bytes), |_, _| Ok(()))
         };
         assert!(matches!(apply(&GOLDEN_WRITE_SET[..7]), Err(Error::Corrupt(_))));
-        assert!(matches!(apply(b"\x03"), Err(Error::Invalid(_))));
+        assert!(matches!(apply(b"\x04"), Err(Error::Invalid(_))));
     }
 }

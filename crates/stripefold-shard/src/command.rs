@@ -32,7 +32,7 @@ use crate::workflows::expiry::ExpiryBatch;
 use crate::workflows::steps::{ExecuteStep, StepOutput, StepValue};
 
 /// A command with the leader's time. The shard's clock follows these times but never goes back.
-#[derive(Debug, Deserialize)]
+#[derive(Clone, Debug, Deserialize)]
 pub struct TimedCommand {
     pub time: Timestamp,
     pub command: Command,
@@ -48,7 +48,7 @@ impl ShardState {
 }
 
 /// `owner` is the certificate id of the client that sent the request. Deserialized only from format 1.
-#[derive(Debug, Deserialize)]
+#[derive(Clone, Debug, Deserialize)]
 pub enum Command {
     Configure(Configuration),
     OpenSession {

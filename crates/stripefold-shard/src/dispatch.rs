@@ -99,6 +99,7 @@ pub(crate) fn dispatch_command(applier: &mut Applier, command: Command) -> Resul
             capability_key::initialize_capability_key(applier, secret)?
         }
         Command::SkipInodeNumbers => {
+            applier.store.delete_write_set_parts()?;
             hard_links::record_mark_start(applier)?;
             inodes::skip_inode_numbers(applier)
         }

@@ -118,6 +118,7 @@ impl Plan {
             disk_cache_directory: world.generate_bool(0.4).then(|| "/cache".into()),
             disk_cache_size: ByteSize::mib(*world.choose_item(&[2, 32])),
             exclusive_leases: world.generate_bool(0.9),
+            write_set_split_length: (world.get_seed() % 3 == 2).then_some(1024),
             rotating_disks: Some(world.get_seed() % 4 == 3),
             ..Settings::default()
         };

@@ -26,8 +26,8 @@ use futures::FutureExt;
 use stripefold_platform::{Runtime, Worker};
 use stripefold_protocol::metadata::{StripeState, Versioned};
 use stripefold_protocol::timing::Tunable;
-use stripefold_protocol::{Error, InodeId, Result, ShardId, StripeId};
-use stripefold_raft::{Executor, Group, Leadership};
+use stripefold_protocol::{Error, Feature, InodeId, Result, ShardId, StripeId};
+use stripefold_raft::{Executor, Group, Leadership, MAX_COMMAND_LENGTH};
 use stripefold_rpc::ClusterClient;
 use stripefold_shard::{Command, Reader, RecordStore, ShardState};
 use tokio::sync::{SetOnce, watch};
@@ -94,6 +94,12 @@ impl Leader {
         let term_ended = Arc::new(SetOnce::new());
         let stop_signal = term_ended.clone();
         let stop_executor = async move { *stop_signal.wait().await };
+        let executor_cluster = cluster.clone();
+        let split_length = Box::new(move || {
+            let length = executor_cluster.get_settings().write_set_split_length;
+            let is_supported = executor_cluster.get_map().supports(Feature::SplitWriteSets);
+            is_supported.then(|| length.unwrap_or(MAX_COMMAND_LENGTH))
+        });
         let last_inode_id = group.read(|state, _, _| state.get_last_inode_id());
         let now = cluster.get_runtime().now();
         resources.clock.record_shard_time(group.read(|state, _, _| state.get_time()));
@@ -101,7 +107,7 @@ impl Leader {
             shard,
             term,
             leadership: group.watch_leadership(),
-            executor: Executor::start(group.clone(), term, Box::pin(stop_executor)),
+            executor: Executor::start(group.clone(), term, split_length, Box::pin(stop_executor)),
             term_ended,
             group,
             runtime: cluster.get_runtime().clone(),

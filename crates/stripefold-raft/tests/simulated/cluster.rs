@@ -117,6 +117,10 @@ impl Cluster {
         Err(host.wait_for_damage().await)
     }
 
+    pub fn find_host(&self, index: usize) -> Option<RaftHost> {
+        self.processes[index].lock().host.clone()
+    }
+
     pub fn get_damage(&self, index: usize) -> Option<Error> {
         self.processes[index].lock().damage.clone()
     }
@@ -210,7 +214,7 @@ impl Cluster {
 
     /// Deletes a replica and leaves an empty one.
     pub async fn recreate_replica(self: &Arc<Self>, index: usize, id: RaftGroupId) -> Result<()> {
-        let host = self.processes[index].lock().host.clone().ok_or(Error::WrongNode)?;
+        let host = self.find_host(index).ok_or(Error::WrongNode)?;
         let cluster = self.clone();
         let recreate = move |_| async move {
             host.remove_group(id).await?;

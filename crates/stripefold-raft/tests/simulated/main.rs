@@ -7,4 +7,5 @@ mod failover;
 mod fanout;
 mod ledger;
 mod random_faults;
+mod split_write_sets;
 mod storage;

@@ -117,7 +117,7 @@ pub(crate) fn hide_extents(
     let mut extent_count = 0;
     applier.get_reader().scan_extents(record, start, end, |_| {
         extent_count += 1;
-        extent_count <= max_count
+        extent_count <= max_count.max(MAX_OVERWRITTEN_EXTENT_COUNT)
     })?;
     if extent_count <= max_count {
         return Ok(());
@@ -126,7 +126,7 @@ pub(crate) fn hide_extents(
     extents::remove_range(applier, record, start, start + 1, references)?;
     extents::remove_range(applier, record, end - 1, end, references)?;
     let ranges = record.list_extent_ranges(start, end);
-    if record.generations.renew_range(start, end) {
+    if record.generations.renew_range(start, end, extent_count > MAX_OVERWRITTEN_EXTENT_COUNT) {
         enqueue_extents(applier, ranges);
     }
     Ok(())

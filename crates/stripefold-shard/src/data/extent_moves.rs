@@ -19,7 +19,7 @@ use crate::records::garbage_queues::GarbageQueue;
 use crate::records::reader::Reader;
 
 /// `stripe` has the bytes of the extents of `files`, in their order and without gaps.
-#[derive(Debug, Deserialize)]
+#[derive(Clone, Debug, Deserialize)]
 pub struct ExtentMove {
     pub stripe: Stripe,
     /// Their extents still refer to the previous stripes.

@@ -34,7 +34,7 @@ pub enum PackSource {
 }
 
 /// Ranges of one file, with the bytes that they had at `index`.
-#[derive(Debug, Deserialize)]
+#[derive(Clone, Debug, Deserialize)]
 pub struct FileRanges {
     pub inode: InodeId,
     pub index: u64,
@@ -62,7 +62,7 @@ impl FileRanges {
     }
 }
 
-#[derive(Debug, Default, Deserialize)]
+#[derive(Clone, Debug, Default, Deserialize)]
 pub struct PackCommit {
     /// Their extents refer to the new stripes.
     pub files: Vec<FileRanges>,

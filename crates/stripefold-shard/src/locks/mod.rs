@@ -24,7 +24,7 @@ pub struct SessionLocks {
     claims: Vec<FileLock>,
 }
 
-#[derive(Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum LockChange {
     /// With `can_widen`, a session that has a range lock already gets the whole file if it is free.
     Grant {

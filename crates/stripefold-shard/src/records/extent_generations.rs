@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
-/// Limits the size of an inode record.
+/// Limits the size of an inode record. Each further range replaces tens of thousands of extents.
 const MAX_RANGE_COUNT: usize = 1024;
 
 /// The start offset and generation of each range, in order. Before the first, the generation is 0.
@@ -19,8 +19,8 @@ impl ExtentGenerations {
         self.0[..count].last().map_or(0, |(_, generation)| *generation)
     }
 
-    /// Returns false if there would be too many ranges.
-    pub(crate) fn renew_range(&mut self, start: u64, end: u64) -> bool {
+    /// Returns false if there would be too many ranges, unless `is_forced`.
+    pub(crate) fn renew_range(&mut self, start: u64, end: u64, is_forced: bool) -> bool {
         // Only a newer generation replaces the newest one, so none is reused.
         let generation = self.0.iter().map(|(_, generation)| *generation).max().unwrap_or(0) + 1;
         let mut ranges = self.0.clone();
@@ -28,7 +28,7 @@ impl ExtentGenerations {
         ranges.push((start, generation));
         ranges.extend((end < u64::MAX).then(|| (end, self.find_generation(end))));
         ranges.sort_unstable();
-        let is_within_limit = ranges.len() <= MAX_RANGE_COUNT || end == u64::MAX;
+        let is_within_limit = ranges.len() <= MAX_RANGE_COUNT || end == u64::MAX || is_forced;
         if is_within_limit {
             self.0 = ranges;
         }

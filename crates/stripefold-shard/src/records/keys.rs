@@ -3,7 +3,7 @@
 use serde::Serialize;
 use stripefold_protocol::{Error, InodeId, Name, Result, SessionId, StripeId, encode};
 
-/// The first byte of a key. The values are part of the disk format.
+/// The first byte of a key. The values are part of the disk format. 255 is for the parts of write sets.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Prefix {
     Header = 1,

@@ -212,7 +212,7 @@ fn file_being_written_revokes_its_directory_once() {
 }
 
 /// Writes one extent of 3 bytes with `value` at each of `offsets`.
-fn write_extents(cluster: &mut TestCluster, inode: InodeId, offsets: &[u64], value: u8) {
+pub(crate) fn write_extents(cluster: &mut TestCluster, inode: InodeId, offsets: &[u64], value: u8) {
     let data = ExtentData::Inline(vec![value; 3].into());
     let changes = offsets.iter().map(|&offset| FileChange::Write { offset, data: data.clone() });
     let (changes, attributes) = (changes.collect(), AttributeChanges::default());

@@ -1,18 +1,24 @@
 //! Commands at the limits of a write set, of inode numbers and of the staged windows.
 
+use std::ops::Bound;
+
 use stripefold_protocol::metadata::{
     FileChange, FileLock, LeaseKey, LockMode, MAX_BATCH_LENGTH, MAX_GRANTED_LOCK_COUNT, NewInode,
     Operation, XattrCondition,
 };
 use stripefold_protocol::{
-    CacheId, ExtentData, FileKind, InodeId, MAX_NAME_LENGTH, SessionId, ShardId,
+    CacheId, ExtentData, FileKind, InodeId, MAX_NAME_LENGTH, Name, SessionId, ShardId, Timestamp,
+    UserCredentials,
 };
 use stripefold_raft::MAX_COMMAND_LENGTH;
 
+use crate::data::extent_generations::MAX_DELETED_EXTENT_COUNT;
 use crate::data::staging::MAX_WINDOW_COUNT;
 use crate::namespace::splits::MAX_SPLIT_ENTRY_COUNT;
+use crate::records::keys::{Prefix, build_prefix_end};
 use crate::tests::cluster::{OWNER, SESSIONS, TestCluster};
-use crate::{Command, Configuration, LockChange, PackCommit, Reply};
+use crate::tests::files::{commit, create_file, write_extents};
+use crate::{Command, Configuration, ExecuteStep, LockChange, PackCommit, Reply, Step, StepId};
 
 const SHARD: ShardId = ShardId(0);
 
@@ -181,4 +187,80 @@ fn volatile_files_with_large_records_are_cleared_in_several_entries() {
         cluster.apply(SHARD, Command::ClearVolatile(rows.to_vec()));
     }
     assert!(inodes.iter().all(|inode| !cluster.get_inode(*inode).unwrap().is_volatile));
+}
+
+#[test]
+fn results_behind_a_slow_transaction_are_deleted_in_several_entries() {
+    const STEP_COUNT: u64 = 200_000;
+    let mut cluster = TestCluster::new(1, 8192);
+    let execute_step = |cluster: &mut TestCluster, transaction, finished_below| {
+        let id = StepId { coordinator: ShardId(1), transaction, round: 1, position: 0 };
+        let (cache, observed_time) = (CacheId(1), Timestamp(0));
+        let step = Step::ReadSummary(InodeId::ROOT);
+        let request = ExecuteStep { shard: SHARD, id, finished_below, cache, observed_time, step };
+        cluster.apply(SHARD, Command::ExecuteStep(request));
+    };
+    (0..STEP_COUNT).for_each(|transaction| execute_step(&mut cluster, transaction, 0));
+    let counts = [0, 1, 2].map(|index| {
+        execute_step(&mut cluster, STEP_COUNT + index, STEP_COUNT + index);
+        count_keys(&cluster, Prefix::StepResults)
+    });
+    assert!(counts[0] > 1 && counts[2] == 1, "{counts:?}");
+}
+
+fn count_keys(cluster: &TestCluster, prefix: Prefix) -> usize {
+    let mut key_count = 0;
+    let count_key = |_: &[u8], _: &[u8]| {
+        key_count += 1;
+        Ok(true)
+    };
+    let store = cluster.get_reader(SHARD).store;
+    store.scan_values(&[prefix as u8], &build_prefix_end(prefix), count_key).unwrap();
+    key_count
+}
+
+#[test]
+fn tree_with_leases_of_many_clients_is_deleted_in_several_entries() {
+    let mut cluster = TestCluster::new(1, 8192);
+    let root = cluster.create(InodeId::ROOT, "tree", FileKind::Directory);
+    let mut keys = Vec::new();
+    for index in 0..130 {
+        let directory = cluster.create(root, &index.to_string(), FileKind::Directory);
+        cluster.create(directory, "file", FileKind::Regular);
+        keys.extend([LeaseKey::Contents(directory), LeaseKey::Attributes(directory)]);
+    }
+    for number in 0..2000 {
+        let (timeouts, client) = Default::default();
+        let output = cluster.apply(SHARD, Command::OpenSession { owner: OWNER, timeouts, client });
+        let (session, cache) = (SessionId(output.index), CacheId(u64::MAX - number));
+        cluster.apply(SHARD, Command::GrantLeases { session, cache, keys: keys.clone() });
+    }
+    let (name, user) = (Name::new(b"tree").unwrap(), UserCredentials::ROOT);
+    let removal = Operation::RemoveTree { directory: InodeId::ROOT, name, root, user };
+    cluster.mutate(SHARD, 0, removal).unwrap();
+    while cluster.get_reader(SHARD).state.find_detached_directory(root).is_some() {
+        cluster.apply(SHARD, Command::DeleteDetachedNames { end: Bound::Unbounded });
+    }
+    cluster.collect_garbage();
+    assert_eq!(cluster.get_reader(SHARD).state.header.inode_count, 1);
+}
+
+#[test]
+fn long_hole_is_deferred_after_many_earlier_holes() {
+    let (mut cluster, inode) = create_file();
+    let mut write_and_punch = |offset, extent_count| {
+        let offsets = Vec::from_iter((0..extent_count).map(|index| offset + 4 * index));
+        offsets.chunks(2000).for_each(|offsets| write_extents(&mut cluster, inode, offsets, 1));
+        let previous_count = count_keys(&cluster, Prefix::Extent);
+        let hole = FileChange::PunchHole { offset, length: 4 * extent_count };
+        commit(&mut cluster, inode, hole).unwrap();
+        let deleted_count = previous_count - count_keys(&cluster, Prefix::Extent);
+        cluster.collect_garbage();
+        deleted_count
+    };
+    for index in 1..=520 {
+        write_and_punch(index << 20, 1030);
+    }
+    assert!(write_and_punch(1 << 30, 40_000) <= MAX_DELETED_EXTENT_COUNT);
+    assert_eq!(cluster.get_inode(inode).unwrap().extent_count, 0);
 }

@@ -75,7 +75,7 @@ pub struct PendingLinks {
 }
 
 /// Valid and consecutive records of `directory`, each with its range in the image.
-#[derive(Debug, Deserialize)]
+#[derive(Clone, Debug, Deserialize)]
 pub struct DirectoryRecords {
     pub directory: InodeId,
     pub records: Vec<(Range<u64>, ImageRecord)>,

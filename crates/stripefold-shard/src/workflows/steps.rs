@@ -200,9 +200,6 @@ pub(crate) fn execute_remote_step(applier: &mut Applier, request: ExecuteStep) -
     }
     if finished_below > known_finished_below {
         applier.state.steps.coordinators.insert(applier.store, id.coordinator, finished_below);
-        let first = StepId { coordinator: id.coordinator, ..StepId::default() };
-        let end = StepId { transaction: finished_below, ..first };
-        applier.state.steps.results.remove_range(applier.store, first..end);
     }
     if let Some(outcome) = applier.state.steps.results.get(&id) {
         return Ok(outcome.clone());
@@ -211,7 +208,20 @@ pub(crate) fn execute_remote_step(applier: &mut Applier, request: ExecuteStep) -
     let outcome =
         Outcome { result: execute_step(applier, step)?, lease_keys: take(&mut applier.lease_keys) };
     applier.state.steps.results.insert(applier.store, id, outcome.clone());
+    delete_finished_results(applier, id.coordinator);
     Ok(outcome)
+}
+
+/// One slow transaction can leave millions of results. Later steps delete those that do not fit.
+fn delete_finished_results(applier: &mut Applier, coordinator: ShardId) {
+    let finished_below = applier.state.steps.coordinators.get(&coordinator).copied().unwrap_or(0);
+    let first = StepId { coordinator, ..StepId::default() };
+    let end = StepId { transaction: finished_below, ..first };
+    while !applier.is_entry_full()
+        && let Some((&id, _)) = applier.state.steps.results.range(first..end).next()
+    {
+        applier.state.steps.results.remove(applier.store, id);
+    }
 }
 
 /// The outer error is fatal. The inner result is the step's outcome.

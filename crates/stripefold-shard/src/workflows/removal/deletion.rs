@@ -59,7 +59,8 @@ impl ShardState {
 pub(crate) fn delete_detached_names(applier: &mut Applier, end: Bound<InodeId>) -> Result<()> {
     let (mut remaining_count, mut linked_files) = (ENTRY_NAME_COUNT, Vec::new());
     let mut result = Ok(());
-    while remaining_count > 0 && result.is_ok() {
+    // Each directory can have a lease of each mount.
+    while remaining_count > 0 && result.is_ok() && !applier.is_entry_full() {
         let Some(position) = applier.state.list_detached_directories(end).next() else { break };
         let count = materialization::discard_lazy_entries(applier, position.0, remaining_count)
             .and_then(|count| match count {
@@ -77,7 +78,7 @@ pub(crate) fn delete_detached_names(applier: &mut Applier, end: Bound<InodeId>) 
     result
 }
 
-/// Returns the number of deleted names. Removes the partition if it has none.
+/// Returns the number of listed names. Removes the partition if it has none.
 fn delete_names(
     applier: &mut Applier,
     (directory, start_hash): (InodeId, u64),
@@ -91,7 +92,12 @@ fn delete_names(
         names.len() < max_count
     })?;
     let root = applier.state.removals.fences.get(&directory).and_then(Fence::get_root);
-    for (name, entry) in &names {
+    let mut next_name = names.get(max_count - 1).map(|(name, _)| name);
+    for (index, (name, entry)) in names.iter().enumerate() {
+        if index > 0 && applier.is_entry_full() {
+            next_name = Some(name);
+            break;
+        }
         let inode = applier.get_reader().read_inode(entry.inode)?;
         directories::write_name(
             applier,
@@ -109,7 +115,7 @@ fn delete_names(
             _ => linked_files.push(entry.inode),
         }
     }
-    if let Some((name, _)) = names.get(max_count - 1) {
+    if let Some(name) = next_name {
         let fence = Fence::from_position(name.compute_hash(directory), root);
         applier.state.removals.fences.insert(applier.store, directory, fence);
     } else {

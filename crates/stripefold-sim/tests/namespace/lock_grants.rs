@@ -6,6 +6,7 @@ use stripefold_protocol::Errno;
 use stripefold_protocol::metadata::LockClass::{Flock, Range};
 use stripefold_protocol::metadata::LockMode::{Exclusive, Shared, Unlocked};
 use stripefold_protocol::metadata::{FileLock, MAX_HELD_LOCK_COUNT, MAX_LOCK_DEFERRAL};
+use stripefold_sim::OpenHandle;
 
 use crate::locks::{create_lock, open_on_both, set_lock};
 use crate::*;
@@ -90,6 +91,87 @@ fn waiters_are_served_in_order_and_in_linear_time() {
     };
     let (short, long) = (measure_wait(30), measure_wait(300));
     assert!(long < 15 * short, "30 waiters took {short:?} and 300 took {long:?}");
+}
+
+/// Returns a writable handle of `inode` on each of `count` new mounts.
+async fn open_on_new_mounts(
+    scenario: &Scenario,
+    inode: InodeId,
+    count: usize,
+) -> Vec<(SimulatedMount, OpenHandle)> {
+    let opens = (0..count).map(async |index| {
+        let mount = scenario.cluster.add_mount(&format!("waiter-{index}")).await;
+        let file = mount.open_for_writing(inode).await.unwrap();
+        (mount, file)
+    });
+    join_all(opens).await
+}
+
+fn set_round_trip(scenario: &Scenario, round_trip: Duration) {
+    scenario.cluster.get_world().get_network().set_latency(round_trip / 2..=round_trip * 3 / 5);
+}
+
+#[test]
+fn each_of_60_simultaneous_waiters_gets_the_lock() {
+    const WAITER_COUNT: u8 = 60;
+    for (milliseconds, class) in [(2, Flock), (6, Range), (20, Flock)] {
+        run_default_scenario(async |scenario @ Scenario { a, .. }| {
+            let ((holder, _), round_trip) =
+                (open_on_both(scenario).await, Duration::from_millis(milliseconds));
+            let waiters = open_on_new_mounts(scenario, holder.inode, WAITER_COUNT.into()).await;
+            set_round_trip(scenario, round_trip);
+            let increments = join_all(waiters.iter().map(async |(mount, file)| {
+                set_lock(mount, file, class, Exclusive).await.unwrap();
+                let count = mount.client.read(file.handle, 0, 1).await.unwrap()[0];
+                mount.client.write(file.handle, 0, &[count + 1]).await.unwrap();
+                set_lock(mount, file, class, Unlocked).await.unwrap();
+            }));
+            let timeout = 30 * round_trip * WAITER_COUNT.into();
+            let result = a.client.get_runtime().run_with_timeout(timeout, increments).await;
+            assert!(result.is_ok(), "a waiter has no lock after {timeout:?}");
+            set_lock(a, &holder, class, Shared).await.unwrap();
+            assert_eq!(a.read_file(holder.inode).await.unwrap(), [WAITER_COUNT].as_slice());
+        });
+    }
+}
+
+#[test]
+fn waiters_whose_requests_take_longer_than_an_offer_get_the_lock() {
+    run_default_scenario(async |scenario @ Scenario { cluster, a, .. }| {
+        let (holder, _) = open_on_both(scenario).await;
+        let waiters = open_on_new_mounts(scenario, holder.inode, 4).await;
+        set_lock(a, &holder, Flock, Exclusive).await.unwrap();
+        let waits = join_all(waiters.iter().map(async |(mount, file)| {
+            set_lock(mount, file, Flock, Exclusive).await.unwrap();
+            set_lock(mount, file, Flock, Unlocked).await.unwrap();
+        }));
+        let release = async {
+            scenario.sleep(PROPAGATION_DELAY).await;
+            let (network, delay) = (cluster.get_world().get_network(), Duration::from_millis(600));
+            waiters
+                .iter()
+                .for_each(|(mount, _)| network.set_send_delay(&mount.machine, 1.0, delay));
+            set_lock(a, &holder, Flock, Unlocked).await.unwrap();
+        };
+        let waits = a.client.get_runtime().run_with_timeout(6 * LEASE_TERM, waits);
+        assert!(futures::join!(waits, release).0.is_ok(), "a waiter has no lock");
+    });
+}
+
+#[test]
+fn cancelled_waiters_block_no_free_lock() {
+    run_default_scenario(async |scenario @ Scenario { a, b, .. }| {
+        let ((holder, successor), runtime) = (open_on_both(scenario).await, a.client.get_runtime());
+        let waiters = open_on_new_mounts(scenario, holder.inode, 12).await;
+        set_round_trip(scenario, Duration::from_millis(10));
+        set_lock(a, &holder, Flock, Exclusive).await.unwrap();
+        let waits = waiters.iter().map(|(mount, file)| set_lock(mount, file, Flock, Exclusive));
+        runtime.run_with_timeout(Duration::from_secs(2), join_all(waits)).await.unwrap_err();
+        holder.close().await.unwrap();
+        let request =
+            b.client.set_lock(successor.handle, create_lock(&successor, Flock, Exclusive));
+        assert_eq!(runtime.run_with_timeout(LEASE_TERM, request).await, Ok(Ok(())));
+    });
 }
 
 #[test]

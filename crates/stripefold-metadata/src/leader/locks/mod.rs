@@ -2,6 +2,7 @@
 
 mod queues;
 mod recalls;
+mod waiters;
 
 use parking_lot::Mutex;
 use stripefold_protocol::clients::BlockerKind;

@@ -2,13 +2,14 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::time::Duration;
 
 use futures::channel::oneshot;
 use futures::future::join_all;
 use stripefold_platform::Instant;
 use stripefold_protocol::clients::BlockerKind;
 use stripefold_protocol::metadata::{
-    FileLock, LONG_POLL_DURATION, LockGrant, LockMode, LockRecallId, LockReply, LockRequestKind,
+    FileLock, LONG_POLL_DURATION, LockClass, LockGrant, LockMode, LockReply, LockRequestKind,
     MAX_LOCK_DEFERRAL, RequestLock,
 };
 use stripefold_protocol::timing::Tunable;
@@ -17,12 +18,14 @@ use stripefold_shard::{Command, LockChange, LockConflict, Reply, ShardState};
 use tokio::sync::Notify;
 
 use super::recalls::LockRecalls;
+use super::waiters::{Position, Waiter, Waiters};
 use crate::leader::Leader;
 
 /// How soon a queue notices timeouts, and sessions that have lapsed or ended.
 const CHECK_INTERVAL: Tunable = Tunable::from_millis(100);
 /// The client of an older request has to prove that it is alive.
 const MAX_DIRECT_GRANT_AGE: Tunable = Tunable::from_millis(50);
+/// How long an offer excludes other requests, in addition to the round trips of a slow client.
 const OFFER_DURATION: Tunable = Tunable::from_millis(500);
 
 #[derive(Default)]
@@ -30,12 +33,13 @@ pub struct LockQueues {
     /// A task serves each queue until it is empty.
     queues: BTreeMap<InodeId, Queue>,
     pub recalls: LockRecalls,
+    request_count: u64,
 }
 
 #[derive(Default)]
 struct Queue {
-    /// Sorted by ticket.
-    waiters: Vec<Waiter>,
+    waiters: Waiters,
+    /// Each lasts beyond its `expiry`, so that a late answer is not offered the lock again.
     offers: Vec<Offer>,
     changed: Arc<Notify>,
 }
@@ -43,25 +47,16 @@ struct Queue {
 struct Offer {
     session: SessionId,
     lock: FileLock,
+    time: Instant,
     expiry: Instant,
-}
-
-struct Waiter {
-    session: SessionId,
-    lock: FileLock,
-    kind: LockRequestKind,
-    /// The applied log index at the first arrival.
-    ticket: u64,
-    arrival_time: Instant,
-    has_offer: bool,
-    recalls: BTreeMap<SessionId, LockRecallId>,
-    reply: oneshot::Sender<Result<LockReply>>,
 }
 
 enum Decision {
     Grant,
     Reply(Result<LockReply>),
     Stay,
+    /// Like `Stay`, for a reason that does not apply to the next request for the same lock.
+    Skip,
 }
 
 /// One pass over a queue.
@@ -79,25 +74,41 @@ struct Pass<'a> {
 
 impl LockQueues {
     pub fn list_waiters(&self, inode: InodeId) -> Vec<(SessionId, BlockerKind)> {
-        let waiters = self.queues.get(&inode).into_iter().flat_map(|queue| &queue.waiters);
+        let waiters = self.queues.get(&inode).into_iter().flat_map(|queue| queue.waiters.iterate());
         waiters.map(|waiter| (waiter.session, BlockerKind::LockWaiter(waiter.lock))).collect()
     }
 
     pub fn notify_queue(&self, inode: InodeId) {
         self.queues.get(&inode).into_iter().for_each(|queue| queue.changed.notify_one());
     }
+
+    /// Returns false if a pass has decided the request.
+    fn withdraw_request(&mut self, inode: InodeId, position: Position) -> bool {
+        let waiter = self.queues.get_mut(&inode).and_then(|queue| queue.waiters.remove(position));
+        let Some(mut waiter) = waiter else { return false };
+        remove_recalls(&mut self.recalls, &mut waiter);
+        self.notify_queue(inode);
+        true
+    }
+}
+
+fn remove_recalls(recalls: &mut LockRecalls, waiter: &mut Waiter) {
+    for (holder, id) in std::mem::take(&mut waiter.recalls) {
+        recalls.remove_recall(holder, id);
+    }
 }
 
 impl Pass<'_> {
     fn decide_request(&mut self, waiter: &mut Waiter) -> Decision {
         let Waiter { session, lock, kind, ticket, arrival_time, .. } = *waiter;
+        let has_offer = std::mem::take(&mut waiter.has_offer);
+        if has_offer {
+            self.offers.retain(|offer| (offer.session, offer.lock) != (session, lock));
+        }
         let is_lapsed = match self.state.get_session(session) {
             Ok(session) => session.is_lapsed,
             Err(error) => return Decision::Reply(Err(error)),
         };
-        if waiter.reply.is_canceled() || self.now - arrival_time >= LONG_POLL_DURATION {
-            return Decision::Reply(Ok(LockReply::Queued { ticket }));
-        }
         if let Some(conflict) = self.state.locks.find_lock_conflict(session, self.inode, lock) {
             return self.recall_conflict(waiter, conflict);
         }
@@ -109,23 +120,22 @@ impl Pass<'_> {
         };
         // The earlier waiter can be waiting for this session's other locks.
         let is_deferred = kind == LockRequestKind::Wait
-            && !waiter.has_offer
             && self.now - arrival_time < MAX_LOCK_DEFERRAL
             && !self.state.locks.has_lock_grant(session, self.inode)
             && has_conflict(&self.blocked);
-        let is_offered_elsewhere = self
-            .offers
-            .iter()
-            .any(|offer| offer.session != session && offer.lock.conflicts_with(&lock));
-        if is_lapsed || is_deferred || is_offered_elsewhere || has_conflict(&self.granted) {
+        let is_offered_elsewhere = self.offers.iter().any(|offer| {
+            self.now < offer.expiry && offer.session != session && offer.lock.conflicts_with(&lock)
+        });
+        // The first answer to an offer wins, so the queue advances at any round trip.
+        if has_conflict(&self.granted) || !has_offer && (is_deferred || is_offered_elsewhere) {
             return Decision::Stay;
         }
-        if self.now - arrival_time > MAX_DIRECT_GRANT_AGE.get_value() {
-            self.offers.push(Offer {
-                session,
-                lock,
-                expiry: self.now + OFFER_DURATION.get_value(),
-            });
+        if is_lapsed {
+            return Decision::Skip;
+        }
+        if !has_offer && self.now - arrival_time > MAX_DIRECT_GRANT_AGE.get_value() {
+            let expiry = self.now + OFFER_DURATION.get_value() + 2 * waiter.offer_round_trip;
+            self.offers.push(Offer { session, lock, time: self.now, expiry });
             return Decision::Reply(Ok(LockReply::Offered { ticket }));
         }
         self.granted.push((session, lock));
@@ -140,6 +150,7 @@ impl Pass<'_> {
         if is_waiting && !conflict.is_claim {
             // A recall by each waiter of each successive holder would take quadratic time.
             if self.blocked.iter().any(|(_, earlier)| earlier.is_covered_by([&lock])) {
+                remove_recalls(self.recalls, waiter);
                 return Decision::Stay;
             }
             self.blocked.push((session, lock));
@@ -175,30 +186,39 @@ impl Pass<'_> {
     }
 
     /// Answers the requests that need no log entry, and returns those to grant.
-    fn run(mut self, waiters: &mut Vec<Waiter>) -> Vec<Waiter> {
-        let mut grants = Vec::new();
-        self.offers.retain(|offer| self.now < offer.expiry);
-        for mut waiter in std::mem::take(waiters) {
+    fn run(mut self, waiters: &mut Waiters) -> Vec<Waiter> {
+        let (mut grants, mut remaining) = (Vec::new(), Vec::new());
+        self.offers.retain(|offer| self.now - offer.time < LONG_POLL_DURATION);
+        let whole_files = [LockClass::Flock, LockClass::Range].map(|class| FileLock {
+            class,
+            ..FileLock::for_range(LockMode::Exclusive, 0, u64::MAX)
+        });
+        let locks = &self.state.locks;
+        let holders =
+            whole_files.iter().flat_map(|lock| locks.list_lock_holders(self.inode, *lock));
+        let mut candidates = waiters.list_candidates(holders.map(|holder| holder.0));
+        while let Some(position) = candidates.pop_first() {
+            let Some(mut waiter) = waiters.remove(position) else { continue };
             let decision = self.decide_request(&mut waiter);
             if !matches!(decision, Decision::Stay) {
-                waiter
-                    .recalls
-                    .iter()
-                    .for_each(|(holder, id)| _ = self.recalls.remove_recall(*holder, *id));
+                remove_recalls(self.recalls, &mut waiter);
+                candidates.extend(waiters.find_successor(&waiter.lock, position));
             }
             match decision {
                 Decision::Grant => grants.push(waiter),
                 Decision::Reply(reply) => drop(waiter.reply.send(reply)),
-                Decision::Stay => waiters.push(waiter),
+                Decision::Stay | Decision::Skip => remaining.push((position, waiter)),
             }
         }
-        // A client forgets a demand once its grant no longer conflicts with it.
-        for waiter in waiters.iter_mut().filter(|waiter| waiter.kind == LockRequestKind::Wait) {
-            for (session, _) in &self.granted {
+        for (position, mut waiter) in remaining {
+            // A client forgets a demand once its grant no longer conflicts with it.
+            for (session, _) in self.granted.iter().filter(|_| waiter.kind == LockRequestKind::Wait)
+            {
                 if let Some(id) = waiter.recalls.remove(session) {
                     self.recalls.remove_recall(*session, id);
                 }
             }
+            waiters.insert(position, waiter);
         }
         grants
     }
@@ -211,27 +231,44 @@ impl Leader {
             return Err(Errno::InvalidArgument.into());
         }
         self.confirm_leadership().await?;
-        let ticket = ticket.unwrap_or_else(|| self.read(|reader| reader.index));
-        let (reply, receiver) = oneshot::channel();
-        {
-            let queues = &mut self.locks.queues.lock().queues;
+        let index = self.read(|reader| reader.index);
+        let (reply, mut receiver) = oneshot::channel();
+        let position @ (ticket, _) = {
+            let LockQueues { queues, request_count, .. } = &mut *self.locks.queues.lock();
             let Queue { waiters, offers, changed } = queues.entry(inode).or_insert_with(|| {
                 self.spawn(self.clone().serve_lock_queue(inode));
                 Queue::default()
             });
             let (session, lock, arrival_time) =
                 (session.id, lock.remove_owner(), self.runtime.now());
-            let has_offer = offers
-                .extract_if(.., |offer| (offer.session, offer.lock) == (session, lock))
-                .count()
-                > 0;
-            let recalls = BTreeMap::new();
-            let waiter =
-                Waiter { session, lock, kind, ticket, arrival_time, has_offer, recalls, reply };
-            waiters.insert(waiters.partition_point(|other| other.ticket <= ticket), waiter);
+            let offer = offers.iter().rfind(|offer| (offer.session, offer.lock) == (session, lock));
+            let waiter = Waiter {
+                session,
+                lock,
+                kind,
+                ticket: ticket.unwrap_or_else(|| waiters.create_ticket(index)),
+                arrival_time,
+                has_offer: offer.is_some(),
+                offer_round_trip: offer.map_or(Duration::ZERO, |offer| arrival_time - offer.time),
+                recalls: BTreeMap::new(),
+                reply,
+            };
+            *request_count += 1;
+            let position = (waiter.ticket, *request_count);
+            waiters.insert(position, waiter);
             changed.notify_one();
-        }
-        self.run_while_leading(receiver).await?.map_err(|_| self.create_not_leader_error())?
+            position
+        };
+        let withdraw = || self.locks.queues.lock().withdraw_request(inode, position);
+        let _withdrawal = scopeguard::guard((), |()| _ = withdraw());
+        let long_poll = async {
+            match self.runtime.run_with_timeout(LONG_POLL_DURATION, &mut receiver).await {
+                Ok(reply) => reply,
+                Err(_) if withdraw() => Ok(Ok(LockReply::Queued { ticket })),
+                Err(_) => receiver.await,
+            }
+        };
+        self.run_while_leading(long_poll).await?.map_err(|_| self.create_not_leader_error())?
     }
 
     pub async fn change_locks(
@@ -251,7 +288,7 @@ impl Leader {
     async fn serve_lock_queue(self: Arc<Self>, inode: InodeId) {
         loop {
             let (grants, can_widen, changed) = {
-                let LockQueues { queues, recalls } = &mut *self.locks.queues.lock();
+                let LockQueues { queues, recalls, .. } = &mut *self.locks.queues.lock();
                 let Some(queue) = queues
                     .get_mut(&inode)
                     .filter(|queue| !queue.waiters.is_empty() || !queue.offers.is_empty())
@@ -259,15 +296,17 @@ impl Leader {
                     queues.remove(&inode);
                     return;
                 };
+                let now = self.runtime.now();
                 let grants = self.read(|reader| {
-                    let (state, term, now) = (reader.state, self.term, self.runtime.now());
+                    let (state, term) = (reader.state, self.term);
                     let (granted, blocked) = Default::default();
                     let offers = &mut queue.offers;
                     Pass { state, recalls, offers, inode, term, now, granted, blocked }
                         .run(&mut queue.waiters)
                 });
-                let can_widen =
-                    grants.len() == 1 && queue.waiters.is_empty() && queue.offers.is_empty();
+                let can_widen = grants.len() == 1
+                    && queue.waiters.is_empty()
+                    && queue.offers.iter().all(|offer| offer.expiry <= now);
                 (grants, can_widen, queue.changed.clone())
             };
             join_all(grants.into_iter().map(|waiter| self.grant_lock(inode, waiter, can_widen)))

@@ -165,6 +165,18 @@ impl Machine {
         }
     }
 
+    /// Pauses the process and its clocks until `future` completes, as a hypervisor does.
+    pub async fn pause_with_stopped_clocks<T>(&self, future: impl Future<Output = T>) -> T {
+        let start = self.0.executor.now();
+        self.pause();
+        let result = future.await;
+        let (mut clock, duration) = (self.0.clock.lock(), self.0.executor.now() - start);
+        clock.origin.0 += duration;
+        clock.wall_offset_nanoseconds -= duration.as_nanos() as i128;
+        self.resume();
+        result
+    }
+
     /// Makes consecutive reads of the monotonic clock differ by `cost`, as on a real machine.
     pub fn set_clock_read_cost(&self, cost: Duration) {
         self.0.clock.lock().read_cost = cost;

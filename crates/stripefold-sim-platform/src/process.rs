@@ -128,8 +128,15 @@ impl Scheduler for ProcessScheduler {
     }
 
     fn sleep_until(&self, deadline: Instant) -> BoxFuture<'static, ()> {
-        let deadline = self.0.clock.lock().to_virtual(deadline.0);
-        Box::pin(Sleep::until(&self.0.executor, deadline))
+        let (clock, executor) = (self.0.clock.clone(), self.0.executor.clone());
+        let mut virtual_deadline = clock.lock().to_virtual(deadline.0);
+        Box::pin(async move {
+            // A stop of the clock postpones the deadline.
+            while executor.now() < virtual_deadline {
+                Sleep::until(&executor, virtual_deadline).await;
+                virtual_deadline = clock.lock().to_virtual(deadline.0);
+            }
+        })
     }
 
     fn generate_u64(&self) -> u64 {

@@ -92,21 +92,23 @@ impl Leader {
         session: SessionId,
         cache: CacheId,
     ) -> Option<Bytes> {
+        let has_space = self.node.disks.get_available_bytes() > 0;
         let find_effects = |progress| {
-            find_final_effects(state, session, progress).filter(|effects| {
+            let effects = find_final_effects(state, session, progress).filter(|effects| {
                 self.leases.get_file_leases().admit_early_reply(
                     output.index,
                     &effects.inodes,
                     cache,
                     self.runtime.now(),
                 )
-            })
+            })?;
+            Some(Effects { has_space, ..effects.clone() })
         };
         let bytes = match &output.reply {
-            Reply::Progress(progress) => encode(find_effects(progress)?),
+            Reply::Progress(progress) => encode(&find_effects(progress)?),
             Reply::Log(report, progress) => {
                 let mutation_result = match progress {
-                    Some(progress) => Some(Ok(find_effects(progress.as_ref().ok()?)?.clone())),
+                    Some(progress) => Some(Ok(find_effects(progress.as_ref().ok()?)?)),
                     None => None,
                 };
                 encode(&LogReply { report: report.clone(), mutation_result })

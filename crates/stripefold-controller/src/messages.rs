@@ -79,6 +79,12 @@ pub struct MetadataHeartbeat {
 }
 define_request!(11, MetadataHeartbeat => HeartbeatVerdict, Role::NODE);
 
+/// Replaces [`MetadataHeartbeat`] while the node has damaged files that it has yet to rewrite. Needs
+/// `Feature::Verifications`.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct HeartbeatWithDamagedFiles(pub MetadataHeartbeat);
+define_request!(7402, HeartbeatWithDamagedFiles => HeartbeatVerdict, Role::NODE, "MetadataHeartbeat");
+
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct LeaderReport {
     pub group: RaftGroupId,

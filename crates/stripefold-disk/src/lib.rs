@@ -10,12 +10,13 @@ mod record_file;
 mod rotation;
 mod store;
 mod system_disk;
+mod uncached_file;
 
 pub use checked_key::CheckedKey;
 pub use log::*;
 pub use permissions::PRIVATE_UMASK;
 pub use record_file::{
     overwrite_record_file, read_record_file, read_upgraded_record_file, remove_file_after_error,
-    write_record_file,
+    remove_file_if_present, write_record_file,
 };
 pub use system_disk::SystemDisk;

@@ -80,6 +80,14 @@ pub async fn write_record_file<T: Serialize>(disk: &dyn Disk, name: &str, value:
     Ok(disk.sync_directory().await?)
 }
 
+/// Durable on return.
+pub async fn remove_file_if_present(disk: &dyn Disk, name: &str) -> Result<()> {
+    match disk.remove_file(name) {
+        Err(error) if error.kind() != std::io::ErrorKind::NotFound => Err(error.into()),
+        _ => Ok(disk.sync_directory().await?),
+    }
+}
+
 /// Returns the `result` of a write to a dispensable file. A bad sector can fail every overwrite, so
 /// after a disk error the next write gets a new file.
 pub fn remove_file_after_error(disk: &dyn Disk, name: &str, result: Result<()>) -> Result<()> {

@@ -20,6 +20,7 @@ use crate::permissions::{PRIVATE_UMASK, create_private_directory, restrict_permi
 use crate::record_file::check_format_version;
 use crate::rotation::{get_sysfs_path, is_device_rotating};
 use crate::store::{LsmStore, choose_memtable_bytes, remove_store};
+use crate::uncached_file::UncachedFile;
 
 /// An empty file with this prefix marks the directory's format. The suffix is the protocol version
 /// whose records the directory can have. An older program would take them for damage.
@@ -118,6 +119,10 @@ impl Disk for SystemDisk {
         let mut options = File::options();
         options.read(true).write(true).create(true).truncate(false).mode(0o666 & !PRIVATE_UMASK);
         Ok(Arc::new(SystemFile(options.open(self.path.join(name))?)))
+    }
+
+    fn open_uncached_file(&self, name: &str) -> io::Result<Arc<dyn DiskFile>> {
+        Ok(Arc::new(UncachedFile::open(&self.path.join(name))?))
     }
 
     fn list_files(&self) -> io::Result<Vec<String>> {

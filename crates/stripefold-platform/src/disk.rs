@@ -16,6 +16,13 @@ use futures::future::BoxFuture;
 pub trait Disk: Send + Sync + 'static {
     /// Creates the file if it is absent.
     fn open_file(&self, name: &str) -> io::Result<Arc<dyn DiskFile>>;
+    /// For reads of what the device holds, whatever the page cache has. Does not create the file.
+    fn open_uncached_file(&self, name: &str) -> io::Result<Arc<dyn DiskFile>> {
+        match self.list_files()?.iter().any(|other| other == name) {
+            true => self.open_file(name),
+            false => Err(io::ErrorKind::NotFound.into()),
+        }
+    }
     /// In ascending order.
     fn list_files(&self) -> io::Result<Vec<String>>;
     fn rename_file(&self, source: &str, target: &str) -> io::Result<()>;
@@ -96,6 +103,12 @@ pub trait KeyValueStore: KeyValueReader + 'static {
     /// Not atomic: until it has returned and is synced, keys in `start..end` can have earlier values.
     fn delete_range(&self, start: &[u8], end: &[u8]) -> io::Result<()> {
         delete_keys_in_range(self, start, end)
+    }
+
+    /// Verifies the files that only the next opening would read, and rewrites damaged ones from
+    /// memory. After `StorageFull` the damage remains.
+    fn scrub_files(&self) -> io::Result<()> {
+        Ok(())
     }
 
     /// The size of the store's tables, deleted data included.

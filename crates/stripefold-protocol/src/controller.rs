@@ -95,6 +95,24 @@ define_request!(
     5400, HeartbeatWithLatencies => (HeartbeatVerdict, Option<u32>), Role::NODE, "StorageHeartbeat"
 );
 
+/// Replaces [`HeartbeatWithLatencies`] with [`crate::Feature::Verifications`]. The response also has
+/// the sum of the timelines of all Raft groups, or `None` while one lacks a leader or a repair.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct HeartbeatWithVerifications(pub HeartbeatWithLatencies, pub Verifications);
+define_request!(
+    7400, HeartbeatWithVerifications => (HeartbeatVerdict, Option<u32>, Option<u64>), Role::NODE,
+    "StorageHeartbeat"
+);
+
+/// The health is not `Ok` while a storage node has a reason to doubt its fragments.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Verifications {
+    /// The sum of timelines for which this process has compared its inventories with its peers.
+    pub compared_timeline_sum: Option<u64>,
+    /// The disk has shown damage, and not all its fragments were verified since.
+    pub is_disk_suspect: bool,
+}
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct SlotAssignment {
     pub group: PlacementGroupId,

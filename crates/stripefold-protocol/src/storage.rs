@@ -105,6 +105,12 @@ impl LatencySample {
     pub const FIRST_WRITE_CLASS: u8 = 2;
 }
 
+/// Like [`ReadFragment`], but reads the whole fragment from the device and not from the page cache.
+/// Needs [`crate::Feature::Verifications`].
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ReadStoredFragment(pub ReadFragment);
+define_request!(7401, ReadStoredFragment => (), Role::ADMIN);
+
 /// Asks a slot's holder to verify its fragment, and to repair it if it is corrupt or missing.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct RepairFragment {

@@ -12,6 +12,8 @@ pub enum Feature {
     FormatMarkers,
     /// A write set that exceeds a log entry is logged in parts.
     SplitWriteSets,
+    /// Heartbeats that report pending verifications, and `ReadStoredFragment`.
+    Verifications,
 }
 
 impl Feature {

@@ -47,6 +47,10 @@ impl CheckpointSignals {
         }
     }
 
+    pub fn request_checkpoint(&self) {
+        self.changed.notify_one();
+    }
+
     pub fn get_overlay_size(&self) -> usize {
         self.overlay_size.load(Ordering::Relaxed)
     }
@@ -142,7 +146,7 @@ pub(crate) fn write_checkpoint(node: &Node, group: &GroupCore) -> Result<u64> {
     Ok(index)
 }
 
-/// Returns false if a segment beyond the retention is still needed.
+/// Returns false if a segment that is damaged or beyond the retention is still needed.
 async fn remove_old_segments(node: &Arc<Node>) -> Result<bool> {
     let end_number = node.log_queue.get_first_unindexed_segment();
     let mut sealed_numbers = node.segments.list_numbers();
@@ -155,10 +159,11 @@ async fn remove_old_segments(node: &Arc<Node>) -> Result<bool> {
     gauge!("stripefold_raft_log_bytes").set(log_length as f64);
     let catch_up_retention = node.log_limits.get_catch_up_retention(node.store.get_disk_bytes());
     for (&number, length) in sealed_numbers.iter().zip(lengths) {
-        if log_length <= node.log_limits.retention {
+        let is_damaged = node.segments.needs_removal(number);
+        if log_length <= node.log_limits.retention && !is_damaged {
             break;
         }
-        let keeps_for_followers = log_length <= catch_up_retention;
+        let keeps_for_followers = log_length <= catch_up_retention && !is_damaged;
         let groups = node.list_groups();
         let is_pinned_by = |group: &&Arc<GroupCore>| {
             !group
@@ -168,13 +173,11 @@ async fn remove_old_segments(node: &Arc<Node>) -> Result<bool> {
             return Ok(false);
         }
         // The segment can hold the only copy of a vote or a witnessed counter.
-        for group in &groups {
-            group.update(node, |replica| replica.request_rewrite());
-        }
-        node.witnesses.lock().mark_all_unwritten();
-        node.log_queue.wait_until_durable(node.log_queue.request_batch()).await;
+        node.rewrite_hard_states().await;
         node.segments.remove_segment(number).await?;
         log_length -= length;
     }
+    // The log writer has yet to leave a damaged segment that remains.
+    node.start_log_repair();
     Ok(true)
 }

@@ -20,12 +20,13 @@ use crate::comparison::{MAX_PASS_INTERVAL, run_comparisons};
 use crate::entry::EntryId;
 use crate::group::GroupCore;
 use crate::lifecycle::Lifecycle;
-use crate::log_record::{ReplayedGroup, ReplayedLog};
+use crate::log_record::{ReplayedGroup, ReplayedLog, describe_corruption};
 use crate::log_window::LogWindow;
 use crate::log_writer::{LogQueue, run_log_writer};
 
 use crate::node::{Counters, Node, Timing};
 use crate::replica::Replica;
+use crate::scrub::run_scrubber;
 use crate::separate_stores::SeparateStores;
 use crate::space::{HostSpace, LogLimits};
 use crate::state_store::{Checkpoint, StateStore};
@@ -240,6 +241,9 @@ async fn recover_node(
     }
     let start = LogPosition::default();
     let log = SegmentLog::open(runtime.clone(), disk.clone(), options, start, replay).await?;
+    if let Some(position) = replayed.check_corruption_covered(&checkpoints)? {
+        log.get_segments().record_damage(position.segment, &describe_corruption(position));
+    }
     if replayed.own_counter.is_none() && !checkpoints.is_empty() {
         return Err(missing_log_error());
     }
@@ -257,6 +261,7 @@ async fn recover_node(
         lifecycle,
         store,
         segments: log.get_segments().clone(),
+        has_damaged_store: Default::default(),
         log_queue: LogQueue::new(runtime.generate_u64(), replayed.own_counter.unwrap_or(0)),
         apply_queues,
         log_window: LogWindow::new(log_limits.window_size),
@@ -293,6 +298,7 @@ async fn recover_node(
         node.runtime.spawn_inline_or_on_thread("raft-apply", applier);
     }
     node.spawn_task(node.clone().run_timer());
+    node.spawn_task(run_scrubber(node.clone()));
     node.runtime.spawn(close_when_stopped(node.clone(), disk));
     Ok(node)
 }

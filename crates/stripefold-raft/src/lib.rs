@@ -35,6 +35,7 @@ mod packed_pairs;
 mod replica;
 mod rollback;
 mod round_trips;
+mod scrub;
 mod separate_stores;
 mod snapshot;
 mod snapshot_admission;

@@ -7,9 +7,10 @@ use serde::{Deserialize, Serialize};
 use stripefold_disk::{LogEvent, LogPosition};
 use stripefold_protocol::{Error, NodeId, RaftGroupId, Result, decode};
 
-use crate::entry::{EntryRun, MAX_NUMBER, get_entry_size};
+use crate::entry::{EntryId, EntryRun, MAX_NUMBER, get_entry_size};
 use crate::entry_log::{EntryLog, StoredRange};
 use crate::group::GroupCore;
+use crate::lifecycle::is_damage;
 use crate::node::Node;
 use crate::state_store::Checkpoint;
 use crate::witness::LogCounter;
@@ -42,6 +43,8 @@ pub(crate) struct GroupRecord {
 pub(crate) struct ReplayedGroup {
     pub hard_state: HardState,
     log: Option<EntryLog>,
+    /// The position of the group's last record, and the end of the group's log when that was written.
+    last_record: Option<(LogPosition, EntryId)>,
 }
 
 #[derive(Default)]
@@ -49,14 +52,18 @@ pub(crate) struct ReplayedLog {
     pub groups: BTreeMap<RaftGroupId, ReplayedGroup>,
     pub own_counter: Option<u64>,
     pub witnessed: BTreeMap<NodeId, LogCounter>,
+    last_counters_position: LogPosition,
+    last_corruption: Option<LogPosition>,
+}
+
+pub(crate) fn describe_corruption(position: LogPosition) -> Error {
+    Error::Corrupt(format!("Raft log is damaged at {position:?}"))
 }
 
 impl ReplayedLog {
     pub fn replay_event(&mut self, event: LogEvent) -> Result<()> {
         match event {
-            LogEvent::Corruption { position } => {
-                return Err(Error::Corrupt(format!("Raft log is damaged at {position:?}")));
-            }
+            LogEvent::Corruption { position } => self.last_corruption = Some(position),
             LogEvent::Record { position, payload } => match decode(&payload)? {
                 LogRecord::Group(record) => {
                     self.groups.entry(record.group).or_default().replay_record(position, record)?;
@@ -65,18 +72,45 @@ impl ReplayedLog {
                     return Err(Error::Corrupt(format!("invalid log counter at {position:?}")));
                 }
                 LogRecord::Counters { own_counter, witnessed } => {
-                    self.own_counter = Some(own_counter);
+                    (self.own_counter, self.last_counters_position) = (Some(own_counter), position);
                     self.witnessed.extend(witnessed);
                 }
             },
         }
         Ok(())
     }
+
+    /// Returns the last corrupt position, and fails if a corrupt record can have been needed. Each
+    /// record has its group's vote and last entry, so a later one of each group shows what is lost.
+    pub fn check_corruption_covered(
+        &self,
+        checkpoints: &BTreeMap<RaftGroupId, Checkpoint>,
+    ) -> Result<Option<LogPosition>> {
+        let Some(position) = self.last_corruption else { return Ok(None) };
+        let is_covered = |(id, checkpoint): (_, &Checkpoint)| {
+            self.groups.get(id).is_some_and(|group: &ReplayedGroup| {
+                group.last_record.is_some_and(|(last_position, _)| last_position > position)
+                    && group.reaches_last_entry(checkpoint.applied)
+            })
+        };
+        match self.last_counters_position > position && checkpoints.iter().all(is_covered) {
+            true => Ok(Some(position)),
+            false => Err(describe_corruption(position)),
+        }
+    }
 }
 
 impl ReplayedGroup {
     pub fn from_hard_state(hard_state: HardState) -> Self {
-        Self { hard_state, log: None }
+        Self { hard_state, ..Self::default() }
+    }
+
+    /// True if the log has each entry after `applied` that the last record implies.
+    fn reaches_last_entry(&self, applied: EntryId) -> bool {
+        let Some((_, last)) = self.last_record.filter(|_| applied.index > 0) else { return true };
+        last.index <= applied.index
+            || (self.log.as_ref())
+                .is_some_and(|log| log.get_base_index() <= applied.index && log.contains(last))
     }
 
     fn replay_record(&mut self, position: LogPosition, record: GroupRecord) -> Result<()> {
@@ -87,12 +121,14 @@ impl ReplayedGroup {
                 HardState { term, vote: vote.0, commit: commit_index, ..Default::default() };
         }
         if run.entries.is_empty() {
+            self.last_record = Some((position, run.previous));
             return Ok(());
         }
         if term >= MAX_NUMBER || !run.is_valid(term) {
             return Err(Error::Corrupt(format!("Raft record at {position:?} has invalid terms")));
         }
         let (previous, last) = (run.previous, run.get_last_id());
+        self.last_record = Some((position, last));
         // A record that does not continue the log follows a snapshot or a removed segment.
         self.log.take_if(|log| !log.contains(previous));
         let log = self.log.get_or_insert_with(|| EntryLog::new(previous));
@@ -105,8 +141,9 @@ impl ReplayedGroup {
     /// Joins the log with the store. A log that lacks the applied entry is shorter than the store
     /// or conflicts with it, so it holds nothing that is needed.
     pub fn into_log(self, group: RaftGroupId, checkpoint: &Checkpoint) -> Result<EntryLog> {
-        let Self { mut hard_state, log } = self;
         let applied = checkpoint.applied;
+        let is_complete = self.reaches_last_entry(applied);
+        let Self { mut hard_state, log, .. } = self;
         if applied.index.max(applied.term) >= MAX_NUMBER {
             return Err(Error::Corrupt(format!("Raft group {group} has applied {applied:?}")));
         }
@@ -116,6 +153,12 @@ impl ReplayedGroup {
                     "the store of Raft group {group} ends at index {}, but its log starts after {}",
                     applied.index,
                     log.get_base_index()
+                )));
+            }
+            _ if !is_complete => {
+                return Err(Error::Corrupt(format!(
+                    "the store of Raft group {group} ends at index {}, but its log lacks later entries",
+                    applied.index
                 )));
             }
             Some(log) if log.contains(applied) => log,
@@ -130,7 +173,8 @@ impl ReplayedGroup {
     }
 }
 
-/// Reads a prefix of `ranges` from the disk. The result is empty if they have moved since.
+/// Reads a prefix of `ranges` from the disk. The result is empty if they have moved since. Damage
+/// is an error, and starts the repair of the log.
 pub(crate) fn read_entries(
     node: &Node,
     group: &GroupCore,
@@ -141,10 +185,13 @@ pub(crate) fn read_entries(
         let record = match node.segments.read_record(*position).and_then(|bytes| decode(&bytes)) {
             Ok(LogRecord::Group(record)) => record,
             _ if !group.replica.lock().is_stored_at(indexes.start, *position) => break,
-            Err(Error::Corrupt(description)) => {
-                return Err(node.lifecycle.report_damage(description));
+            Err(error) => {
+                if is_damage(&error) && !error.is_environment_failure() {
+                    node.segments.record_damage(position.segment, &error);
+                    node.start_log_repair();
+                }
+                return Err(error);
             }
-            Err(error) => return Err(error),
             Ok(_) => return Err(Error::Invalid(format!("record at {position:?} has no entries"))),
         };
         for entry in record.run.into_entries() {

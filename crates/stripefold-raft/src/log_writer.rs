@@ -172,6 +172,15 @@ struct WrittenRun {
     last: EntryId,
 }
 
+/// The first batch of the new segment has every group, because the old one can be gone.
+async fn leave_damaged_segment(node: &Arc<Node>, log: &mut SegmentLog) -> Result<()> {
+    node.request_rewrites();
+    match log.start_segment().await {
+        Err(Error::Posix(Errno::NoSpace)) => Ok(()),
+        result => result,
+    }
+}
+
 pub(crate) async fn run_log_writer(node: Arc<Node>, mut log: SegmentLog) -> Result<()> {
     let queue = &node.log_queue;
     let batch_duration = histogram!("stripefold_raft_log_batch_seconds");
@@ -180,6 +189,9 @@ pub(crate) async fn run_log_writer(node: Arc<Node>, mut log: SegmentLog) -> Resu
     loop {
         node.runtime.wait_for_next_batch(queue.wakeup.notified()).await;
         let start = node.runtime.now();
+        if node.segments.needs_removal(log.get_end().segment) {
+            leave_damaged_segment(&node, &mut log).await?;
+        }
         let (batch, groups) = queue.start_batch(start);
         let mut buffer = RecordBuffer::default();
         let (mut runs, mut is_pipelined) = (Vec::new(), false);

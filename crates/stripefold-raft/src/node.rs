@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicUsize, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
 use std::time::Duration;
 
 use metrics::{Counter, counter};
@@ -41,6 +41,8 @@ pub(crate) struct Node {
     pub lifecycle: Arc<Lifecycle>,
     pub store: Arc<StateStore>,
     pub segments: Segments,
+    /// The last scrub of the stores has failed.
+    pub has_damaged_store: AtomicBool,
     pub log_queue: LogQueue,
     pub log_window: LogWindow,
     pub apply_queues: ApplyQueues,

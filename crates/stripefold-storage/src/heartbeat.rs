@@ -8,9 +8,10 @@ use std::time::Duration;
 use metrics::gauge;
 use parking_lot::Mutex;
 use stripefold_protocol::controller::{
-    HeartbeatVerdict, HeartbeatWithLatencies, SlotAssignment, StorageHeartbeat, StorageUsage,
+    HeartbeatVerdict, HeartbeatWithLatencies, HeartbeatWithVerifications, SlotAssignment,
+    StorageHeartbeat, StorageUsage, Verifications,
 };
-use stripefold_protocol::{ClusterMap, RaftGroupId, Result};
+use stripefold_protocol::{ClusterMap, Feature, RaftGroupId, Result};
 use tokio::sync::Notify;
 
 use crate::node::{Node, find_slot};
@@ -28,6 +29,7 @@ const PROGRESS_REPORT_DELAY: Duration = Duration::from_millis(200);
 pub struct Reports {
     /// The group epoch and the new value of `is_complete` of each slot.
     slots: Mutex<BTreeMap<SlotId, (u64, bool)>>,
+    verifications: Mutex<Verifications>,
     has_news: Notify,
     pub rebuilt_bytes: AtomicU64,
     /// For each slot under rebuild, an estimate of its bytes, or `None` before its first listing.
@@ -35,6 +37,15 @@ pub struct Reports {
 }
 
 impl Reports {
+    pub fn get_verifications(&self) -> Verifications {
+        *self.verifications.lock()
+    }
+
+    pub fn update_verifications(&self, update: impl FnOnce(&mut Verifications)) {
+        update(&mut self.verifications.lock());
+        self.has_news.notify_one();
+    }
+
     /// The report is repeated until the map reflects it, or until the group leaves `epoch`.
     pub fn report_slot(&self, slot: SlotId, epoch: u64, is_complete: bool) {
         // A comparison that began before a rebuild must not cancel the report of that rebuild.
@@ -124,7 +135,8 @@ async fn send_heartbeat(
     witness: &Witness,
     is_starting: bool,
 ) -> Result<HeartbeatVerdict> {
-    let map = node.cluster.get_map();
+    // Read first, so that the heartbeat has all damage that a finished verification has found.
+    let (verifications, map) = (node.reports.get_verifications(), node.cluster.get_map());
     let end = node.store.index.lock_summary().cursors.applied;
     // After damage the node presents itself as rolled back, so that all its slots are rebuilt.
     let is_rolled_back = is_starting && node.store.has_damage;
@@ -147,8 +159,17 @@ async fn send_heartbeat(
     let remaining_bytes = heartbeat.usage.rebuild_remaining_bytes;
     let client_latencies = node.pacer.take_client_latencies();
     let request = HeartbeatWithLatencies { heartbeat, client_latencies };
-    let (verdict, rate_percent) =
-        node.cluster.call_leader(RaftGroupId::CONTROLLER, &request, deadline).await?;
+    let (verdict, rate_percent) = if map.supports(Feature::Verifications) {
+        let request = HeartbeatWithVerifications(request, verifications);
+        let (verdict, rate_percent, timeline_sum) =
+            node.cluster.call_leader(RaftGroupId::CONTROLLER, &request, deadline).await?;
+        if let Some(sum) = timeline_sum {
+            node.timeline_sum.send_if_modified(|known| std::mem::replace(known, sum) != sum);
+        }
+        (verdict, rate_percent)
+    } else {
+        node.cluster.call_leader(RaftGroupId::CONTROLLER, &request, deadline).await?
+    };
     if let HeartbeatVerdict::Accepted { mean_remaining_bytes, .. } = verdict {
         node.pacer.set_rebuild_rate(rate_percent, remaining_bytes, mean_remaining_bytes);
     }

@@ -88,9 +88,12 @@ impl Launcher {
             let id = identity::load_identity(&platform, cluster_id).await?;
             let store = Store::open(&platform, &config.settings, is_index_corrupt).await?;
             let disk = &*platform.disk;
-            Ok::<_, Error>((id, store, Witness::load(disk, id), DamageQueue::load(disk)))
+            let damage = DamageQueue::load(disk);
+            store.corrupt_keys.iter().for_each(|key| damage.add_suspect(*key));
+            let unverified_start = maintenance::find_unverified_start(disk, &store);
+            Ok::<_, Error>((id, store, Witness::load(disk, id), damage, unverified_start))
         });
-        let (id, store, witness, damage) = recovery.await?;
+        let (id, store, witness, damage, unverified_start) = recovery.await?;
         let usage = store.index.lock_summary().total;
         let damage_time = metrics::gauge!("stripefold_storage_damaged_start_timestamp_seconds");
         if store.has_damage {
@@ -101,12 +104,16 @@ impl Launcher {
 
         let node =
             Arc::new(Node::new(id, self.config.clone(), self.cluster.clone(), store, damage));
+        if unverified_start.is_some() {
+            node.suspect_disk();
+        }
         let server = Some(self.start_server(&node, &witness).await?);
-        let disk_tasks = futures::future::join4(
+        let disk_tasks = futures::future::join5(
             maintenance::cluster_slots(node.clone(), self.platform.clone()),
             maintenance::reclaim_space(node.clone()),
             repair::persist_damage(node.clone(), self.platform.clone()),
             maintenance::check_files(node.clone(), self.platform.clone()),
+            maintenance::verify_suspect_disk(node.clone(), self.platform.clone(), unverified_start),
         );
         let tasks = vec![
             runtime.spawn_scoped(heartbeat::send_heartbeats(node.clone(), witness.clone())),

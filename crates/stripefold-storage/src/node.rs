@@ -13,7 +13,7 @@ use stripefold_protocol::{
     StripeId,
 };
 use stripefold_rpc::ClusterClient;
-use tokio::sync::{Semaphore, SetOnce};
+use tokio::sync::{Notify, Semaphore, SetOnce, watch};
 
 use crate::heartbeat::Reports;
 use crate::hot_fragments::HotFragments;
@@ -40,6 +40,9 @@ pub struct Node {
     pub hot_fragments: HotFragments,
     pub damage: DamageQueue,
     pub reclamation: Reclamation,
+    /// The last one that the controller has sent.
+    pub timeline_sum: watch::Sender<u64>,
+    pub disk_suspected: Notify,
     /// Set once the controller has accepted the node and the map reflects that. Until then the
     /// log must not grow, because that could hide a rollback (I8).
     has_joined: SetOnce<()>,
@@ -72,6 +75,8 @@ impl Node {
             hot_fragments: HotFragments::default(),
             damage,
             reclamation: Reclamation::default(),
+            timeline_sum: watch::Sender::new(0),
+            disk_suspected: Notify::new(),
             has_joined: SetOnce::new(),
             client_reads: Semaphore::new(CLIENT_READ_CONCURRENCY),
             repair_reads: Semaphore::new(REPAIR_READ_CONCURRENCY),

@@ -9,7 +9,7 @@ use stripefold_platform::Instant;
 use stripefold_protocol::controller::ProbeNode;
 use stripefold_protocol::storage::{
     DeleteStripes, LatencySample, ProbeStorage, ReadCachedFragment, ReadFragment, ReadOrRedirect,
-    ReadStripeRange, RepairFragment, WriteFragment,
+    ReadStoredFragment, ReadStripeRange, RepairFragment, WriteFragment,
 };
 use stripefold_protocol::{
     BLOCK_SIZE, ClusterMap, Error, NodeId, PlacementGroup, PlacementGroupId, Request, Result,
@@ -57,6 +57,7 @@ pub fn create_router(node: &Arc<Node>) -> Router {
     add_route(&mut router, &service, |service, request, _| service.read_fragment(request));
     add_route(&mut router, &service, |service, request, _| service.read_or_redirect(request));
     add_route(&mut router, &service, |service, request, _| service.read_cached_fragment(request));
+    add_route(&mut router, node, |node, request, _| read_stored_fragment(node, request));
     add_route(&mut router, node, |node, request: DeleteStripes, _| async move {
         node.require_membership().await?;
         Ok((node.store.delete_stripes(&request.stripes).await?, Vec::new()))
@@ -107,6 +108,23 @@ fn add_route<S: Send + Sync + 'static, R: Request, F>(
     let state = state.clone();
     router
         .route_with_payload(move |_, request: R, payload| handler(state.clone(), request, payload));
+}
+
+async fn read_stored_fragment(
+    node: Arc<Node>,
+    ReadStoredFragment(request): ReadStoredFragment,
+) -> Result<((), Vec<Bytes>)> {
+    let fragment = Fragment { stripe: request.stripe, index: request.fragment_index };
+    fragment.validate()?;
+    let layout = BlockLayout::locate(&request.stripe, request.first_block, request.block_count)?;
+    let _permit = node.client_reads.acquire().await;
+    let _guard = node.store.scheduler.begin_client_io();
+    let read = node.store.run_reader(move |reader| reader.read_stored_blocks(&fragment, &layout));
+    let (parts, is_valid) = read.await?;
+    if !is_valid {
+        node.damage.add_suspect(fragment.get_key());
+    }
+    Ok(((), parts))
 }
 
 impl Service {

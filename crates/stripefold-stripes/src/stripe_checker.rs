@@ -1,4 +1,5 @@
-//! Reads and verifies each fragment of a stripe, without a session or a cache.
+//! Reads and verifies each fragment of a stripe, without a session or a cache, and has the nodes repair
+//! the damage that it finds.
 
 use std::cell::RefCell;
 use std::collections::BTreeMap;
@@ -11,9 +12,13 @@ use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use stripefold_erasure::{Decoder, FragmentBlocks};
 use stripefold_platform::Instant;
-use stripefold_protocol::storage::{ProbeStorage, ReadFragment};
+use stripefold_protocol::storage::{
+    ProbeStorage, ReadFragment, ReadStoredFragment, RepairFragment,
+};
 use stripefold_protocol::timing::Tunable;
-use stripefold_protocol::{BLOCK_SIZE, Error, Membership, Node, NodeId, NodeKind, Result, Stripe};
+use stripefold_protocol::{
+    BLOCK_SIZE, Error, Feature, Membership, Node, NodeId, NodeKind, Result, Stripe,
+};
 use stripefold_rpc::ClusterClient;
 use tokio::sync::Semaphore;
 
@@ -208,6 +213,10 @@ impl<'a> StripeChecker<'a> {
                     true => self.check_fragment(node, &request, &decoder).await,
                     false => FragmentState::Unreachable,
                 };
+                let is_lost = state == FragmentState::Missing && holders.is_complete;
+                if is_lost || state == FragmentState::Corrupt {
+                    self.request_repair(node, &request).await;
+                }
                 if state < best.state {
                     best = FragmentReport { slot, node, state };
                 }
@@ -221,6 +230,18 @@ impl<'a> StripeChecker<'a> {
         let decoder = decoder.into_inner();
         let missing_source_count = decoder.count_missing_sources();
         Ok((StripeReport { fragments, missing_source_count }, decoder))
+    }
+
+    /// The node verifies the report itself.
+    async fn request_repair(&self, id: NodeId, read: &ReadFragment) {
+        let request = RepairFragment { stripe: read.stripe, fragment_index: read.fragment_index };
+        let (map, rpc) = (self.cluster.get_map(), self.cluster.get_rpc());
+        if let Some(node) = map.nodes.get(&id).filter(|node| node.membership != Membership::Removed)
+            && let Err(error) =
+                rpc.call(&node.address, &request, FRAGMENT_TIMEOUT.get_value()).await
+        {
+            tracing::warn!(node = ?node.name, %error, "cannot report a damaged fragment");
+        }
     }
 
     /// Probes a node that has failed at most once per `SKIP_DURATION`. The probe reads the first block
@@ -307,7 +328,13 @@ impl<'a> StripeChecker<'a> {
         timeout: Duration,
     ) -> Result<FragmentBlocks> {
         let rpc = self.cluster.get_rpc();
-        let result = rpc.call_with_payload(&node.address, request, Vec::new(), timeout).await;
+        let is_whole = !self.is_quick && request.block_count == request.stripe.get_block_count();
+        let result = if is_whole && self.cluster.get_map().supports(Feature::Verifications) {
+            let request = ReadStoredFragment(request.clone());
+            rpc.call_with_payload(&node.address, &request, Vec::new(), timeout).await
+        } else {
+            rpc.call_with_payload(&node.address, request, Vec::new(), timeout).await
+        };
         // A process on an empty mount point has the address, and none of the fragments.
         if matches!(result, Err(Error::FragmentNotFound))
             && rpc.call(&node.address, &ProbeStorage, timeout).await? != node.id

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use stripefold_platform::Instant;
 use stripefold_protocol::controller::{
-    HeartbeatVerdict, ProcessDescription, ProcessIdentity, StorageHeartbeat,
+    HeartbeatVerdict, ProcessDescription, ProcessIdentity, StorageHeartbeat, Verifications,
 };
 use stripefold_protocol::{Address, Error, Membership, NodeId, NodeKind, Result};
 
@@ -63,6 +63,7 @@ impl Leader {
     pub(super) async fn handle_storage_heartbeat(
         self: Arc<Self>,
         heartbeat: StorageHeartbeat,
+        verifications: Option<Verifications>,
     ) -> Result<HeartbeatVerdict> {
         let StorageHeartbeat { process, founding_id, is_starting, .. } = heartbeat;
         let node = &nodes::describe_storage_node(&heartbeat);
@@ -77,7 +78,11 @@ impl Leader {
         };
         let record = || {
             let now = self.cluster.get_runtime().now();
-            self.observations.lock().record_storage_heartbeat(heartbeat.clone(), now);
+            self.observations.lock().record_storage_heartbeat(
+                heartbeat.clone(),
+                verifications,
+                now,
+            );
         };
         let sender = Sender { node, process, founding_id, is_starting };
         self.handle_heartbeat(&sender, admit, record).await
@@ -86,12 +91,14 @@ impl Leader {
     pub(super) async fn handle_metadata_heartbeat(
         self: Arc<Self>,
         heartbeat: MetadataHeartbeat,
+        has_damaged_files: bool,
     ) -> Result<HeartbeatVerdict> {
         let MetadataHeartbeat { process, founding_id, is_starting, .. } = heartbeat;
         let node = &heartbeat.node;
         let admit = |draft: &mut ClusterState| nodes::admit_node(draft, node);
         let record = || {
             self.observations.lock().record_settings(node.id, heartbeat.settings);
+            self.observations.lock().record_damaged_files(node.id, has_damaged_files);
             self.observations.lock().record_led_groups(node.id, heartbeat.led_groups);
             self.observations.lock().record_metadata_space(node.id, heartbeat.space);
         };

@@ -4,7 +4,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use stripefold_platform::Instant;
-use stripefold_protocol::controller::{ProcessDescription, StorageHeartbeat};
+use stripefold_protocol::controller::{ProcessDescription, StorageHeartbeat, Verifications};
+use stripefold_protocol::history::get_timeline;
 use stripefold_protocol::latency::{LatencyClass, NodeLatency};
 use stripefold_protocol::{
     Error, Membership, Node, NodeId, NodeKind, RaftGroupId, Result, Settings, SharedSettings,
@@ -49,6 +50,9 @@ pub struct Observation {
     probe_failure_count: u32,
     /// The last heartbeat of a storage node, with the highest log counter of its process.
     pub heartbeat: Option<StorageHeartbeat>,
+    /// `None` for a storage node that cannot report them.
+    pub verifications: Option<Verifications>,
+    pub has_damaged_files: bool,
     led_groups: Vec<LeaderReport>,
     pub metadata_space: Option<HostSpace>,
     /// A time and the node's `rebuilt_bytes` at that time.
@@ -125,8 +129,16 @@ impl Observations {
         self.is_live_or_awaited(node) && process.is_none_or(|process| process.id != process_id)
     }
 
-    pub fn record_storage_heartbeat(&mut self, mut heartbeat: StorageHeartbeat, now: Instant) {
+    pub fn record_storage_heartbeat(
+        &mut self,
+        mut heartbeat: StorageHeartbeat,
+        verifications: Option<Verifications>,
+        now: Instant,
+    ) {
         let observation = self.record_contact(heartbeat.node);
+        // A node without a map has compared nothing, and does not know which heartbeat it may send.
+        let lacks_map = heartbeat.founding_id.is_none();
+        observation.verifications = verifications.or(lacks_map.then(Verifications::default));
         if let Some(previous) = observation.heartbeat.as_ref().filter(|_| !heartbeat.is_starting) {
             heartbeat.log_counter = heartbeat.log_counter.max(previous.log_counter);
         }
@@ -153,6 +165,24 @@ impl Observations {
 
     pub fn record_metadata_space(&mut self, id: NodeId, space: Option<HostSpace>) {
         self.record_contact(id).metadata_space = space;
+    }
+
+    pub fn record_damaged_files(&mut self, id: NodeId, has_damaged_files: bool) {
+        self.0.entry(id).or_default().has_damaged_files = has_damaged_files;
+    }
+
+    /// Grows with each rollback or restore, which can revive stripes that some nodes have deleted.
+    /// `None` while a group is unknown or awaits its repair.
+    pub fn sum_timelines(&self, state: &ClusterState) -> Option<u64> {
+        let mut latest_terms = vec![None; usize::from(state.map.shard_count) + 1];
+        for report in self.0.values().flat_map(|observation| &observation.led_groups) {
+            if let Some(latest) = latest_terms.get_mut(report.group.0 as usize) {
+                *latest = Some((report.term, report.needs_repair)).max(*latest);
+            }
+        }
+        let find_timeline =
+            |(term, needs_repair): (u64, bool)| (!needs_repair).then(|| get_timeline(term));
+        latest_terms.into_iter().map(|latest| latest.and_then(find_timeline)).sum()
     }
 
     pub fn record_led_groups(&mut self, id: NodeId, led_groups: Vec<LeaderReport>) {

@@ -5,8 +5,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use stripefold_protocol::controller::{
-    Administer, ClusterStatus, GetClusterStatus, Health, HeartbeatWithLatencies,
-    ReportRebuildFailure,
+    Administer, ClusterStatus, GetClusterStatus, Health, HeartbeatVerdict, HeartbeatWithLatencies,
+    HeartbeatWithVerifications, ReportRebuildFailure, Verifications,
 };
 use stripefold_protocol::latency::ReportLatencies;
 use stripefold_protocol::{Node, NodeId, Peer, Request, Result, Role};
@@ -15,21 +15,33 @@ use stripefold_rpc::Router;
 use super::status::build_status;
 use super::{Controller, Leader};
 use crate::member::wait_for_newer_map;
-use crate::messages::FollowClusterMap;
+use crate::messages::{FollowClusterMap, HeartbeatWithDamagedFiles};
 use crate::planning::{administration, obstacles};
 use crate::state::ClusterState;
 
 const MAX_STATUS_AGE: Duration = Duration::from_millis(250);
 
 pub(super) fn add_routes(controller: &Controller, router: &mut Router) {
-    add_route(controller, router, |leader, _, request| leader.handle_storage_heartbeat(request));
-    add_route(controller, router, |leader, _, request: HeartbeatWithLatencies| async move {
-        let is_rebuilding = request.heartbeat.usage.rebuild_remaining_bytes > 0;
-        let verdict = leader.clone().handle_storage_heartbeat(request.heartbeat).await?;
-        let (now, mut rate) = (leader.cluster.get_runtime().now(), leader.rebuild_rate.lock());
-        Ok((verdict, rate.record_heartbeat(&request.client_latencies, is_rebuilding, now)))
+    add_route(controller, router, |leader, _, request| {
+        leader.handle_storage_heartbeat(request, None)
     });
-    add_route(controller, router, |leader, _, request| leader.handle_metadata_heartbeat(request));
+    add_route(controller, router, |leader, _, request| leader.handle_latencies(request, None));
+    add_route(
+        controller,
+        router,
+        |leader, _, HeartbeatWithVerifications(request, verifications)| async move {
+            let (verdict, rate) =
+                leader.clone().handle_latencies(request, Some(verifications)).await?;
+            let state = leader.get_state();
+            Ok((verdict, rate, leader.observations.lock().sum_timelines(&state)))
+        },
+    );
+    add_route(controller, router, |leader, _, request| {
+        leader.handle_metadata_heartbeat(request, false)
+    });
+    add_route(controller, router, |leader, _, HeartbeatWithDamagedFiles(request)| {
+        leader.handle_metadata_heartbeat(request, true)
+    });
     add_route(controller, router, |leader, _, request| leader.administer(request));
     add_route(controller, router, |leader, peer, _: GetClusterStatus| leader.get_status(peer));
     add_route(controller, router, |leader, _, report: ReportRebuildFailure| async move {
@@ -74,6 +86,18 @@ fn add_route<R: Request, F: Future<Output = Result<R::Response>> + Send + 'stati
 }
 
 impl Leader {
+    async fn handle_latencies(
+        self: Arc<Self>,
+        request: HeartbeatWithLatencies,
+        verifications: Option<Verifications>,
+    ) -> Result<(HeartbeatVerdict, Option<u32>)> {
+        let is_rebuilding = request.heartbeat.usage.rebuild_remaining_bytes > 0;
+        let verdict =
+            self.clone().handle_storage_heartbeat(request.heartbeat, verifications).await?;
+        let (now, mut rate) = (self.cluster.get_runtime().now(), self.rebuild_rate.lock());
+        Ok((verdict, rate.record_heartbeat(&request.client_latencies, is_rebuilding, now)))
+    }
+
     async fn administer(self: Arc<Self>, request: Administer) -> Result<()> {
         self.group.confirm_leadership().await?;
         let (settings, now) = (self.cluster.get_settings(), self.clock.read_time());

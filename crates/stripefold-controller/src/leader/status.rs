@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use rustc_hash::FxHashSet;
 use stripefold_protocol::controller::{ClusterStatus, Health, NodeStatus, StorageUsage};
-use stripefold_protocol::{Membership, Node, NodeId, RaftGroupId, Settings};
+use stripefold_protocol::{Membership, Node, NodeId, NodeKind, RaftGroupId, Settings};
 
 use super::certificates::list_certificate_warnings;
 use super::layout_warnings::list_layout_warnings;
@@ -50,6 +50,7 @@ pub fn build_status(
     builder.check_placement_groups();
     builder.check_failure_domains();
     builder.add_nodes(&reports);
+    builder.check_verifications();
     builder.check_replacements();
     builder.check_drains();
     builder.status.warnings.extend(list_settings_warnings(state, observations));
@@ -227,6 +228,41 @@ impl StatusBuilder<'_> {
         }
     }
 
+    fn check_verifications(&mut self) {
+        let Self { state, observations, .. } = *self;
+        let (timeline_sum, mut comparing_ids) =
+            (observations.sum_timelines(state), FxHashSet::default());
+        for node in state.map.nodes.values() {
+            let Some(seen) = observations.get(node.id).filter(|_| self.live_ids.contains(&node.id))
+            else {
+                continue;
+            };
+            let verifications = seen.verifications.as_ref();
+            if timeline_sum.is_some()
+                && verifications.is_some_and(|item| item.compared_timeline_sum != timeline_sum)
+            {
+                comparing_ids.insert(node.id);
+            }
+            if verifications.is_some_and(|item| item.is_disk_suspect) {
+                let text = format!(
+                    "node {:?} has found damage, and is verifying all its fragments",
+                    node.name
+                );
+                self.add_finding(Health::Degraded, text);
+            }
+            if seen.has_damaged_files {
+                let text = format!("node {:?} is replacing damaged metadata files", node.name);
+                self.add_finding(Health::Degraded, text);
+            }
+        }
+        let slots = state.map.placement_groups.iter().flat_map(|group| &group.slots);
+        // A new node does not count as redundancy yet.
+        let comparing_count =
+            slots.filter(|slot| slot.is_complete && comparing_ids.remove(&slot.holder)).count();
+        let description = "storage nodes that have yet to compare their fragments with their peers";
+        self.add_count(Health::Degraded, description, comparing_count);
+    }
+
     fn check_drains(&mut self) {
         let draining_nodes = (self.status.nodes.iter())
             .filter(|entry| entry.node.membership == Membership::Draining)
@@ -323,7 +359,19 @@ fn describe_deferred_rebuilds(
     observations: &Observations,
 ) -> Vec<String> {
     let ids = observations.list_deferred_nodes(state);
-    let domains: BTreeSet<_> = ids.iter().map(|id| &state.map.nodes[id].failure_domain).collect();
+    if ids.is_empty() {
+        return Vec::new();
+    }
+    // A node without slots is deferred whatever the redundancy of its domain's data is.
+    let assigned_ids = state.count_assignments().into_iter().filter(|(_, count)| *count > 0);
+    let down_nodes = assigned_ids
+        .filter_map(|(id, _)| state.map.nodes.get(&id))
+        .filter(|node| node.kind == NodeKind::Storage && !node.is_up);
+    let (deferred_nodes, other_nodes): (Vec<_>, Vec<_>) = down_nodes
+        .filter(|node| matches!(node.membership, Membership::In | Membership::Draining))
+        .partition(|node| ids.contains(&node.id));
+    let mut domains = BTreeSet::from_iter(deferred_nodes.iter().map(|node| &node.failure_domain));
+    other_nodes.iter().for_each(|node| _ = domains.remove(&node.failure_domain));
     let timeout = settings.node_out_timeout * DOMAIN_TIMEOUT_FACTOR;
     let describe_domain = |domain| {
         format!(

@@ -115,6 +115,10 @@ impl Disk for IdentityDisk {
         self.disk.open_file(&self.add_prefix(name))
     }
 
+    fn open_uncached_file(&self, name: &str) -> io::Result<Arc<dyn DiskFile>> {
+        self.disk.open_uncached_file(&self.add_prefix(name))
+    }
+
     fn list_files(&self) -> io::Result<Vec<String>> {
         Ok(self.strip_prefixes(&self.disk.list_files()?))
     }

@@ -11,7 +11,7 @@ use stripefold_platform::{Disk, NodePlatform, Task, Worker};
 use stripefold_protocol::controller::HeartbeatVerdict;
 use stripefold_protocol::history::{ExchangeProgress, StartTimeline};
 use stripefold_protocol::{
-    ClusterMap, Error, Membership, Node, NodeId, NodeKind, RaftGroupId, Result,
+    ClusterMap, Error, Feature, Membership, Node, NodeId, NodeKind, RaftGroupId, Result,
 };
 use stripefold_raft::{Group, RaftHost, StateMachine};
 use stripefold_rpc::Router;
@@ -25,8 +25,8 @@ use super::replica::{AnyReplica, Replica};
 use super::witnesses::Witnesses;
 use super::{Member, MemberState};
 use crate::messages::{
-    AnnounceNode, ConfirmQuorum, ConfirmRemoval, GetLeaderWork, LeaderReport, MetadataHeartbeat,
-    ProbeMetadata,
+    AnnounceNode, ConfirmQuorum, ConfirmRemoval, GetLeaderWork, HeartbeatWithDamagedFiles,
+    LeaderReport, MetadataHeartbeat, ProbeMetadata,
 };
 use crate::planning::replicas::iterate_group_ids;
 use crate::state::ControllerMachine;
@@ -288,7 +288,14 @@ impl<S: StateMachine> Incarnation<S> {
             heartbeat.led_groups = self.build_reports();
             heartbeat.space = self.host.measure_space().await.ok();
             let deadline = runtime.now() + HEARTBEAT_INTERVAL;
-            let result = cluster.call_leader(RaftGroupId::CONTROLLER, &heartbeat, deadline).await;
+            let result = if self.host.has_damaged_files()
+                && cluster.get_map().supports(Feature::Verifications)
+            {
+                let request = HeartbeatWithDamagedFiles(heartbeat.clone());
+                cluster.call_leader(RaftGroupId::CONTROLLER, &request, deadline).await
+            } else {
+                cluster.call_leader(RaftGroupId::CONTROLLER, &heartbeat, deadline).await
+            };
             self.is_connected.store(result.is_ok(), Ordering::Relaxed);
             match result {
                 Ok(HeartbeatVerdict::Accepted { .. }) => heartbeat.is_starting = false,

@@ -103,3 +103,22 @@ fn no_rebuild_is_deferred_with_two_parities_or_for_one_node() {
         });
     }
 }
+
+#[test]
+fn drained_node_does_not_make_the_status_announce_a_deferral() {
+    run_rack_scenario("4+2", async |cluster| {
+        let drained_id = cluster.storage[0].get_id();
+        cluster.administer(Administer::DrainNode(drained_id)).await.unwrap();
+        cluster
+            .wait_for_status(60 * SECOND, |status| count_assignments(status, drained_id) == 0)
+            .await;
+        cut_first_rack(cluster);
+        let is_down = |status: &ClusterStatus| {
+            status.nodes.iter().filter(|entry| !entry.node.is_up).count() == RACK_NODE_COUNT
+        };
+        cluster.wait_for_status(10 * SECOND, is_down).await;
+        cluster.world.sleep(NODE_OUT_TIMEOUT / 2).await;
+        let warnings = cluster.get_status().await.unwrap().warnings;
+        assert!(!warnings.concat().contains("survives two more failures"), "{warnings:?}");
+    });
+}

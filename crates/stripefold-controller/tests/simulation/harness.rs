@@ -323,7 +323,8 @@ async fn run_storage(
     let mut is_starting = true;
     loop {
         let StorageState { log_counter, fragment_count, is_rebuild_stalled, .. } = *state.lock();
-        let completed_slots = (cluster.get_map().placement_groups.iter())
+        let map = cluster.get_map();
+        let completed_slots = (map.placement_groups.iter())
             .filter_map(|group| {
                 let slot =
                     group.slots.iter().position(|slot| slot.holder == id && !slot.is_complete)?;
@@ -337,7 +338,7 @@ async fn run_storage(
             address: node.advertised_address.clone(),
             failure_domain: node.failure_domain.clone(),
             process: cluster.describe_process(&node),
-            founding_id: None,
+            founding_id: (!is_starting && map.version > 0).then_some(map.replica_plan.founding_id),
             witnessed_founding_ids: Default::default(),
             log_counter,
             is_starting,

@@ -12,7 +12,7 @@ use serde::{Deserialize, Serialize};
 
 pub use format::{MAX_RECORD_LENGTH, RECORD_HEADER_LENGTH};
 pub use scanner::SegmentScanner;
-pub use segments::Segments;
+pub use segments::{ReadSource, Segments};
 pub use summary::{RecordHead, SummaryReplay};
 pub use writer::SegmentLog;
 

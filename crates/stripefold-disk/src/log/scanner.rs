@@ -6,7 +6,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use rustix::io::Errno;
 use stripefold_platform::DiskFile;
-use stripefold_protocol::Result;
+use stripefold_protocol::{Error, Result};
 
 use super::format::{MAGIC, RECORD_HEADER_LENGTH, RecordHeader, SegmentIdentity};
 use super::{LogEvent, LogPosition};
@@ -56,12 +56,16 @@ impl SegmentScanner {
         })
     }
 
+    pub(super) fn get_position(&self) -> LogPosition {
+        LogPosition { segment: self.identity.number, offset: self.offset }
+    }
+
     /// Returns `None` at the end of the segment.
     pub fn read_event(&mut self) -> Result<Option<LogEvent>> {
         if self.is_finished {
             return Ok(None);
         }
-        let position = LogPosition { segment: self.identity.number, offset: self.offset };
+        let position = self.get_position();
         if let Some((header, payload)) = self.read_record(self.offset)? {
             self.offset += RECORD_HEADER_LENGTH + header.get_payload_length();
             self.synced_offset = self.synced_offset.max(header.synced_offset);
@@ -78,6 +82,18 @@ impl SegmentScanner {
             None => self.is_finished = true,
         }
         Ok(Some(LogEvent::Corruption { position }))
+    }
+
+    /// Fails at the first invalid record before the seal and before `end_offset`.
+    pub(super) fn verify_records(mut self, end_offset: u32) -> Result<()> {
+        // The writer can shorten the file behind that offset.
+        self.file_length = self.file_length.min(end_offset);
+        while self.offset < end_offset && !self.is_finished {
+            if let Some(LogEvent::Corruption { position }) = self.read_event()? {
+                return Err(Error::Corrupt(format!("the log is damaged at {position:?}")));
+            }
+        }
+        Ok(())
     }
 
     fn read_record(&mut self, offset: u32) -> Result<Option<(RecordHeader, Bytes)>> {

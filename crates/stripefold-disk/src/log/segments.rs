@@ -1,5 +1,6 @@
 //! The segment files of a log, shared between its writer and its readers.
 
+use std::cmp::Ordering;
 use std::collections::{BTreeMap, VecDeque};
 use std::io;
 use std::sync::Arc;
@@ -11,9 +12,16 @@ use stripefold_protocol::{Error, Result};
 
 use super::format::{RECORD_HEADER_LENGTH, RecordHeader, SegmentIdentity};
 use super::spare::Spare;
-use super::{LogOptions, LogPosition};
+use super::{LogOptions, LogPosition, SegmentScanner};
+use crate::remove_file_if_present;
 
 const OPEN_FILE_LIMIT: usize = 256;
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum ReadSource {
+    PageCache,
+    Device,
+}
 
 /// Reads and removes segments from any thread. A read of a removed segment returns `Corrupt`.
 #[derive(Clone)]
@@ -32,6 +40,9 @@ struct SegmentTable {
     segments: BTreeMap<u64, Segment>,
     /// The segments with an open file, oldest opening first.
     open_numbers: VecDeque<u64>,
+    synced_end: LogPosition,
+    /// 0 if no damage was recorded.
+    last_damaged_number: u64,
 }
 
 struct Segment {
@@ -83,6 +94,52 @@ impl Segments {
         Ok(())
     }
 
+    /// Reads the synced records of a segment from the device, and records any damage.
+    pub fn scrub_segment(&self, number: u64) -> Result<()> {
+        let synced_end = self.table.lock().synced_end;
+        let end_offset = match number.cmp(&synced_end.segment) {
+            Ordering::Less => u32::MAX,
+            Ordering::Equal => synced_end.offset,
+            Ordering::Greater => 0,
+        };
+        let verify_records = || {
+            let (identity, file) = self.open_uncached_segment(number)?;
+            SegmentScanner::new(file, identity, 0, false)?.verify_records(end_offset)
+        };
+        match verify_records() {
+            Err(error) if error.is_environment_failure() => Err(error),
+            // A removed segment can have been recycled during the read.
+            Err(error) if self.table.lock().segments.contains_key(&number) => {
+                self.record_damage(number, &error);
+                Ok(())
+            }
+            _ => Ok(()),
+        }
+    }
+
+    /// The owner of the log must remove the segments up to `number`. Their files are not recycled.
+    pub fn record_damage(&self, number: u64, error: &Error) {
+        let last_number = &mut self.table.lock().last_damaged_number;
+        if number > *last_number {
+            *last_number = number;
+            tracing::warn!(log = self.options.name, number, %error, "replacing a damaged segment");
+        }
+    }
+
+    /// True for a damaged segment and for all earlier ones.
+    pub fn needs_removal(&self, number: u64) -> bool {
+        number <= self.table.lock().last_damaged_number
+    }
+
+    pub fn has_damage(&self) -> bool {
+        let table = self.table.lock();
+        table.segments.keys().next().is_some_and(|number| *number <= table.last_damaged_number)
+    }
+
+    pub(super) fn record_synced_end(&self, end: LogPosition) {
+        self.table.lock().synced_end = end;
+    }
+
     /// Leaves the set of open files as it is, so it suits a pass over all segments.
     pub fn get_file_length(&self, number: u64) -> Result<u64> {
         Ok(self.open_file(number)?.get_length()?)
@@ -103,15 +160,24 @@ impl Segments {
 
     /// Reads records of one segment, and the gaps between them, in one transfer. `records` has their
     /// offsets and payload lengths. Returns each payload, and whether it matches its header.
-    pub fn read_records(&self, segment: u64, records: &[(u32, u32)]) -> Result<Vec<(Bytes, bool)>> {
+    pub fn read_records(
+        &self,
+        segment: u64,
+        records: &[(u32, u32)],
+        source: ReadSource,
+    ) -> Result<Vec<(Bytes, bool)>> {
         let header_length = RECORD_HEADER_LENGTH as usize;
         let get_end =
             |&(offset, length): &(u32, u32)| offset as usize + header_length + length as usize;
         let start = records.iter().map(|record| record.0).min().unwrap_or(0);
         let length = records.iter().map(get_end).max().unwrap_or(0) - start as usize;
-        let (identity, file) = self.open_segment(segment)?;
+        let (identity, file) = match source {
+            ReadSource::PageCache => self.open_segment(segment)?,
+            ReadSource::Device => self.open_uncached_segment(segment)?,
+        };
         file.prefetch_range(start.into(), length);
-        let bytes = self.read_file(LogPosition { segment, offset: start }, 0, length)?;
+        let bytes =
+            self.read_open_file(&*file, LogPosition { segment, offset: start }, 0, length)?;
         let is_sparse = 2 * records.iter().map(|record| record.1 as usize).sum::<usize>() < length;
         let split_record = |&(offset, length): &(u32, u32)| {
             let record = &bytes[(offset - start) as usize..][..header_length + length as usize];
@@ -160,7 +226,11 @@ impl Segments {
             table.segments.remove(&number)
         };
         let Some(segment) = segment else { return Ok(()) };
-        self.spare.recycle_file(&segment.identity.format_file_name(self.options)).await
+        let name = segment.identity.format_file_name(self.options);
+        match self.needs_removal(number) {
+            true => remove_file_if_present(&*self.disk, &name).await,
+            false => self.spare.recycle_file(&name).await,
+        }
     }
 
     pub(super) fn insert_segment(&self, identity: SegmentIdentity) {
@@ -193,13 +263,30 @@ impl Segments {
 
     fn open_file(&self, number: u64) -> Result<Arc<dyn DiskFile>> {
         let _guard = self.removal_lock.read();
+        Ok(self.disk.open_file(&self.get_identity(number)?.format_file_name(self.options))?)
+    }
+
+    fn open_uncached_segment(&self, number: u64) -> Result<(SegmentIdentity, Arc<dyn DiskFile>)> {
+        let identity = self.get_identity(number)?;
+        Ok((identity, self.disk.open_uncached_file(&identity.format_file_name(self.options))?))
+    }
+
+    fn get_identity(&self, number: u64) -> Result<SegmentIdentity> {
         let identity = self.table.lock().segments.get(&number).map(|segment| segment.identity);
-        let name = identity.ok_or_else(|| describe_absence(number))?.format_file_name(self.options);
-        Ok(self.disk.open_file(&name)?)
+        identity.ok_or_else(|| describe_absence(number))
     }
 
     fn read_file(&self, position: LogPosition, offset: u64, length: usize) -> Result<Bytes> {
-        let file = self.open_segment(position.segment)?.1;
+        self.read_open_file(&*self.open_segment(position.segment)?.1, position, offset, length)
+    }
+
+    fn read_open_file(
+        &self,
+        file: &dyn DiskFile,
+        position: LogPosition,
+        offset: u64,
+        length: usize,
+    ) -> Result<Bytes> {
         let result = file.read_at(u64::from(position.offset) + offset, length);
         // The file can have been recycled during the read.
         if !self.table.lock().segments.contains_key(&position.segment) {

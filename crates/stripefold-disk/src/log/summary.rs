@@ -4,6 +4,8 @@
 //! A scan ends at the seal, so a program that knows no summaries ignores them. An absent or damaged
 //! summary costs only a scan.
 
+use std::ops::Range;
+
 use bytes::Bytes;
 use stripefold_platform::DiskFile;
 use stripefold_protocol::Result;
@@ -42,6 +44,8 @@ pub(super) struct SummaryBuilder {
     measure_head: HeadMeasure,
     /// `None` if a record of the segment is unknown.
     entries: Option<Vec<u8>>,
+    /// What the first scan has skipped.
+    pub corrupt_ranges: Vec<Range<LogPosition>>,
 }
 
 impl SummaryBuilder {
@@ -51,17 +55,26 @@ impl SummaryBuilder {
         mut scanner: SegmentScanner,
         end_offset: u32,
     ) -> Self {
-        let mut builder = Self { measure_head, entries: Some(Vec::new()) };
-        while builder.entries.is_some() {
+        let mut builder =
+            Self { measure_head, entries: Some(Vec::new()), corrupt_ranges: Vec::new() };
+        loop {
+            let start = scanner.get_position();
             match scanner.read_event() {
                 Ok(Some(LogEvent::Record { position, payload })) => {
                     builder.add_record(position.offset, &[payload]);
                 }
-                Ok(None) if scanner.offset == end_offset => break,
-                _ => builder.entries = None,
+                Ok(None) if scanner.offset == end_offset => return builder,
+                result => {
+                    let is_finished = result.is_err() || scanner.offset == start.offset;
+                    let offset = if is_finished { end_offset } else { scanner.offset };
+                    builder.corrupt_ranges.push(start..LogPosition { offset, ..start });
+                    builder.entries = None;
+                    if is_finished {
+                        return builder;
+                    }
+                }
             }
         }
-        builder
     }
 
     pub fn add_record(&mut self, offset: u32, parts: &[Bytes]) {

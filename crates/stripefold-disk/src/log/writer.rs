@@ -1,6 +1,7 @@
 //! Recovery and appending.
 
 use std::io;
+use std::ops::Range;
 use std::sync::Arc;
 
 use bytes::Bytes;
@@ -118,6 +119,7 @@ impl SegmentLog {
             Ok(SummaryBuilder::from_scan(summaries.measure_head, scanner, active.end_offset))
         };
         let summary = summaries.map(build_summary).transpose()?;
+        segments.record_synced_end(active.get_synced_end());
         Ok(Self {
             runtime,
             disk,
@@ -134,6 +136,11 @@ impl SegmentLog {
 
     pub fn get_segments(&self) -> &Segments {
         &self.segments
+    }
+
+    /// The damage that [`Self::open_with_summaries`] has seen in the last segment, also before `start`.
+    pub fn get_corrupt_ranges(&self) -> &[Range<LogPosition>] {
+        self.summary.as_ref().map_or(&[], |summary| &summary.corrupt_ranges)
     }
 
     /// Greater than the position of every appended record, and at most that of the next one.
@@ -193,6 +200,7 @@ impl SegmentLog {
             let result = self.active.file.sync().await;
             self.require_success(result)?;
             self.active.synced_offset = self.active.end_offset;
+            self.segments.record_synced_end(self.active.get_synced_end());
             self.record_sync(length.into());
         }
         Ok(())
@@ -296,6 +304,10 @@ fn measure_records(records: &[Vec<Bytes>]) -> Result<u64> {
 }
 
 impl ActiveSegment {
+    fn get_synced_end(&self) -> LogPosition {
+        LogPosition { segment: self.identity.number, offset: self.synced_offset }
+    }
+
     /// The caller syncs the directory.
     fn create(
         runtime: &Runtime,

@@ -246,6 +246,34 @@ impl Engine {
         self.flush_memtables()
     }
 
+    /// One flush replaces both the journal and the manifest.
+    pub fn scrub_files(&self) -> io::Result<()> {
+        self.check_failure()?;
+        for number in self.segments.list_numbers() {
+            run_operation(async { self.segments.scrub_segment(number) })?;
+        }
+        if self.is_manifest_damaged()? || self.segments.has_damage() {
+            self.flush_all_keys()?;
+        }
+        Ok(())
+    }
+
+    fn is_manifest_damaged(&self) -> io::Result<bool> {
+        let version_id = self.tree.current_version().id();
+        let error = match tree::verify_manifest(&self.tree_path) {
+            Ok(id) if id == version_id => return Ok(false),
+            Ok(id) => tree::describe_damage(format!("manifest v{id} is not v{version_id}")),
+            Err(error) if error.kind() == ErrorKind::InvalidData => error,
+            Err(error) => return Err(error),
+        };
+        // A concurrent change of the tables has written a new manifest.
+        let is_damaged = self.tree.current_version().id() == version_id;
+        if is_damaged {
+            tracing::warn!(path = %self.tree_path.display(), %error, "replacing a damaged manifest");
+        }
+        Ok(is_damaged)
+    }
+
     /// The size of the tables that `strategy` would rewrite.
     pub fn measure_merge(&self, strategy: &impl CompactionStrategy) -> u64 {
         let version = self.tree.current_version();

@@ -112,6 +112,10 @@ impl KeyValueStore for LsmStore {
         delete_keys_in_range(self, start, end)
     }
 
+    fn scrub_files(&self) -> io::Result<()> {
+        self.engine.scrub_files()
+    }
+
     fn get_disk_bytes(&self) -> u64 {
         self.engine.get_view().get_disk_bytes()
     }

@@ -3,7 +3,7 @@
 //! They share its open files. See journal/key-value-store.md.
 
 use std::fs::File;
-use std::io::{self, BufReader, ErrorKind, IoSliceMut};
+use std::io::{self, ErrorKind, IoSliceMut};
 use std::num::NonZeroU64;
 use std::sync::atomic::Ordering;
 use std::sync::{Arc, OnceLock};
@@ -24,6 +24,7 @@ use xxhash_rust::xxh3::Xxh3;
 use super::blocks::{BLOCK_CACHE, CheckedBlock, Data, Filter, Index, IndexEntry};
 use super::tree::{Item, StoreKey};
 use crate::checked_key::assert_intact;
+use crate::uncached_file::UncachedFile;
 
 /// The forms of the key that a point read needs.
 pub struct SearchKey<'a> {
@@ -111,8 +112,8 @@ impl TableReader {
 
     /// Compares the whole file with its checksum in the manifest.
     pub fn verify_file(&self) -> Result<()> {
-        let (file, mut hasher) = (File::open(&*self.table.path)?, Xxh3::new());
-        io::copy(&mut BufReader::with_capacity(1 << 20, file), &mut hasher)?;
+        let mut hasher = Xxh3::new();
+        UncachedFile::open(&self.table.path)?.copy_content(&mut hasher)?;
         let (got, expected) = (Checksum::from_raw(hasher.digest128()), self.table.checksum());
         if got != expected {
             return Err(Error::ChecksumMismatch { got, expected });

@@ -1,6 +1,5 @@
 //! Opening an `lsm-tree` with the checks that the library omits, and its errors.
 
-use std::fs;
 use std::io::{self, ErrorKind};
 use std::ops::Deref;
 use std::path::Path;
@@ -16,6 +15,7 @@ use rustix::io::Errno;
 use stripefold_protocol::encode;
 use xxhash_rust::xxh3::xxh3_128;
 
+use crate::uncached_file::UncachedFile;
 use crate::{CheckedKey, LogPosition};
 
 pub const TREE_DIRECTORY: &str = "tree";
@@ -60,10 +60,17 @@ pub fn open_tree(path: &Path) -> io::Result<(AnyTree, SequenceNumberCounter)> {
 
 /// Returns the id of the current manifest.
 pub fn verify_manifest(path: &Path) -> io::Result<u64> {
-    let pointer = fs::read(path.join("current")).map_err(convert_error)?;
+    let read_file = |name: &str| {
+        let mut content = Vec::new();
+        let file = UncachedFile::open(&path.join(name));
+        file.and_then(|file| file.copy_content(&mut content))
+            .map_err(convert_error)
+            .map(|()| content)
+    };
+    let pointer = read_file("current")?;
     let (id, rest) = pointer.split_first_chunk().unwrap_or((&[0; 8], &[]));
     let id = u64::from_le_bytes(*id);
-    let manifest = fs::read(path.join(format!("v{id}"))).map_err(convert_error)?;
+    let manifest = read_file(&format!("v{id}"))?;
     if rest != [&xxh3_128(&manifest).to_le_bytes()[..], &[0]].concat() {
         return Err(describe_damage(format!("manifest v{id} has a wrong checksum")));
     }

@@ -12,6 +12,7 @@ use super::Replica;
 use crate::FollowerStatus;
 use crate::entry_log::StoredRange;
 use crate::group::GroupCore;
+use crate::lifecycle::is_damage;
 use crate::log_record::read_entries;
 use crate::message::{Heartbeat, HeartbeatAnswer, is_valid_term};
 use crate::node::Node;
@@ -262,8 +263,16 @@ fn spawn_fetch(
     ranges: Vec<StoredRange>,
 ) {
     node.clone().spawn_task(async move {
-        let job_core = core.clone();
-        let entries = node.run_disk_job(move |node| read_entries(node, &job_core, &ranges)).await?;
+        let (job_node, job_core) = (node.clone(), core.clone());
+        let read = move || read_entries(&job_node, &job_core, &ranges);
+        let entries = match node.runtime.run_blocking(read).await {
+            // A checkpoint replaces the damaged segment, and the follower then gets a snapshot.
+            Err(error) if is_damage(&error) => {
+                node.runtime.sleep(node.timing.heartbeat_interval).await;
+                Vec::new()
+            }
+            result => result?,
+        };
         core.update(&node, |replica| replica.send_fetched_entries(term, id, entries));
         Ok(())
     });

@@ -66,10 +66,10 @@ fn an_empty_or_corrupt_disk_is_reported() {
         |disk| disk.wipe(),
         |disk| disk.corrupt_stores(),
         |disk| {
-            disk.flip_bit(
-                disk.list_files().iter().find(|name| name.starts_with("raft-log")).unwrap(),
-                200,
-            )
+            let name =
+                disk.list_files().into_iter().find(|name| name.starts_with("raft-log")).unwrap();
+            // No checkpoint covers these entries yet.
+            (200..1200).step_by(50).for_each(|offset| disk.flip_bit(&name, offset));
         },
     ];
     for damage in damages {

@@ -6,6 +6,7 @@ mod damage;
 mod failover;
 mod fanout;
 mod ledger;
+mod log_damage;
 mod random_faults;
 mod split_write_sets;
 mod storage;

@@ -62,13 +62,17 @@ impl Fixture {
 
     /// Returns a directory whose shard survives a rollback of the shard of `inode`, and vice versa.
     async fn create_independent_directory(&self, inode: InodeId) -> InodeId {
+        self.create_directory_apart_from(&Vec::from_iter(self.list_replicas(inode))).await
+    }
+
+    async fn create_directory_apart_from(&self, node_ids: &[NodeId]) -> InodeId {
         for index in 3..40 {
             let id = self.writer.make_directory(InodeId::ROOT, index.to_string()).await.unwrap();
-            if (&self.list_replicas(id) & &self.list_replicas(inode)).len() < 2 {
+            if self.list_replicas(id).iter().filter(|node| node_ids.contains(node)).count() < 2 {
                 return id;
             }
         }
-        panic!("all shards share a majority with the shard of {inode}");
+        panic!("all shards share a majority with the nodes {node_ids:?}");
     }
 
     async fn repair_and_mount(&self) -> SimulatedMount {
@@ -299,5 +303,33 @@ fn restricted_mount_is_served_after_a_rollback_has_lost_the_capability_key() {
         start_nodes(&fixture.storage);
         cluster.wait_until_healthy(RECOVERY_TIMEOUT).await;
         write_and_read("after").await;
+    });
+}
+
+#[test]
+fn partly_deleted_stripes_that_a_rollback_revives_are_rebuilt_before_the_health_is_ok() {
+    let mut options =
+        ClusterOptions { metadata_node_count: 6, storage_node_count: 3, ..Default::default() };
+    options.settings.metadata_replica_count = Some(3);
+    options.settings.node_out_timeout = 3600 * SECOND;
+    run_scenario_with_options(options, async |fixture| {
+        fixture.world.sleep(RECOVERY_TIMEOUT).await;
+        let map = fixture.cluster.get_admin().get_map();
+        let controller_ids = map.get_replicas(stripefold_protocol::RaftGroupId::CONTROLLER);
+        let directory = fixture.create_directory_apart_from(controller_ids).await;
+        let location = create_location(directory, "file");
+        fixture.writer.write_file(&location, &generate_content(100, 200_000)).await.unwrap();
+        let delete_file = async {
+            fixture.storage[0].machine.kill();
+            fixture.writer.unlink(&location).await.unwrap();
+            fixture.world.sleep(REFUSAL_DURATION).await;
+        };
+        fixture.roll_back_change(directory, delete_file).await;
+        fixture.storage[0].start();
+        let mount = fixture.repair_and_mount().await;
+        assert!(mount.lookup(&location).await.unwrap().is_some());
+        fixture.cluster.wait_until_healthy(RECOVERY_TIMEOUT).await;
+        let audit = audit_fragments(&fixture.cluster).await.unwrap();
+        assert!(audit.damaged_fragments.is_empty(), "{audit:?}");
     });
 }

@@ -21,7 +21,7 @@ const RETAINED_STRIPES_PREFIX: u8 = 10;
 /// Gives stripes with k = 1.
 const SMALL_FILE_LENGTH: usize = 3000;
 
-async fn list_stripes(fixture: &Fixture) -> Vec<Stripe> {
+pub async fn list_stripes(fixture: &Fixture) -> Vec<Stripe> {
     let inodes = fixture.files.iter().map(|(inode, _)| *inode).collect();
     let response = fixture
         .cluster

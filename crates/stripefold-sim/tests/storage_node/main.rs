@@ -10,6 +10,7 @@ mod requests;
 mod restarts;
 mod rotating_disks;
 mod space;
+mod verification;
 
 use std::time::Duration;
 

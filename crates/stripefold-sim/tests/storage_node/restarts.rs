@@ -19,7 +19,7 @@ struct RestartCost {
     /// After a power cut of all nodes, and more than by idle nodes.
     sent: u64,
     read: u64,
-    /// After the loss of all indexes.
+    /// After the loss of all indexes, until the node can serve.
     read_without_index: u64,
 }
 
@@ -57,14 +57,18 @@ fn measure_restart(file_count: usize) -> RestartCost {
         };
         let [idle_sent, _] = measure_fault(&|| {}).await;
         let [sent, read] = measure_fault(&restart_all).await;
-        let [_, read_without_index] = measure_fault(&|| {
-            nodes.iter().for_each(|node| node.machine.get_disk().corrupt_stores());
-            restart_all();
-        })
-        .await;
+        // The nodes cannot join yet, and so verify nothing.
+        let [_, read_before] = sum_counters();
+        nodes.iter().for_each(|node| node.machine.get_disk().corrupt_stores());
+        nodes.iter().for_each(|node| world.get_network().isolate_machine(&node.machine));
+        restart_all();
+        world.sleep(OBSERVED_DURATION).await;
+        let read_without_index = sum_counters()[1] - read_before;
+        let [_, read_after_join] = measure_fault(&|| world.get_network().heal_partitions()).await;
         let recovered_usage = cluster.get_status().await.unwrap().usage;
         assert_eq!(recovered_usage.fragment_count, usage.fragment_count);
         let stored = usage.stored_bytes / nodes.len() as u64;
+        assert!(read_after_join >= stored, "{read_after_join} of {stored}");
         let cost = RestartCost { stored, sent: sent - idle_sent, read, read_without_index };
         let fragment_count = usage.fragment_count / nodes.len() as u64;
         println!("{fragment_count} fragments per node: {cost:?}");

@@ -6,6 +6,7 @@ mod files;
 mod reclamation;
 mod release;
 mod scrub;
+mod suspect_disk;
 mod sweep;
 
 pub use clustering::cluster_slots;
@@ -13,4 +14,5 @@ pub use files::check_files;
 pub use reclamation::{Reclamation, reclaim_space, serve_space_request};
 pub use release::release_slots;
 pub use scrub::scrub_fragments;
+pub use suspect_disk::{find_unverified_start, verify_suspect_disk};
 pub use sweep::sweep_orphans;

@@ -155,6 +155,10 @@ async fn repair_fragment(node: &Node, key: FragmentKey) -> Result<Outcome> {
     if slot.holder != node.id || (is_absent && !slot.is_complete) {
         return Ok(Outcome::Resolved);
     }
+    let is_new = node.damage.suspects.lock().get(&key).is_some_and(|item| !item.is_confirmed);
+    if is_new && !is_absent && !error.is_environment_failure() {
+        node.suspect_disk();
+    }
     let state = async || node.query_stripe_states([key.stripe]).await.remove(&key.stripe);
     if is_absent {
         match state().await {

@@ -9,18 +9,21 @@ use futures::future::join_all;
 use serde::{Deserialize, Serialize};
 use stripefold_platform::Backoff;
 use stripefold_protocol::metadata::StripeState;
+use stripefold_protocol::storage::ProbeStorage;
 use stripefold_protocol::{
-    Error, PlacementGroup, Result, Role, SessionId, ShardId, Slot, StripeId, define_request,
+    Error, NodeId, PlacementGroup, Result, Role, SessionId, ShardId, StripeId, define_request,
 };
 
 use super::abandonment::select_abandoned;
 use super::listing::{GroupListing, ListedFragment};
 use super::source::{ListFragments, Source, call_node, list_sources, read_fenced_slot};
-use crate::node::Node;
+use crate::node::{Node, find_slot};
 use crate::store::{ShardDigests, SlotId};
 
 const MIN_RETRY_DELAY: Duration = Duration::from_millis(250);
-const MAX_RETRY_DELAY: Duration = Duration::from_secs(60);
+const MAX_RETRY_DELAY: Duration = Duration::from_secs(10);
+const MAX_DELAY_WITH_SILENT_HOLDER: Duration = Duration::from_secs(3600);
+const PROBE_INTERVAL: Duration = Duration::from_millis(500);
 
 /// Returns the digests of the stripes that all pages of the listing would have, or `None` while the
 /// node computes them.
@@ -41,17 +44,16 @@ pub async fn serve_digests(node: &Node, request: GetSlotDigests) -> Result<Optio
 }
 
 /// Returns when every slot that is complete now was compared, or is no longer complete here.
-pub async fn compare_inventories(node: &Node, should_list_all: bool) {
-    let slots = node.list_held_slots(&node.cluster.get_map(), true);
-    let slots = slots.into_iter().map(|(slot, _)| slot).collect();
+pub async fn compare_digests(node: &Node) {
     let compare = |slot, group: Arc<PlacementGroup>| async move {
-        if should_list_all {
-            return compare_slot(node, slot, group).await;
-        }
         let (ranges, has_missed_holder) = find_differing_ranges(node, slot, &group).await;
         compare_ranges(node, slot, group, &ranges, has_missed_holder).await
     };
-    check_until_done(node, slots, compare).await;
+    check_until_done(node, list_complete_slots(node), compare).await;
+}
+
+pub fn list_complete_slots(node: &Node) -> BTreeSet<SlotId> {
+    node.list_held_slots(&node.cluster.get_map(), true).into_iter().map(|(slot, _)| slot).collect()
 }
 
 /// Also returns true if a holder has not answered.
@@ -107,30 +109,68 @@ pub async fn check_until_done<F: Future<Output = Result<()>>>(
     mut slots: BTreeSet<SlotId>,
     check: impl Fn(SlotId, Arc<PlacementGroup>) -> F,
 ) {
-    let mut backoff = Backoff::new(MIN_RETRY_DELAY, MAX_RETRY_DELAY);
+    let mut backoff = Backoff::new(MIN_RETRY_DELAY, MAX_DELAY_WITH_SILENT_HOLDER);
+    let mut silent_ids = BTreeSet::new();
     loop {
-        let (map, mut failed_slots) = (node.cluster.get_map(), BTreeSet::new());
-        for (slot, group) in node.list_held_slots(&map, true) {
-            if !slots.contains(&slot) {
-                continue;
-            }
-            // A repeated listing can find nothing new while a holder is down.
-            let is_up = |slot: &Slot| map.nodes.get(&slot.holder).is_some_and(|node| node.is_up);
-            let result = match !backoff.has_failed() || group.slots.iter().all(is_up) {
-                true => check(slot, group).await,
-                false => Err(create_missed_holder_error()),
-            };
-            if let Err(error) = result {
-                tracing::debug!(?slot, %error, "cannot check the slot yet");
-                failed_slots.insert(slot);
-            }
-        }
-        if failed_slots.is_empty() {
+        slots = check_slots(node, slots, &check).await;
+        if slots.is_empty() {
             return;
         }
-        slots = failed_slots;
-        backoff.wait(&node.runtime).await;
+        // A repeated listing finds little while the same holders are silent.
+        let delay = backoff.take_delay(&node.runtime);
+        let delay = if silent_ids.is_empty() { delay.min(MAX_RETRY_DELAY) } else { delay };
+        let wait_for_holder = async {
+            loop {
+                node.runtime.sleep(PROBE_INTERVAL).await;
+                let holder_ids = &list_holders(node, &slots) & &silent_ids;
+                if select_silent_nodes(node, holder_ids).await != silent_ids {
+                    break;
+                }
+            }
+        };
+        if node.runtime.run_with_timeout(delay, wait_for_holder).await.is_ok() {
+            backoff.record_success();
+        }
+        silent_ids = select_silent_nodes(node, list_holders(node, &slots)).await;
     }
+}
+
+/// Runs `check` once for each of `slots` that is complete here. Returns those for which it has failed.
+pub async fn check_slots<F: Future<Output = Result<()>>>(
+    node: &Node,
+    slots: BTreeSet<SlotId>,
+    check: &impl Fn(SlotId, Arc<PlacementGroup>) -> F,
+) -> BTreeSet<SlotId> {
+    let mut failed_slots = BTreeSet::new();
+    for slot in slots {
+        let map = node.cluster.get_map();
+        if let Some((group, assignment)) = find_slot(&map, slot)
+            && assignment.holder == node.id
+            && assignment.is_complete
+            && let Err(error) = check(slot, group.clone()).await
+        {
+            tracing::debug!(?slot, %error, "cannot check the slot yet");
+            failed_slots.insert(slot);
+        }
+    }
+    failed_slots
+}
+
+/// The other holders in the groups of `slots`.
+fn list_holders(node: &Node, slots: &BTreeSet<SlotId>) -> BTreeSet<NodeId> {
+    let map = node.cluster.get_map();
+    let groups = slots.iter().filter_map(|slot| map.get_placement_group(slot.group));
+    let ids = groups.flat_map(|group| &group.slots).map(|slot| slot.holder);
+    ids.filter(|id| *id != node.id).collect()
+}
+
+/// The map has no node as down while most nodes are silent, so it does not show their return.
+async fn select_silent_nodes(node: &Node, ids: BTreeSet<NodeId>) -> BTreeSet<NodeId> {
+    let probe_node = async |id| {
+        let response = call_node(node, id, &ProbeStorage).await;
+        (!response.is_ok_and(|(other_id, _)| other_id == id)).then_some(id)
+    };
+    join_all(ids.into_iter().map(probe_node)).await.into_iter().flatten().collect()
 }
 
 pub fn create_missed_holder_error() -> Error {

@@ -17,7 +17,10 @@ mod window;
 pub use damage::{DamageQueue, persist_damage, repair_fragments};
 pub use decoder::{Decoders, serve_decoding};
 pub use fetch::BATCH_CONCURRENCY;
-pub use inventory::{compare_inventories, serve_digests};
+pub use inventory::{
+    check_slots, check_until_done, compare_digests, compare_slot, list_complete_slots,
+    serve_digests,
+};
 pub use pacer::{Activity, Pacer};
 pub use rebuild::rebuild_slots;
 pub use source::{ListFragmentRange, serve_fragments, serve_listing};

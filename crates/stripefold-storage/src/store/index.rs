@@ -230,6 +230,10 @@ impl Index {
         self.store.sync().await.map_err(|error| self.fail(convert_store_error(error)))
     }
 
+    pub fn scrub_files(&self) -> Result<()> {
+        self.store.scrub_files().map_err(convert_store_error)
+    }
+
     /// Returns up to `limit` entries of `slot` in order of stripe id, from behind `after` to `last`.
     pub fn list_slot(
         &self,

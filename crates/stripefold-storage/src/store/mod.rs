@@ -16,7 +16,7 @@ mod writer;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use stripefold_disk::Segments;
+use stripefold_disk::{ReadSource, Segments};
 use stripefold_platform::{NodePlatform, Runtime};
 use stripefold_protocol::{Error, PlacementGroupId, Result, Settings, StripeId};
 use tokio::sync::{mpsc, oneshot};
@@ -25,7 +25,7 @@ pub use digests::ShardDigests;
 pub use index::Index;
 pub use reader::{Reader, StoredPayload};
 pub use record::{Fragment, FragmentKey, IndexEntry, Record, SlotId};
-pub use recovery::{check_segment_lengths, clear_damage_marker};
+pub use recovery::{check_segment_lengths, replace_damage_marker};
 pub use scheduler::{DiskScheduler, Priority};
 pub use space::{MAX_LIVE_SHARE_WHEN_FULL, SpaceLimits};
 pub use summary::SegmentUsage;
@@ -50,6 +50,8 @@ pub struct Store {
     pub scheduler: DiskScheduler,
     /// Acknowledged fragments can be missing, and the controller may not know that.
     pub has_damage: bool,
+    /// The fragments of the last segment that the start has found corrupt.
+    pub corrupt_keys: Vec<FragmentKey>,
     runtime: Runtime,
     client_queue: mpsc::Sender<Submission>,
     background_queue: mpsc::Sender<Submission>,
@@ -74,6 +76,12 @@ impl Store {
         let limits = SpaceLimits::new(platform.disk.clone(), settings)?;
         let recovery::Recovered { log, index, has_damage } =
             recovery::recover_store(platform, limits.segment_size, is_index_corrupt).await?;
+        let mut corrupt_keys = Vec::new();
+        for range in log.get_corrupt_ranges() {
+            // A failure of the index rebuilds it, which has all fragments verified.
+            let entries = index.list_positions(range.clone(), usize::MAX, u64::MAX);
+            corrupt_keys.extend(entries.iter().flatten().map(|entry| entry.fragment.get_key()));
+        }
         let (client_sender, client_queue) = mpsc::channel(CLIENT_QUEUE_LENGTH);
         let (background_sender, background_queue) = mpsc::channel(BACKGROUND_QUEUE_LENGTH);
         let (restore_sender, restore_queue) = mpsc::channel(BACKGROUND_QUEUE_LENGTH);
@@ -85,6 +93,7 @@ impl Store {
             watchdog: Arc::default(),
             scheduler: DiskScheduler::new(platform.runtime.clone(), is_rotating),
             has_damage,
+            corrupt_keys,
             runtime: platform.runtime.clone(),
             client_queue: client_sender,
             background_queue: background_sender,
@@ -133,6 +142,15 @@ impl Store {
         entries: &[IndexEntry],
         priority: Priority,
     ) -> Vec<Result<StoredPayload>> {
+        self.read_payloads_from(entries, priority, ReadSource::PageCache).await
+    }
+
+    pub async fn read_payloads_from(
+        &self,
+        entries: &[IndexEntry],
+        priority: Priority,
+        source: ReadSource,
+    ) -> Vec<Result<StoredPayload>> {
         let spans = reader::split_spans(entries, self.scheduler.is_rotating);
         let spans_per_job = if self.scheduler.is_rotating { 1 } else { usize::MAX };
         let (guard, mut payloads) =
@@ -140,7 +158,7 @@ impl Store {
         for spans in spans.chunks(spans_per_job).map(<[_]>::to_vec) {
             guard.yield_to_clients().await;
             let read_spans = move |reader: Reader<'_>| {
-                spans.iter().flat_map(|span| reader.read_span(span)).collect::<Vec<_>>()
+                spans.iter().flat_map(|span| reader.read_span(span, source)).collect::<Vec<_>>()
             };
             payloads.extend(self.run_reader(read_spans).await);
         }

@@ -3,7 +3,7 @@
 use std::ops::Range;
 
 use bytes::Bytes;
-use stripefold_disk::{LogPosition, Segments};
+use stripefold_disk::{LogPosition, ReadSource, Segments};
 use stripefold_erasure::BlockLayout;
 use stripefold_protocol::{Error, Result};
 
@@ -72,6 +72,24 @@ impl Reader<'_> {
         self.read_current(&fragment.get_key(), |entry| read_layout(entry, fragment, layout, read))
     }
 
+    /// Like [`Self::read_blocks`], from the device. Also returns whether the whole record is valid.
+    pub fn read_stored_blocks(
+        self,
+        fragment: &Fragment,
+        layout: &BlockLayout,
+    ) -> Result<(Vec<Bytes>, bool)> {
+        self.read_current(&fragment.get_key(), |entry| {
+            let payload = self.read_span(&[*entry], ReadSource::Device).remove(0)?;
+            let slice_payload = |_, offset, length| {
+                Ok(payload
+                    .bytes
+                    .slice((offset - entry.get_payload_offset()) as usize..)
+                    .slice(..length))
+            };
+            Ok((read_layout(entry, fragment, layout, slice_payload)?, payload.is_valid))
+        })
+    }
+
     /// Returns a whole payload, which the receiver verifies.
     pub fn read_fragment(self, key: &FragmentKey) -> Result<(Fragment, Bytes)> {
         self.read_current(key, |entry| {
@@ -83,10 +101,14 @@ impl Reader<'_> {
     }
 
     /// Reads entries of one segment in one transfer, or one by one if that fails.
-    pub(super) fn read_span(self, entries: &[IndexEntry]) -> Vec<Result<StoredPayload>> {
+    pub(super) fn read_span(
+        self,
+        entries: &[IndexEntry],
+        source: ReadSource,
+    ) -> Vec<Result<StoredPayload>> {
         let records: Vec<_> =
             entries.iter().map(|entry| (entry.position.offset, entry.record_length)).collect();
-        let read = || self.segments.read_records(entries[0].position.segment, &records);
+        let read = || self.segments.read_records(entries[0].position.segment, &records, source);
         let check_record = |(entry, (record, is_valid)): (&IndexEntry, (Bytes, bool))| {
             let bytes = record.slice(entry.get_payload_offset() as usize..);
             let is_valid = is_valid && entry.fragment.verify_payload(&bytes).is_ok();
@@ -95,15 +117,19 @@ impl Reader<'_> {
         match self.watchdog.watch_read(read) {
             Ok(records) => entries.iter().zip(records).map(check_record).collect(),
             Err(error) if entries.len() == 1 => vec![Err(error)],
-            Err(_) => entries.chunks(1).flat_map(|entry| self.read_span(entry)).collect(),
+            Err(_) => entries.chunks(1).flat_map(|entry| self.read_span(entry, source)).collect(),
         }
     }
 
-    /// Checks the record's checksum and the writer's checksums.
+    /// Checks the record's checksum and the writer's checksums, on the device and in the page cache.
     pub fn verify_fragment(self, key: &FragmentKey) -> Result<()> {
-        self.read_current(key, |entry| match self.read_span(&[*entry]).remove(0)?.is_valid {
-            true => Ok(()),
-            false => Err(Error::Corrupt(format!("{entry:?} has a wrong checksum"))),
+        [ReadSource::Device, ReadSource::PageCache].into_iter().try_for_each(|source| {
+            self.read_current(key, |entry| {
+                match self.read_span(&[*entry], source).remove(0)?.is_valid {
+                    true => Ok(()),
+                    false => Err(Error::Corrupt(format!("{entry:?} has a wrong checksum"))),
+                }
+            })
         })
     }
 

@@ -44,10 +44,10 @@ pub async fn recover_store(
     replay_log(platform, segment_size, &mut damaged_segment).await
 }
 
-/// Blocks on the disk.
-pub async fn clear_damage_marker(disk: &dyn Disk) -> Result<()> {
+/// Renames the empty marker, which needs no space. Blocks on the disk.
+pub async fn replace_damage_marker(disk: &dyn Disk, successor_name: &str) -> Result<()> {
     if has_damage_marker(disk)? {
-        disk.remove_file(DAMAGE_MARKER_NAME)?;
+        disk.rename_file(DAMAGE_MARKER_NAME, successor_name)?;
     }
     Ok(disk.sync_directory().await?)
 }

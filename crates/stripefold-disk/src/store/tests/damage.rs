@@ -138,6 +138,38 @@ fn scrub_finds_damage_that_nothing_reads() {
 }
 
 #[test]
+fn scrub_rewrites_a_damaged_journal_or_manifest_of_an_open_store() {
+    let directory = tempfile::tempdir().unwrap();
+    let path = directory.path().join("store");
+    let sample = create_sample(&path);
+    let is_rewritable = |name: &&PathBuf| {
+        ["journal", "tree/current", "tree/v"]
+            .iter()
+            .any(|prefix| name.to_str().unwrap().starts_with(prefix))
+    };
+    for (name, should_delete) in
+        itertools::iproduct!(sample.files.keys().filter(is_rewritable), [false, true])
+    {
+        write_files(&path, &sample.files);
+        let engine = Engine::open(&path, u64::MAX >> 8).unwrap();
+        let opened_files = read_files(&path);
+        engine.scrub_files().unwrap();
+        assert!(read_files(&path) == opened_files, "the scrub has changed an intact store");
+        // The opening removes the earlier manifests.
+        let Some(mut content) = opened_files.get(name).cloned() else { continue };
+        content[10] ^= 1;
+        match should_delete {
+            true => fs::remove_file(path.join(name)).unwrap(),
+            false => fs::write(path.join(name), content).unwrap(),
+        }
+        engine.scrub_files().unwrap();
+        drop(engine);
+        let pairs = read_pairs(&Engine::open(&path, 1).unwrap().get_view()).unwrap();
+        assert!(sample.last_states.last() == Some(&pairs), "{name:?}");
+    }
+}
+
+#[test]
 fn unknown_version_is_refused_without_a_change() {
     let directory = tempfile::tempdir().unwrap();
     let path = directory.path().join("store");

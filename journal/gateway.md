@@ -42,6 +42,23 @@ An independent test of the first version found four wrong results, and reading f
 - **`?follow`.** Sizes miss a truncation if the file regrows between two polls, and `data_version` also changes with each append. Each read now includes
   the previous 64 KiB and compares them. Comparing all bytes would be quadratic. That missed a log that regrew with the same last bytes, so each read after a change also asks the shard for the version of the last truncation.
 
+## The end of a multipart upload
+
+An abort must exclude a running completion on any gateway.
+
+| Option | Result |
+|---|---|
+| Check the upload again before the publication | Only narrows the race |
+| The completion claims the upload with an exclusive create | After a failed or dead completion, the upload cannot be aborted without a timeout or a takeover, which has the same race |
+| Rename the object out of the upload's directory | Chosen. The removal of a tree and a rename from it are ordered by the shards. A new object costs one more mutation |
+
+An abort that has removed the directory then reads the key, and answers `NoSuchUpload` if this upload has created it. A completion answers only once
+the directory is gone, so no slower repetition follows it. If another upload replaces the object between the rename and an abort, both still succeed, in that order.
+
+The sweep must not trust a wall clock. The cluster's clock can jump too, so a gateway measures on its monotonic clock how long it has seen the same part inodes.
+Alone, that would never remove anything on gateways that restart daily. So each sweep stores the measured time with the upload, and the next gateway continues
+from it. Each adds only the time since it read that value, so concurrent gateways count no period twice.
+
 ## ETags
 
 An ETag from the inode id and `data_version` costs nothing and is never stale. But clients compare an upload's ETag with its MD5 digest, and

@@ -8,7 +8,7 @@ use s3s::checksum::ChecksumHasher;
 use s3s::crypto::{Checksum, Md5};
 
 use crate::error::{Error, Result};
-use crate::record::HeaderList;
+use crate::record::{HeaderList, parse_headers};
 
 const CONTENT_MD5: &str = "content-md5";
 pub const CHECKSUM_HEADER_NAMES: [&str; 5] = [
@@ -61,8 +61,14 @@ impl Hasher {
         self.others.update(data);
     }
 
-    /// `headers` include the trailers. Returns the hexadecimal MD5 digest and the other checksums.
-    pub fn verify_checksums(self, headers: &HeaderMap) -> Result<(Option<String>, HeaderList)> {
+    /// Computes the checksums whose headers have `names`.
+    pub fn from_names<'a>(names: impl IntoIterator<Item = &'a str>) -> Self {
+        let headers = Vec::from_iter(names.into_iter().map(|name| (name.into(), String::new())));
+        Self::new(&parse_headers(&headers), false)
+    }
+
+    /// Returns the MD5 digest and the other checksums.
+    pub fn finish_checksums(self) -> (Option<[u8; 16]>, HeaderList) {
         let (md5, others) = (self.md5.map(Md5::finalize), self.others.finalize());
         let values = [
             others.checksum_crc32,
@@ -72,8 +78,12 @@ impl Hasher {
             others.checksum_sha256,
         ];
         let checksums = CHECKSUM_HEADER_NAMES.into_iter().zip(values);
-        let checksums: HeaderList =
-            checksums.filter_map(|(name, value)| Some((name.into(), value?))).collect();
+        (md5, checksums.filter_map(|(name, value)| Some((name.into(), value?))).collect())
+    }
+
+    /// `headers` include the trailers. Returns the hexadecimal MD5 digest and the other checksums.
+    pub fn verify_checksums(self, headers: &HeaderMap) -> Result<(Option<String>, HeaderList)> {
+        let (md5, checksums) = self.finish_checksums();
         let content_md5 = md5.filter(|_| headers.contains_key(CONTENT_MD5));
         let content_md5 = content_md5.map(|md5| (CONTENT_MD5.into(), BASE64_STANDARD.encode(md5)));
         for (name, actual) in checksums.iter().chain(&content_md5) {

@@ -1,7 +1,5 @@
 //! Receives and verifies the body of an upload.
 
-use std::time::Duration;
-
 use bytes::Bytes;
 use futures::TryStreamExt;
 use hyper::HeaderMap;
@@ -14,7 +12,6 @@ use crate::error::{Error, Result};
 use crate::files::OpenFile;
 use crate::record::Digests;
 
-const IDLE_TIMEOUT: Duration = Duration::from_secs(60);
 /// The chunks that can wait for the hasher's thread. Each can keep a buffer of 400 KiB allocated.
 const HASH_QUEUE_CHUNK_COUNT: usize = 8;
 
@@ -47,12 +44,8 @@ impl Content<'_> {
         names.find_map(|name| self.headers.get(name)?.to_str().ok()?.parse().ok())
     }
 
-    pub async fn receive_chunk(&mut self) -> Result<Option<Bytes>> {
-        let Ok(result) = tokio::time::timeout(IDLE_TIMEOUT, self.body.try_next()).await else {
-            let message = format!("no data has arrived for {IDLE_TIMEOUT:?}");
-            return Err(Error::new(S3ErrorCode::RequestTimeout, message));
-        };
-        result.map_err(|error| {
+    async fn receive_chunk(&mut self) -> Result<Option<Bytes>> {
+        self.body.try_next().await.map_err(|error| {
             Error::new(S3ErrorCode::IncompleteBody, format!("invalid body: {error}"))
         })
     }
@@ -70,6 +63,18 @@ impl Content<'_> {
         hasher.add_data(&data);
         let digests = self.verify_body(data.len() as u64, hasher)?;
         Ok((data.into(), digests))
+    }
+
+    /// For a directory.
+    pub async fn verify_empty(mut self) -> Result<()> {
+        while let Some(data) = self.receive_chunk().await? {
+            if !data.is_empty() {
+                let message = "a path that ends with `/` is a directory, which cannot have a body";
+                return Err(Error::new(S3ErrorCode::InvalidArgument, message));
+            }
+        }
+        let hasher = Hasher::new(self.headers, false);
+        self.verify_body(0, hasher).map(drop)
     }
 
     /// `file` must be empty.

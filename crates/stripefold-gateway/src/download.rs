@@ -63,13 +63,14 @@ impl Object {
             let file = tree.open_file(&tree.resolve_path(&path.names).await?.inode).await?;
             let mut range = 0..file.inode.size;
             let should_read = method == Method::GET && range.end <= MAX_PREFETCH_LENGTH;
-            let read = OptionFuture::from(should_read.then(|| file.read_chunk(&mut range)));
+            let read =
+                OptionFuture::from(should_read.then(|| file.read_unchanged_chunk(&mut range)));
             let (record, data) = futures::join!(Record::load(tree, &file.inode), read);
             let (record, data) = (record?, data.transpose()?);
             Ok(Self { inode: file.inode.clone(), record, file: Some(file), data })
         };
         let result: Result<Self> = match open_path().await {
-            // The file has been replaced and purged since the lookup.
+            // The file has been overwritten, or replaced and purged, since the lookup.
             Err(error) if Error::has_errno(&error, &[Errno::Stale]) => open_path().await,
             result => result,
         };
@@ -114,7 +115,7 @@ impl Object {
         })
     }
 
-    /// `request` has the headers of the request. `HEAD` has no body and no range.
+    /// `request` has the headers of the request. `HEAD` has no body.
     pub async fn start_download(self, request: &HeaderMap, has_body: bool) -> Result<Download> {
         let mut headers = self.record.build_etag_header();
         let mtime = httpdate::fmt_http_date(to_system_time(self.inode.mtime));
@@ -129,7 +130,7 @@ impl Object {
             Evaluation::Passed => {}
         }
         let mut range = 0..self.get_size();
-        if has_body && let Some(selected) = self.select_range(request, &download.headers)? {
+        if let Some(selected) = self.select_range(request, &download.headers)? {
             let value = format!("bytes {}-{}/{}", selected.start, selected.end - 1, range.end);
             download.headers.extend(parse_headers(&[(CONTENT_RANGE.to_string(), value)]));
             (download.status, range) = (StatusCode::PARTIAL_CONTENT, selected);
@@ -146,7 +147,7 @@ impl Object {
             if let Some(data) = self.data.filter(|_| has_body) {
                 download.first_chunk = data.slice(range.start as usize..range.end as usize);
             } else if has_body {
-                download.first_chunk = file.read_chunk(&mut range).await?;
+                download.first_chunk = file.read_unchanged_chunk(&mut range).await?;
                 download.rest = (!range.is_empty()).then_some((file, range));
             }
         }
@@ -183,6 +184,7 @@ struct Follower {
     offset: u64,
     /// The file's `data_version` at the start of the response.
     first_version: u64,
+    first_size: u64,
     /// The bytes that preceded `offset` when they were read.
     overlap: Bytes,
     is_stopping: watch::Receiver<bool>,
@@ -207,7 +209,16 @@ impl Follower {
             if self.file.inode.size < self.offset {
                 return Ok(None);
             }
-            let mut range = self.offset - self.overlap.len() as u64..self.file.inode.size;
+            let (mut end, appended_start) =
+                (self.file.inode.size, self.offset.max(self.first_size));
+            // A new hole can be filled later, so the response ends there.
+            if appended_start < end && self.file.inode.allocated_bytes < end {
+                end = end.min(self.file.find_hole(appended_start).await?);
+                if end == self.offset {
+                    return Ok(None);
+                }
+            }
+            let mut range = self.offset - self.overlap.len() as u64..end;
             let data = self.file.read_chunk(&mut range).await?;
             let Some(appended) = data.strip_prefix(&*self.overlap) else { return Ok(None) };
             if self.file.inode.data_version != self.first_version
@@ -236,6 +247,7 @@ pub async fn follow_file(
     let overlap = file.read_chunk(&mut range).await?;
     let follower = Follower {
         first_version: file.inode.data_version,
+        first_size: file.inode.size,
         tree,
         file,
         offset,

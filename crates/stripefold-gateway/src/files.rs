@@ -6,9 +6,9 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use futures::{FutureExt, Stream};
-use stripefold_client::{Client, FileHandle, OpenOptions};
-use stripefold_protocol::metadata::{AttributeChanges, XattrCondition};
-use stripefold_protocol::{Errno, FileKind, Inode, InodeId, Name, READ_ACCESS};
+use stripefold_client::{Client, FileHandle, OpenOptions, SeekTarget};
+use stripefold_protocol::metadata::XattrCondition;
+use stripefold_protocol::{Errno, FileKind, Inode, InodeId, Name, READ_ACCESS, SecurityXattr};
 
 use crate::error::Result;
 use crate::tree::Tree;
@@ -31,6 +31,7 @@ impl Tree {
             _ => return Err(Errno::NotFound.into()),
         }
         self.check_access(inode, READ_ACCESS)?;
+        let inode = &self.store_inode(inode.clone()).await?;
         let handle = self.client.open(inode.id, OpenOptions::default()).await?.handle;
         let mut file = OpenFile { client: self.client.clone(), handle, inode: inode.clone() };
         file.update_inode();
@@ -87,6 +88,14 @@ impl OpenFile {
         Ok(())
     }
 
+    /// The start of the first hole from `offset`, or the size.
+    pub async fn find_hole(&self, offset: u64) -> Result<u64> {
+        match self.client.seek(self.handle, offset, SeekTarget::Hole).boxed().await {
+            Err(error) if error.to_errno() == Errno::NoSuchOffset => Ok(offset),
+            result => Ok(result?),
+        }
+    }
+
     /// Updates the access time, by which expiry finds unused files.
     pub fn record_access(&self) -> Result<()> {
         Ok(self.client.record_access(self.handle)?)
@@ -100,12 +109,27 @@ impl OpenFile {
         if data.len() == length { Ok(data) } else { Err(Errno::Stale.into()) }
     }
 
+    /// Call it after a read of `range`. Fails with `Stale` unless that has returned the bytes of `inode`.
+    pub async fn verify_unchanged(&self, range: Range<u64>) -> Result<()> {
+        match self.client.has_changed_bytes(self.inode.id, self.inode.data_version, range).await? {
+            true => Err(Errno::Stale.into()),
+            false => Ok(()),
+        }
+    }
+
+    /// Like [`Self::read_chunk`], but it also fails if the bytes have been overwritten.
+    pub async fn read_unchanged_chunk(&self, range: &mut Range<u64>) -> Result<Bytes> {
+        let start = range.start;
+        let data = self.read_chunk(range).await?;
+        self.verify_unchanged(start..range.start).await.map(|()| data)
+    }
+
     pub fn into_stream(self, range: Range<u64>) -> impl Stream<Item = Result<Bytes>> + Send {
         futures::stream::try_unfold((self, range), async |(file, mut range)| {
             if range.is_empty() {
                 return Ok(None);
             }
-            Ok(Some((file.read_chunk(&mut range).await?, (file, range))))
+            Ok(Some((file.read_unchanged_chunk(&mut range).await?, (file, range))))
         })
     }
 
@@ -113,13 +137,14 @@ impl OpenFile {
         Ok(self.client.write(self.handle, offset, data).boxed().await?)
     }
 
-    /// Shares the stripes where it can. Fails if `source` has been truncated.
+    /// Shares the stripes where it can. Fails if `range` of `source` has been truncated or overwritten.
     pub async fn copy_range(
         &self,
         mut offset: u64,
         source: &Self,
         mut range: Range<u64>,
     ) -> Result<()> {
+        let whole_range = range.clone();
         while !range.is_empty() {
             let (from, to) = ((source.handle, range.start), (self.handle, offset));
             let length = self.client.copy_range(from, to, range.end - range.start).boxed().await?;
@@ -128,13 +153,14 @@ impl OpenFile {
             }
             (range.start, offset) = (range.start + length, offset + length);
         }
-        Ok(())
+        source.verify_unchanged(whole_range).await
     }
 
-    /// For a file that this request has created. Durable on return.
-    pub async fn set_mode(&self, mode: u16) -> Result<()> {
-        let changes = AttributeChanges { mode: Some(mode), ..AttributeChanges::default() };
-        self.client.set_attributes(self.inode.id, None, changes).boxed().await?;
+    /// For a file that this request has created. It also sets the mode. Durable on return.
+    pub async fn set_acl(&mut self, acl: &[u8]) -> Result<()> {
+        let (id, name) = (self.inode.id, SecurityXattr::AccessAcl.get_name());
+        self.client.set_xattr(id, name, Some(acl), XattrCondition::None).boxed().await?;
+        self.revalidate_inode().await?;
         Ok(self.client.fsync(self.handle).boxed().await?)
     }
 

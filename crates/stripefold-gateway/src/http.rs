@@ -4,7 +4,7 @@ use std::borrow::Cow;
 
 use hyper::header::{
     ACCEPT, ALLOW, AUTHORIZATION, CACHE_CONTROL, CONTENT_RANGE, CONTENT_TYPE, HeaderName,
-    HeaderValue, LOCATION, WWW_AUTHENTICATE,
+    HeaderValue, LOCATION, RANGE, WWW_AUTHENTICATE,
 };
 use hyper::{Method, Request, Response, StatusCode, Uri};
 use percent_encoding::{AsciiSet, NON_ALPHANUMERIC, percent_decode_str, percent_encode};
@@ -18,6 +18,7 @@ use crate::index_page::format_index;
 use crate::listing::{ListRequest, MAX_PAGE_LENGTH};
 use crate::object_key::ObjectPath;
 use crate::record::{Record, parse_headers};
+use crate::s3_operations::check_plain_change;
 use crate::server::SharedState;
 use crate::tree::Tree;
 use crate::upload::{delete_object, put_object};
@@ -77,7 +78,14 @@ pub async fn handle_request(state: &SharedState, request: Request<Body>) -> Resu
         let text = "log in with the id and the secret of a key\n".to_owned();
         return Ok(build_response(StatusCode::UNAUTHORIZED, &headers, text.into()));
     };
-    let (request, body) = request.into_parts();
+    if [Method::PUT, Method::DELETE].contains(request.method()) {
+        check_plain_change(&request)?;
+    }
+    let (mut request, body) = request.into_parts();
+    // Unlike S3, RFC 9110 defines ranges only for `GET`.
+    if request.method == Method::HEAD {
+        request.headers.remove(RANGE);
+    }
     let path_bytes =
         Vec::from_iter(percent_decode_str(request.uri.path().strip_prefix('/').unwrap_or("/")));
     let path = ObjectPath::parse(&path_bytes)?;

@@ -182,6 +182,7 @@ async fn load_item(tree: &Tree, key: String, directory: Option<Location>) -> Res
     let Some(inode) = find_target(tree, location, name_key, FileKind::Regular).await? else {
         return Ok(None);
     };
+    let Some(inode) = skip_unreachable(tree.store_inode(inode).await)? else { return Ok(None) };
     let record = skip_unreachable(Record::load(tree, &inode).await)?;
     Ok(record.map(|record| Item::File { key, inode, etag: record.get_etag().to_owned() }))
 }

@@ -2,22 +2,26 @@
 
 use std::sync::Arc;
 
+use base64::Engine;
+use base64::prelude::BASE64_STANDARD;
 use futures::{StreamExt, TryStreamExt};
 use hyper::HeaderMap;
 use s3s::S3ErrorCode;
 use s3s::crypto::{Checksum, Md5};
-use stripefold_protocol::{Inode, Name};
+use stripefold_protocol::{Errno, Inode, Name};
 
 use crate::checksums::{CHECKSUM_HEADER_NAMES, Hasher, format_hex};
 use crate::conditions::Conditions;
 use crate::download::Object;
 use crate::error::{Error, Result, allow_absent};
 use crate::files::OpenFile;
+use crate::listing::skip_unreachable;
 use crate::object_key::ObjectPath;
-use crate::record::{Digests, HeaderList, Record, UploadTarget};
+use crate::publication::{Parent, Publication};
+use crate::record::{Digests, HeaderList, Record, UploadTarget, parse_headers};
 use crate::staging::{PRIVATE_DIRECTORY_MODE, Staging, generate_staged_name};
 use crate::tree::Tree;
-use crate::upload::{FILE_MODE, Upload, check_upload, publish_file, seal_file};
+use crate::upload::{FILE_MODE, Upload, check_upload, seal_file};
 
 const MAX_PART_NUMBER: i32 = 10_000;
 const CONCURRENT_PART_COUNT: usize = 16;
@@ -33,6 +37,13 @@ pub struct Part {
     pub number: i32,
     pub inode: Arc<Inode>,
     pub record: Record,
+}
+
+/// A part in the request of a completion.
+pub struct ExpectedPart {
+    pub number: i32,
+    pub etag: String,
+    pub checksums: HeaderList,
 }
 
 fn build_absent_upload_error() -> Error {
@@ -120,9 +131,24 @@ impl MultipartUpload {
             write_part(tree.create_file(&self.directory, FILE_MODE).await?).await?;
         let record = seal_file(tree, &mut file, Record { digests, ..Record::default() }).await?;
         let conditions = Conditions::from_headers(&HeaderMap::new(), "");
-        let result = publish_file(tree, &file, (&self.directory, &name), &conditions).await;
-        allow_absent(result)?.ok_or_else(build_absent_upload_error)?;
-        Ok(Part { number, inode: file.inode.clone(), record })
+        let (inode, parent) = (file.inode.clone(), Parent::Directory(self.directory.clone()));
+        let publication =
+            Publication { tree: tree.clone(), file, parent, name, conditions, source: None };
+        if let Err(error) = publication.publish_file().await {
+            return Err(self.explain_failure(error).await);
+        }
+        Ok(Part { number, inode, record })
+    }
+
+    /// Returns `NoSuchUpload` in place of `error` if the upload has ended meanwhile.
+    async fn explain_failure(&self, error: Error) -> Error {
+        let Staging { tree, directory } = &self.staging;
+        if tree.refresh_name(directory, &self.name).await.is_ok()
+            && let Ok(None) = tree.find_child(directory, &self.name).await
+        {
+            return build_absent_upload_error();
+        }
+        error
     }
 
     async fn load_part(&self, number: i32) -> Result<Part> {
@@ -158,20 +184,81 @@ impl MultipartUpload {
         self.staging.remove_entry(&self.name).await
     }
 
-    /// `expected` has the number and the ETag of each part.
-    async fn verify_parts(&self, expected: &[(i32, String)]) -> Result<Vec<Part>> {
-        if expected.is_empty() || !expected.is_sorted_by(|left, right| left.0 < right.0) {
+    /// No completion takes effect after it has succeeded. See [`Publication::source`].
+    pub async fn abort_upload(&self, tree: &Tree, path: &ObjectPath, id: &str) -> Result<()> {
+        let Staging { tree: staging_tree, directory } = &self.staging;
+        let removal = allow_absent(staging_tree.remove_tree(directory, &self.name).await)?;
+        match removal.is_some() && find_published_etag(tree, path, id).await?.is_none() {
+            true => Ok(()),
+            false => Err(build_absent_upload_error()),
+        }
+    }
+
+    /// Each returned part has the checksums of `composite_names` in its record.
+    async fn verify_parts(
+        &self,
+        expected: &[ExpectedPart],
+        composite_names: &[&str],
+    ) -> Result<Vec<Part>> {
+        if expected.is_empty() || !expected.is_sorted_by(|left, right| left.number < right.number) {
             let message = "the list of parts is empty or not in ascending order";
             return Err(Error::new(S3ErrorCode::InvalidPartOrder, message));
         }
-        let parts = self.load_parts(expected.iter().map(|(number, _)| *number).collect()).await?;
-        match parts.iter().zip(expected).find(|(part, (_, etag))| part.record.get_etag() != etag) {
-            Some((part, _)) => Err(Error::new(
-                S3ErrorCode::InvalidPart,
-                format!("part {} has another ETag", part.number),
-            )),
-            None => Ok(parts),
+        let mut parts = self.load_parts(expected.iter().map(|part| part.number).collect()).await?;
+        for (part, ExpectedPart { number, etag, checksums }) in parts.iter_mut().zip(expected) {
+            let build_error = |what: &str| {
+                Error::new(S3ErrorCode::InvalidPart, format!("part {number} has another {what}"))
+            };
+            if part.record.get_etag() != etag {
+                return Err(build_error("ETag"));
+            }
+            let digests = Digests { etag: etag.clone(), checksums: Vec::new() };
+            let actual = &mut part.record.digests.get_or_insert(digests).checksums;
+            let mut absent_names = composite_names.to_vec();
+            absent_names.extend(checksums.iter().map(|(name, _)| name.as_str()));
+            absent_names.retain(|name| actual.iter().all(|(stored, _)| stored != name));
+            if !absent_names.is_empty() {
+                let file = self.staging.tree.open_file(&part.inode).await?;
+                let hasher = hash_file(&file, part.inode.size, &absent_names).await?;
+                actual.extend(hasher.finish_checksums().1);
+            }
+            if let Some((name, _)) = checksums.iter().find(|checksum| !actual.contains(checksum)) {
+                return Err(build_error(name));
+            }
         }
+        Ok(parts)
+    }
+
+    async fn publish_object(
+        &self,
+        (tree, path, id): (&Tree, &ObjectPath, &str),
+        expected: &[ExpectedPart],
+        headers: &HeaderMap,
+    ) -> Result<()> {
+        let is_composite =
+            headers.get("x-amz-checksum-type").is_some_and(|kind| kind == "COMPOSITE");
+        let (composite_names, object_names): (Vec<_>, Vec<_>) = (CHECKSUM_HEADER_NAMES.into_iter())
+            .filter(|name| headers.contains_key(*name))
+            .partition(|name| is_composite || headers[*name].as_bytes().contains(&b'-'));
+        let parts = self.verify_parts(expected, &composite_names).await?;
+        composite_names
+            .iter()
+            .try_for_each(|name| verify_composite_checksum(&parts, name, headers))?;
+        let size: u64 = parts.iter().map(|part| part.inode.size).sum();
+        if headers.get("x-amz-mp-object-size").is_some_and(|value| *value != size.to_string()) {
+            let message = format!("the parts have {size} bytes, which is not x-amz-mp-object-size");
+            return Err(Error::new(S3ErrorCode::InvalidRequest, message));
+        }
+        let mut upload = Upload::begin(tree, path, headers).await?;
+        upload.source =
+            Some(Staging { tree: self.staging.tree.clone(), directory: self.directory.clone() });
+        self.join_parts(&parts, &upload.file).await?;
+        let hasher = hash_file(&upload.file, size, &object_names).await?;
+        let checksums = hasher.verify_checksums(headers)?.1;
+        let digests = Some(Digests { etag: compute_multipart_etag(expected), checksums });
+        let record =
+            Record { digests, upload_id: Some(id.into()), target: None, ..self.record.clone() };
+        upload.publish(record).await.map(drop)
     }
 
     async fn join_parts(&self, parts: &[Part], file: &OpenFile) -> Result<()> {
@@ -186,74 +273,72 @@ impl MultipartUpload {
 }
 
 /// S3's ETag of a multipart object: the digest of the parts' digests, and their count.
-fn compute_multipart_etag(parts: &[(i32, String)]) -> String {
+fn compute_multipart_etag(parts: &[ExpectedPart]) -> String {
     let mut md5 = Md5::new();
-    for (_, etag) in parts {
+    for ExpectedPart { etag, .. } in parts {
         md5.update(&hex_simd::decode_to_vec(etag).unwrap_or_else(|_| etag.as_bytes().to_vec()));
     }
     format!("{}-{}", format_hex(&md5.finalize()), parts.len())
 }
 
-/// Reads `file` if `headers` have a checksum of the whole object. A composite one covers only the
-/// checksums of the parts, which their uploads have verified.
-async fn verify_object_checksums(
-    file: &OpenFile,
-    size: u64,
-    headers: &HeaderMap,
-) -> Result<HeaderList> {
-    let is_composite = headers.get("x-amz-checksum-type").is_some_and(|kind| kind == "COMPOSITE");
-    let mut expected = HeaderMap::new();
-    for name in CHECKSUM_HEADER_NAMES {
-        if let Some(value) =
-            headers.get(name).filter(|value| !is_composite && !value.as_bytes().contains(&b'-'))
-        {
-            expected.insert(name, value.clone());
-        }
-    }
-    let (mut hasher, mut range) = (Hasher::new(&expected, false), 0..size);
-    while !expected.is_empty() && !range.is_empty() {
+/// Reads `file` only if there are `checksum_names`.
+async fn hash_file(file: &OpenFile, size: u64, checksum_names: &[&str]) -> Result<Hasher> {
+    let (mut hasher, mut range) = (Hasher::from_names(checksum_names.iter().copied()), 0..size);
+    while !checksum_names.is_empty() && !range.is_empty() {
         hasher.add_data(&file.read_chunk(&mut range).await?);
     }
-    Ok(hasher.verify_checksums(&expected)?.1)
+    Ok(hasher)
 }
 
-/// `expected` has the number and the ETag of each part. Returns the ETag of the object.
+/// A composite checksum is that of the checksums of the parts, with their count as an optional suffix.
+fn verify_composite_checksum(parts: &[Part], name: &str, headers: &HeaderMap) -> Result<()> {
+    let mut hasher = Hasher::from_names([name]);
+    let digests = parts.iter().flat_map(|part| &part.record.digests);
+    for (_, value) in digests.flat_map(|part| &part.checksums).filter(|(stored, _)| stored == name)
+    {
+        hasher.add_data(&BASE64_STANDARD.decode(value).unwrap_or_default());
+    }
+    let value = String::from_utf8_lossy(headers[name].as_bytes());
+    let value = value.strip_suffix(&format!("-{}", parts.len())).unwrap_or(&value);
+    hasher.verify_checksums(&parse_headers(&[(name.into(), value.into())])).map(drop)
+}
+
+/// The ETag of the object at `path`, if upload `id` has created it.
+async fn find_published_etag(tree: &Tree, path: &ObjectPath, id: &str) -> Result<Option<String>> {
+    let open_object = async {
+        let (name, parent_names) = path.names.split_last().ok_or(Errno::NotFound)?;
+        tree.refresh_name(&tree.resolve_directory(parent_names).await?.inode, name).await?;
+        Object::open(tree, path).await
+    };
+    let record = match open_object.await {
+        Err(error) if error.has_errno(&[Errno::IsDirectory]) => None,
+        result => skip_unreachable(result)?.map(|object| object.record),
+    };
+    let record = record.filter(|record| record.upload_id.as_deref() == Some(id));
+    Ok(record.map(|record| record.get_etag().into()))
+}
+
+/// Returns the ETag of the object. No other completion of the upload takes effect after it has succeeded.
 pub async fn complete_upload(
     tree: Tree,
     (target, id): (UploadTarget, String),
-    expected: Vec<(i32, String)>,
+    expected: Vec<ExpectedPart>,
     headers: HeaderMap,
 ) -> Result<String> {
     let (path, etag) =
         (ObjectPath::from_key(&target.bucket, &target.key)?, compute_multipart_etag(&expected));
-    let publish_object = async {
-        let multipart = MultipartUpload::open(&tree, &target, &id).await?;
-        let parts = multipart.verify_parts(&expected).await?;
-        let upload = Upload::begin(&tree, &path, &headers).await?;
-        multipart.join_parts(&parts, &upload.file).await?;
-        let size = parts.iter().map(|part| part.inode.size).sum();
-        let checksums = verify_object_checksums(&upload.file, size, &headers).await?;
-        let digests = Some(Digests { etag: etag.clone(), checksums });
-        upload
-            .publish(Record {
-                digests,
-                upload_id: Some(id.clone()),
-                target: None,
-                ..multipart.record.clone()
-            })
-            .await?;
-        if let Err(error) = multipart.remove().await {
-            tracing::warn!(?error, id, "cannot remove the parts of a completed upload");
-        }
-        Ok(())
-    };
-    let result: Result<()> = publish_object.await;
     // A client repeats a request whose response it has not received.
-    let is_published = |object: Object| {
-        object.record.upload_id.as_ref() == Some(&id) && object.record.get_etag() == etag
+    let is_published = async || {
+        find_published_etag(&tree, &path, &id).await.map(|found| found.as_ref() == Some(&etag))
     };
-    match result {
-        Err(error) if !Object::open(&tree, &path).await.is_ok_and(is_published) => Err(error),
-        _ => Ok(etag),
+    let multipart = match MultipartUpload::open(&tree, &target, &id).await {
+        Err(error) => return if is_published().await? { Ok(etag) } else { Err(error) },
+        Ok(multipart) => multipart,
+    };
+    if let Err(error) = multipart.publish_object((&tree, &path, &id), &expected, &headers).await
+        && !is_published().await?
+    {
+        return Err(multipart.explain_failure(error).await);
     }
+    multipart.remove().await.map(|()| etag)
 }

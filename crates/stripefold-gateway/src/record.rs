@@ -1,5 +1,5 @@
 //! What S3 stores beside an object's bytes. It is one extended attribute: JSON, and then the content
-//! version that its digests describe. A write through a mount thus outdates the digests.
+//! version that it describes. A write through a mount thus outdates the digests and the headers.
 
 use std::time::{Duration, SystemTime};
 
@@ -8,7 +8,7 @@ use hyper::header::{HeaderName, HeaderValue};
 use s3s::S3ErrorCode;
 use s3s::crypto::{Checksum, Md5};
 use serde::{Deserialize, Serialize};
-use stripefold_protocol::{Inode, Timestamp};
+use stripefold_protocol::{FileKind, Inode, Timestamp};
 
 use crate::checksums::format_hex;
 use crate::error::{Error, Result};
@@ -119,8 +119,16 @@ impl Record {
         let mut record = Self::deserialize(&mut serde_json::Deserializer::from_slice(&value))
             .unwrap_or_default();
         record.headers.retain(|(name, _)| is_stored_header(name));
+        let version = inode.format_content_version();
+        let is_current = value.ends_with(version.as_bytes());
+        // A version starts with the inode's id. That of a copy tells nothing about its bytes.
+        let is_same_inode = (value.last_chunk::<32>())
+            .is_some_and(|stored_version| stored_version[..16] == version.as_bytes()[..16]);
+        if inode.kind == FileKind::Regular && is_same_inode && !is_current {
+            record.headers.clear();
+        }
         record.digests.take_if(|digests| {
-            !value.ends_with(inode.format_content_version().as_bytes())
+            !is_current
                 || !digests.etag.bytes().all(|byte| byte.is_ascii_hexdigit() || byte == b'-')
                 || !digests.checksums.iter().all(|(name, _)| name.starts_with("x-amz-checksum-"))
         });

@@ -4,8 +4,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::StreamExt;
-use hyper::header::CONTENT_RANGE;
-use hyper::{HeaderMap, Method, StatusCode};
+use hyper::header::{CONTENT_RANGE, CONTENT_TYPE};
+use hyper::{HeaderMap, Method, Request, Response, StatusCode};
 use s3s::config::{S3Config, StaticConfigProvider};
 use s3s::dto::*;
 use s3s::service::{S3Service, S3ServiceBuilder};
@@ -13,6 +13,7 @@ use s3s::validation::NameValidation;
 use s3s::{Body, S3, S3Error, S3ErrorCode, S3Request, S3Response, S3Result, s3_error};
 use stripefold_protocol::Errno;
 
+use crate::checksums::{CHECKSUM_HEADER_NAMES, Hasher};
 use crate::conditions::{Conditions, Evaluation, build_precondition_error};
 use crate::content::Content;
 use crate::download::{self, Download};
@@ -20,11 +21,13 @@ use crate::error::allow_absent;
 use crate::files::OpenFile;
 use crate::http::parse_query;
 use crate::listing::MAX_PAGE_LENGTH;
-use crate::multipart::{self, complete_upload, create_upload};
+use crate::multipart::{self, ExpectedPart, complete_upload, create_upload};
 use crate::object_key::ObjectPath;
 use crate::record::{Record, UploadTarget};
+use crate::request_body::BodyState;
 use crate::s3_access::RequestFilter;
 use crate::s3_listing::{self, get_modification_time, limit_page_length};
+use crate::s3_operations::check_bucket_configuration;
 use crate::server::SharedState;
 use crate::tree::{Location, Tree};
 use crate::upload::{Published, Upload, build_conditional_delete_error, delete_object, put_object};
@@ -59,6 +62,28 @@ pub fn build_service(state: Arc<SharedState>) -> S3Service {
     builder.set_access(RequestFilter);
     builder.set_validation(DirectoryNames);
     builder.build()
+}
+
+/// Runs `request`, and corrects what `s3s` gets wrong in requests and responses.
+pub async fn call_service(service: &S3Service, request: Request<Body>) -> S3Result<Response<Body>> {
+    // `s3s` reads a form before any authentication.
+    let content_type = request.headers().get(CONTENT_TYPE).map(|value| value.as_bytes());
+    let media_type = content_type.unwrap_or_default().to_ascii_lowercase();
+    let is_upload_form =
+        request.method() == Method::POST && media_type.starts_with(b"multipart/form-data");
+    if is_upload_form {
+        return Err(s3_error!(NotImplemented, "uploads from HTML forms are not supported"));
+    }
+    let mut response =
+        service.call(request).await.map_err(|error| s3_error!(InternalError, "{error:?}"))?;
+    if response.status() == StatusCode::OK && response.headers().contains_key(CONTENT_RANGE) {
+        *response.status_mut() = StatusCode::PARTIAL_CONTENT;
+    }
+    // XML parsers read a raw carriage return as a line feed. An object's body is a stream, not bytes.
+    if let Some(xml) = response.body().bytes().filter(|xml| xml.contains(&b'\r')) {
+        *response.body_mut() = String::from_utf8_lossy(&xml).replace('\r', "&#13;").into();
+    }
+    Ok(response)
 }
 
 pub async fn resolve_bucket(tree: &Tree, bucket: &str) -> S3Result<Location> {
@@ -105,6 +130,40 @@ fn build_content<T>(request: &S3Request<T>, body: Option<StreamingBlob>) -> Cont
         trailers: request.trailing_headers.as_ref(),
         needs_md5: true,
     }
+}
+
+/// Returns the body, which `s3s` has parsed, if it has the checksums of the request.
+fn verify_xml_body<T>(request: &S3Request<T>) -> S3Result<Vec<u8>> {
+    let xml = request.extensions.get::<Arc<BodyState>>().and_then(|body| body.take_copy());
+    let (xml, mut hasher) =
+        (xml.ok_or(S3ErrorCode::InternalError)?, Hasher::new(&request.headers, false));
+    hasher.add_data(&xml);
+    hasher.verify_checksums(&request.headers)?;
+    Ok(xml)
+}
+
+/// Returns `None` if `part` lacks its number or its ETag.
+fn parse_expected_part(part: CompletedPart) -> Option<ExpectedPart> {
+    let CompletedPart {
+        checksum_crc32,
+        checksum_crc32c,
+        checksum_crc64nvme,
+        checksum_sha1,
+        checksum_sha256,
+        e_tag,
+        part_number,
+    } = part;
+    let values =
+        [checksum_crc32, checksum_crc32c, checksum_crc64nvme, checksum_sha1, checksum_sha256];
+    let checksums = CHECKSUM_HEADER_NAMES
+        .into_iter()
+        .zip(values)
+        .filter_map(|(name, value)| Some((name.into(), value.filter(|value| !value.is_empty())?)));
+    Some(ExpectedPart {
+        number: part_number?,
+        etag: e_tag?.into_value(),
+        checksums: checksums.collect(),
+    })
 }
 
 fn build_upload_response<T: Default>(record: &Record) -> S3Response<T> {
@@ -207,6 +266,7 @@ impl S3 for Operations {
         &self,
         request: S3Request<CreateBucketInput>,
     ) -> Reply<CreateBucketOutput> {
+        check_bucket_configuration(&verify_xml_body(&request)?)?;
         // It succeeds for an existing bucket, as in S3's default region.
         let path = ObjectPath::from_key(&request.input.bucket, "")?;
         self.get_tree(&request)?.create_directories(&path.names).await?;
@@ -353,6 +413,7 @@ impl S3 for Operations {
         &self,
         request: S3Request<DeleteObjectsInput>,
     ) -> Reply<DeleteObjectsOutput> {
+        verify_xml_body(&request)?;
         let (tree, DeleteObjectsInput { bucket, delete, .. }) =
             (&self.get_tree(&request)?, request.input);
         resolve_bucket(tree, &bucket).await?;
@@ -480,9 +541,7 @@ impl S3 for Operations {
         resolve_bucket(&tree, &bucket).await?;
         let parts =
             multipart_upload.and_then(|upload| upload.parts).unwrap_or_default().into_iter();
-        let parts = parts
-            .map(|part| Some((part.part_number?, part.e_tag?.into_value())))
-            .collect::<Option<_>>();
+        let parts = parts.map(parse_expected_part).collect::<Option<_>>();
         let parts =
             parts.ok_or_else(|| s3_error!(MalformedXML, "a part lacks its number or its ETag"))?;
         let target = build_target(&tree, &bucket, &key);
@@ -509,11 +568,10 @@ impl S3 for Operations {
         &self,
         request: S3Request<AbortMultipartUploadInput>,
     ) -> Reply<AbortMultipartUploadOutput> {
-        let input = &request.input;
-        self.open_upload(&request, [&input.bucket, &input.key, &input.upload_id])
-            .await?
-            .remove()
-            .await?;
+        let AbortMultipartUploadInput { bucket, key, upload_id, .. } = &request.input;
+        let upload = self.open_upload(&request, [bucket, key, upload_id]).await?;
+        let path = ObjectPath::from_key(bucket, key)?;
+        upload.abort_upload(&self.get_tree(&request)?, &path, upload_id).await?;
         Ok(S3Response::new(Default::default()))
     }
 

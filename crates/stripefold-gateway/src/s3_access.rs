@@ -1,5 +1,7 @@
 //! The authentication of S3 requests, and the checks that `s3s` leaves to its user.
 
+use std::sync::Arc;
+
 use hyper::header::AUTHORIZATION;
 use hyper::{HeaderMap, Uri};
 use s3s::access::{S3Access, S3AccessContext};
@@ -8,17 +10,8 @@ use s3s::{S3Result, s3_error};
 
 use crate::http::parse_query;
 use crate::keys::Keys;
-
-/// To ignore one of these would store something else than the client has asked for.
-const UNSUPPORTED_HEADER_PREFIXES: [&str; 7] = [
-    "x-amz-server-side-encryption",
-    "x-amz-copy-source-server-side-encryption",
-    "x-amz-object-lock-",
-    "x-amz-grant-",
-    "x-amz-if-match-",
-    "x-amz-write-offset-bytes",
-    "x-amz-tagging",
-];
+use crate::request_body::BodyState;
+use crate::s3_operations::{check_operation, parse_header_parameters};
 
 /// True for a request with an S3 signature.
 pub fn is_signed_request(uri: &Uri, headers: &HeaderMap) -> bool {
@@ -55,14 +48,10 @@ impl S3Access for RequestFilter {
             signed_lists.extend(value.split([',', ' ']).next().map(str::to_owned));
         }
         for (name, value) in parse_query(context.uri()) {
-            match &*name {
-                "X-Amz-SignedHeaders" => signed_lists.push(value.into_owned()),
-                "versionId" if value != "null" => {
-                    return Err(s3_error!(NoSuchVersion, "objects have no versions"));
-                }
-                _ => {}
-            }
+            signed_lists.extend((name == "X-Amz-SignedHeaders").then(|| value.into_owned()));
         }
+        // Version 4 signs these as parameters, and version 2 as headers.
+        let query_headers = parse_header_parameters(context.uri())?;
         for name in context
             .headers()
             .keys()
@@ -72,14 +61,17 @@ impl S3Access for RequestFilter {
             // Otherwise a link for an upload would copy any object, with `x-amz-copy-source`.
             let is_signed =
                 signed_lists.iter().all(|list| list.split(';').any(|signed| signed == name));
-            if !is_signed && name != "x-amz-content-sha256" {
+            if !is_signed && !query_headers.contains_key(name) && name != "x-amz-content-sha256" {
                 return Err(s3_error!(AccessDenied, "header {name} is not signed"));
             }
-            if UNSUPPORTED_HEADER_PREFIXES.iter().any(|prefix| name.starts_with(prefix))
-                && name != "x-amz-tagging-directive"
-            {
-                return Err(s3_error!(NotImplemented, "header {name} is not supported"));
-            }
+        }
+        let operation = context.s3_op().name();
+        check_operation(operation, context.uri(), context.headers())?;
+        // `s3s` parses these bodies, and verifies no checksum.
+        if ["CreateBucket", "DeleteObjects"].contains(&operation)
+            && let Some(body) = context.extensions_mut().get::<Arc<BodyState>>()
+        {
+            body.start_copy();
         }
         Ok(())
     }

@@ -68,7 +68,17 @@ pub async fn list_buckets(
         next_marker = page.next_marker;
     }
     buckets.sort_by(|left, right| left.name.cmp(&right.name));
-    Ok(ListBucketsOutput { buckets: Some(buckets), prefix: input.prefix, ..Default::default() })
+    // A continuation token is the last name of the previous page.
+    buckets.retain(|bucket| bucket.name > input.continuation_token);
+    let max_count = match input.max_buckets {
+        Some(..=0) => return Err(s3_error!(InvalidArgument, "max-buckets is not positive")),
+        count => count.map_or(usize::MAX, |count| count as usize),
+    };
+    let continuation_token =
+        buckets.get(max_count).and_then(|_| buckets[max_count - 1].name.clone());
+    buckets.truncate(max_count);
+    let (buckets, prefix) = (Some(buckets), input.prefix);
+    Ok(ListBucketsOutput { buckets, continuation_token, prefix, ..Default::default() })
 }
 
 pub async fn list_objects(
@@ -95,6 +105,7 @@ pub async fn list_objects(
                 size: Some(inode.size as i64),
                 last_modified: get_modification_time(&inode),
                 e_tag: Some(ETag::Strong(etag)),
+                owner: Some(Owner { id: Some(inode.uid.to_string()), ..Default::default() }),
                 storage_class: Some(ObjectStorageClass::from_static(ObjectStorageClass::STANDARD)),
                 ..Default::default()
             }),
@@ -129,6 +140,7 @@ pub async fn list_objects_v2(
         prefix,
         continuation_token,
         start_after,
+        fetch_owner,
         ..
     } = input;
     let marker =
@@ -153,7 +165,10 @@ pub async fn list_objects_v2(
         marker,
         ..Default::default()
     };
-    let output = list_objects(lister, tree, input).await?;
+    let mut output = list_objects(lister, tree, input).await?;
+    if fetch_owner != Some(true) {
+        output.contents.iter_mut().flatten().for_each(|object| object.owner = None);
+    }
     let encode_token = |marker: String| match output.encoding_type {
         Some(_) => BASE64_URL_SAFE_NO_PAD
             .encode(Vec::from_iter(percent_encoding::percent_decode_str(&marker))),

@@ -5,6 +5,8 @@ use std::os::unix::ffi::OsStrExt;
 use std::path::{Component, PathBuf};
 use std::pin::pin;
 use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, anyhow, bail};
@@ -12,13 +14,14 @@ use futures::{StreamExt, TryStreamExt};
 use http_body_util::StreamBody;
 use hyper::body::{Frame, Incoming};
 use hyper::header::{
-    CONTENT_SECURITY_POLICY, HeaderValue, REFERRER_POLICY, X_CONTENT_TYPE_OPTIONS,
+    CONNECTION, CONTENT_SECURITY_POLICY, EXPECT, HeaderValue, REFERRER_POLICY,
+    X_CONTENT_TYPE_OPTIONS,
 };
 use hyper::server::conn::http1;
 use hyper::{Request, Response};
 use hyper_util::rt::{TokioIo, TokioTimer};
 use s3s::service::S3Service;
-use s3s::{Body, S3Error};
+use s3s::{Body, S3Error, S3Result, s3_error};
 use stripefold_client::Client;
 use stripefold_protocol::Name;
 use tokio::io::{AsyncRead, AsyncWrite};
@@ -29,13 +32,18 @@ use tokio_rustls::TlsAcceptor;
 use crate::aws_chunks::ChunkSplitter;
 use crate::keys::Keys;
 use crate::listing::Lister;
+use crate::request_body::observe_body;
 use crate::s3_access::is_signed_request;
+use crate::s3_operations::parse_header_parameters;
 use crate::staging::remove_abandoned_uploads;
 use crate::tree::Tree;
 use crate::{http, s3};
 
 /// Limits the TLS handshake, and the wait for the headers of the next request.
 const HEADER_TIMEOUT: Duration = Duration::from_secs(75);
+const BODY_IDLE_TIMEOUT: Duration = Duration::from_secs(60);
+/// Limits how long the rest of an unread body is discarded before the connection is closed.
+const LINGER_TIMEOUT: Duration = Duration::from_secs(10);
 /// Limits how long a client can stop reading a response, or be unreachable.
 const SEND_TIMEOUT: Duration = Duration::from_secs(300);
 const KEEPALIVE_TIME: Duration = Duration::from_secs(60);
@@ -157,8 +165,25 @@ impl Gateway {
         .await
     }
 
-    async fn serve_stream(&self, stream: impl AsyncRead + AsyncWrite + Unpin) -> Result<()> {
-        let service = hyper::service::service_fn(|request| Box::pin(self.handle_request(request)));
+    async fn serve_stream(&self, mut stream: impl AsyncRead + AsyncWrite + Unpin) -> Result<()> {
+        let should_linger = AtomicBool::new(false);
+        self.serve_requests(&mut stream, &should_linger).await?;
+        // A close with unread data resets the connection, and the client would miss the response.
+        if should_linger.into_inner() {
+            let mut sink = tokio::io::sink();
+            tokio::time::timeout(LINGER_TIMEOUT, tokio::io::copy(&mut stream, &mut sink)).await??;
+        }
+        Ok(())
+    }
+
+    async fn serve_requests(
+        &self,
+        stream: impl AsyncRead + AsyncWrite + Unpin,
+        should_linger: &AtomicBool,
+    ) -> Result<()> {
+        let service = hyper::service::service_fn(|request| {
+            Box::pin(self.handle_request(request, should_linger))
+        });
         let mut builder = http1::Builder::new();
         builder.timer(TokioTimer::new()).header_read_timeout(HEADER_TIMEOUT);
         let mut connection = pin!(builder.serve_connection(TokioIo::new(stream), service));
@@ -171,21 +196,44 @@ impl Gateway {
         Ok(connection.await?)
     }
 
+    async fn call_s3(&self, mut request: Request<Body>) -> S3Result<Response<Body>> {
+        let headers = parse_header_parameters(request.uri())?;
+        request.headers_mut().extend(headers);
+        s3::call_service(&self.s3, split_aws_chunks(request)).await
+    }
+
     async fn handle_request(
         &self,
         request: Request<Incoming>,
+        should_linger: &AtomicBool,
     ) -> Result<Response<Body>, Infallible> {
-        let (start, request) = (Instant::now(), request.map(Body::from));
+        let (start, (mut parts, body)) = (Instant::now(), request.into_parts());
+        let (body, body_state) = observe_body(body.into(), BODY_IDLE_TIMEOUT);
+        // hyper sends no `100 Continue` for an empty body. botocore before 1.44 then misreads the next response.
+        let skips_continue = body_state.is_complete() && parts.headers.contains_key(EXPECT);
+        parts.extensions.insert(body_state.clone());
+        let request = Request::from_parts(parts, body);
         let is_s3 = is_signed_request(request.uri(), request.headers());
         let methods = ["GET", "HEAD", "PUT", "POST", "DELETE", "OPTIONS"];
         let method = methods.into_iter().find(|name| request.method() == name).unwrap_or("other");
         let uri = request.uri().clone();
-        let result = match is_s3 {
-            true => (self.s3.call(split_aws_chunks(request)).await)
-                .map_err(|error| s3s::s3_error!(InternalError, "{error:?}")),
+        let mut result = match is_s3 {
+            true => self.call_s3(request).await,
             false => http::handle_request(&self.state, request).await.map_err(S3Error::from),
         };
+        if body_state.has_timed_out() {
+            result =
+                Err(s3_error!(RequestTimeout, "no data has arrived for {BODY_IDLE_TIMEOUT:?}"));
+        }
+        if is_s3 {
+            result = result.or_else(S3Error::to_http_response);
+        }
         let mut response = result.unwrap_or_else(http::build_error_response);
+        // hyper would take the next request for the body that a client omits after an early response.
+        if !body_state.is_complete() || skips_continue {
+            response.headers_mut().insert(CONNECTION, HeaderValue::from_static("close"));
+        }
+        should_linger.store(!body_state.is_complete() && !body_state.has_timed_out(), Relaxed);
         let policies = [
             (CONTENT_SECURITY_POLICY, SECURITY_POLICY),
             (X_CONTENT_TYPE_OPTIONS, "nosniff"),

@@ -1,18 +1,23 @@
 //! The directory in the root that holds multipart uploads, and the second name that a file has for a
 //! moment before it replaces another. Each gateway removes the entries that have been abandoned.
 
+use std::collections::HashMap;
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use s3s::S3ErrorCode;
-use stripefold_protocol::{Errno, FileKind, Inode, Name};
+use serde::{Deserialize, Serialize};
+use stripefold_protocol::{Errno, FileKind, Inode, InodeId, Name};
 
 use crate::error::{Error, Result, allow_absent};
-use crate::record::to_system_time;
+use crate::record::Record;
 use crate::tree::Tree;
 
 pub const STAGING_NAME: &str = ".stripefold-uploads";
 pub const PRIVATE_DIRECTORY_MODE: u16 = 0o700;
+/// Holds the [`IdleTime`] of an entry, so that it outlasts the restart of a gateway.
+const IDLE_TIME_XATTR: &str = "user.stripefold.idle";
+const STAGED_NAME_LENGTH: usize = 48;
 const MIN_SWEEP_INTERVAL: Duration = Duration::from_secs(1);
 const MAX_SWEEP_INTERVAL: Duration = Duration::from_secs(3600);
 
@@ -28,18 +33,33 @@ pub fn generate_staged_name() -> String {
     format!("{:016x}{:032x}", time.as_micros(), rand::random::<u128>())
 }
 
+fn is_staged_name(name: &Name) -> bool {
+    name.as_bytes().len() == STAGED_NAME_LENGTH && name.as_bytes().iter().all(u8::is_ascii_hexdigit)
+}
+
+/// For how long gateways have seen an entry unchanged, by their monotonic clocks.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+struct IdleTime {
+    /// The sum of the inode ids of the parts, which each new or replaced part changes.
+    fingerprint: u64,
+    duration: Duration,
+}
+
+/// The idle time that each entry had at the instant at which this gateway first saw that fingerprint.
+type Observations = HashMap<InodeId, (IdleTime, Instant)>;
+
 impl Staging {
     pub async fn find(tree: &Tree) -> Result<Option<Self>> {
         let (tree, name) = (tree.to_gateway_user(), Name::new(STAGING_NAME.as_bytes())?);
         let root = tree.get_root().await?.inode;
         let Some(directory) = tree.find_any_child(&root, &name).await? else { return Ok(None) };
-        // Another owner could read and replace the uploads of all users.
+        // Another user could read or replace all uploads, and can have renamed any directory to this name.
         if directory.kind != FileKind::Directory
             || directory.uid != tree.user.uid
-            || directory.mode & 0o022 != 0
+            || directory.mode & 0o077 != 0
         {
             let message = format!(
-                "{STAGING_NAME} must be a directory that only user {} can write",
+                "{STAGING_NAME} must be a directory that only user {} can access",
                 tree.user.uid
             );
             return Err(Error::new(S3ErrorCode::InternalError, message));
@@ -80,33 +100,73 @@ impl Staging {
         allow_absent(self.tree.remove_tree(&self.directory, name).await).map(drop)
     }
 
-    async fn remove_if_abandoned(&self, name: &Name, timeout: Duration) -> Result<()> {
-        let Some(inode) = self.tree.find_child(&self.directory, name).await? else { return Ok(()) };
-        // Each new part changes the ctime of its upload's directory. The conversion drops up to 1 s.
-        let change_time =
-            to_system_time(self.tree.get_inode(inode.id).await?.ctime) + Duration::from_secs(1);
-        if change_time.elapsed().is_ok_and(|age| age > timeout) {
+    /// `previous` is of the last sweep, and `current` of this one.
+    async fn remove_if_abandoned(
+        &self,
+        name: &Name,
+        timeout: Duration,
+        (previous, current): (&Observations, &mut Observations),
+    ) -> Result<()> {
+        let (tree, start_time) = (&self.tree, Instant::now());
+        let Some(inode) = tree.find_child(&self.directory, name).await? else { return Ok(()) };
+        let (inode, mut fingerprint) = (tree.get_inode(inode.id).await?, 0u64);
+        if inode.kind == FileKind::Directory {
+            tree.scan_directory(&inode, |part| {
+                fingerprint = fingerprint.wrapping_add(part.entry.inode.0)
+            })
+            .await?;
+            // An upload has its record before it has a part.
+            if fingerprint != 0 && Record::load(tree, &inode).await?.target.is_none() {
+                return Ok(());
+            }
+        }
+        let is_current = |idle: &IdleTime| idle.fingerprint == fingerprint;
+        let (idle, first_time) = match previous.get(&inode.id).filter(|(idle, _)| is_current(idle))
+        {
+            Some(observation) => *observation,
+            None => {
+                let json = tree.find_xattr(&inode, IDLE_TIME_XATTR).await?.unwrap_or_default();
+                let stored = serde_json::from_slice(&json).ok().filter(is_current);
+                (
+                    stored.unwrap_or(IdleTime { fingerprint, duration: Duration::ZERO }),
+                    Instant::now(),
+                )
+            }
+        };
+        current.insert(inode.id, (idle, first_time));
+        let duration =
+            idle.duration.saturating_add(start_time.saturating_duration_since(first_time));
+        if duration > timeout {
             self.remove_entry(name).await?;
             metrics::counter!("stripefold_gateway_abandoned_uploads_total").increment(1);
+        } else if duration > idle.duration {
+            let json = serde_json::json!(IdleTime { fingerprint, duration }).to_string();
+            tree.set_xattr(inode.id, IDLE_TIME_XATTR, json.as_bytes()).await?;
         }
         Ok(())
     }
 }
 
-async fn sweep_staging(tree: &Tree, timeout: Duration) -> Result<()> {
+async fn sweep_staging(
+    tree: &Tree,
+    timeout: Duration,
+    observations: &mut Observations,
+) -> Result<()> {
     let Some(staging) = Staging::find(tree).await? else { return Ok(()) };
-    let mut result = Ok(());
-    for name in staging.list_names().await? {
-        result =
-            result.and(allow_absent(staging.remove_if_abandoned(&name, timeout).await).map(drop));
+    let (names, mut result) = (staging.list_names().await?, Ok(()));
+    let previous = std::mem::take(observations);
+    for name in names.iter().filter(|name| is_staged_name(name)) {
+        let removal = staging.remove_if_abandoned(name, timeout, (&previous, observations));
+        result = result.and(allow_absent(removal.await).map(drop));
     }
     result
 }
 
-/// Removes each entry that has not changed for `timeout`. Never returns.
+/// Removes each entry that has not changed for `timeout`. No wall clock decides that. Never returns.
 pub async fn remove_abandoned_uploads(tree: Tree, timeout: Duration) {
+    let mut observations = Observations::new();
     loop {
-        if let Err(error) = sweep_staging(&tree, timeout).await {
+        if let Err(error) = sweep_staging(&tree, timeout, &mut observations).await {
             tracing::warn!(?error, "cannot remove abandoned uploads");
         }
         tokio::time::sleep((timeout / 4).clamp(MIN_SWEEP_INTERVAL, MAX_SWEEP_INTERVAL)).await;

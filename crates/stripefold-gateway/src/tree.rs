@@ -27,7 +27,8 @@ const UMASK: u16 = 0o022;
 #[derive(Clone)]
 pub struct Tree {
     pub(crate) client: Client,
-    root: InodeId,
+    /// From the root of the certificate's subtree. The directory of that path can be replaced.
+    root_names: Arc<[Name]>,
     pub user: UserCredentials,
     is_read_only: bool,
 }
@@ -52,14 +53,15 @@ fn refuse_path(message: &str) -> Error {
 impl Tree {
     /// Acts as the gateway itself. `names` start at the root of the certificate's subtree.
     pub async fn open_root(client: Client, names: &[Name]) -> Result<Self> {
-        let (root, user) = (client.get_scope().root, UserCredentials::ROOT);
-        let tree = Self { client, root, user, is_read_only: false };
-        Ok(Self { root: tree.resolve_directory(names).await?.inode.id, ..tree }.to_gateway_user())
+        let (root_names, user) = (Arc::default(), UserCredentials::ROOT);
+        let tree = Self { client, root_names, user, is_read_only: false };
+        tree.resolve_directory(names).await?;
+        Ok(Self { root_names: names.into(), ..tree }.to_gateway_user())
     }
 
     pub fn to_key_user(&self, key: &Key) -> Self {
         let user = self.client.get_scope().map_credentials(key.to_credentials());
-        Self { client: self.client.clone(), root: self.root, user, is_read_only: key.is_read_only }
+        Self { user, is_read_only: key.is_read_only, ..self.clone() }
     }
 
     /// For the staging directory. The cluster still enforces the restrictions of the certificate.
@@ -90,12 +92,27 @@ impl Tree {
 
     /// Fails unless the root's shard answers.
     pub async fn probe_root(&self) -> Result<()> {
-        Ok(self.client.probe_inode(self.root).await.map(drop)?)
+        Ok(self.client.probe_inode(self.get_root().await?.inode.id).await.map(drop)?)
     }
 
     pub async fn get_root(&self) -> Result<Location> {
-        let reply = self.client.get_needed_attributes(self.root, std::future::ready(false)).await?;
-        Ok(Location { inode: reply.inode, ancestors: Vec::new() })
+        let inode = self.client.get_walk_attributes(self.client.get_scope().root).await?;
+        let tree = Self { root_names: Arc::default(), user: UserCredentials::ROOT, ..self.clone() };
+        let mut location = Location { inode, ancestors: Vec::new() };
+        for name in &*self.root_names {
+            if allow_absent(tree.follow_name(&mut location, name).await)? != Some(true)
+                || location.inode.kind != FileKind::Directory
+            {
+                let message = "the gateway's root is absent from the cluster";
+                return Err(Error::new(S3ErrorCode::ServiceUnavailable, message));
+            }
+        }
+        Ok(Location { inode: location.inode, ancestors: Vec::new() })
+    }
+
+    /// An inode of an image gets its `data_version`, and with it its ETag, when its shard stores it.
+    pub async fn store_inode(&self, inode: Arc<Inode>) -> Result<Arc<Inode>> {
+        Ok(if inode.is_unstored() { self.client.probe_inode(inode.id).await? } else { inode })
     }
 
     /// The staging directory of a gateway with any root.
@@ -127,6 +144,27 @@ impl Tree {
             Err(error) if error.has_errno(&[Errno::NotFound]) => Ok(None),
             Err(error) => Err(error),
         }
+    }
+
+    /// Later lookups of `name` reflect each change that has been committed so far.
+    pub async fn refresh_name(&self, directory: &Inode, name: &Name) -> Result<()> {
+        allow_absent(self.client.lookup_uncached(directory.id, name).await.map_err(Error::from))
+            .map(drop)
+    }
+
+    /// The directory from which a name is deleted. A client that deletes what it has listed would
+    /// otherwise empty the target of a symlink.
+    pub async fn resolve_without_symlinks(&self, names: &[Name]) -> Result<Arc<Inode>> {
+        let mut inode = self.get_root().await?.inode;
+        for name in names {
+            inode = self.find_child(&inode, name).await?.ok_or(Errno::NotFound)?;
+            match inode.kind {
+                FileKind::Directory => {}
+                FileKind::Symlink => return Err(refuse_path("a delete follows no symlink")),
+                _ => return Err(Errno::NotFound.into()),
+            }
+        }
+        Ok(inode)
     }
 
     /// Moves `location` to `name`, through symlinks that stay below the root. Returns false if `name`
@@ -255,16 +293,17 @@ impl Tree {
         self.sync_names().await
     }
 
-    /// Fails with `Stale` if `name` refers to another inode than `expected`.
+    /// Fails with `Stale` if `name` refers to another inode than `expected`. Without a `state`, it
+    /// fails with `Exists` if `name` is present.
     pub async fn replace_file(
         &self,
         source: (InodeId, &Name),
         (directory, name): (&Inode, &Name),
-        state: ExpectedState,
+        state: Option<ExpectedState>,
         expected: Option<InodeId>,
     ) -> Result<()> {
         self.check_writable(directory)?;
-        let mode = RenameMode::ReplaceUnchanged(state);
+        let mode = state.map_or(RenameMode::NoReplace, RenameMode::ReplaceUnchanged);
         let has_privilege = &|_: (_, &_), _: &_| self.user.has_capability(Capability::Fowner);
         let remover =
             Remover { uid: Some(self.user.uid), has_privilege, expected_directory: expected };
@@ -322,6 +361,6 @@ impl Tree {
 
     /// Makes the changes under write leases durable.
     async fn sync_names(&self) -> Result<()> {
-        Ok(self.client.sync_directory(self.root).await?)
+        Ok(self.client.sync_directory(self.client.get_scope().root).await?)
     }
 }

@@ -4,21 +4,20 @@ use std::sync::Arc;
 
 use hyper::HeaderMap;
 use s3s::S3ErrorCode;
-use stripefold_protocol::metadata::ExpectedState;
-use stripefold_protocol::{Errno, FileKind, Inode, InodeId, Name};
+use stripefold_protocol::{Errno, FileKind, Inode, Name};
 
 use crate::conditions::{Conditions, Evaluation, build_precondition_error};
 use crate::content::Content;
-use crate::error::{Error, Result, allow_absent};
+use crate::error::{Error, Result};
 use crate::files::OpenFile;
 use crate::object_key::ObjectPath;
+use crate::publication::{Parent, Publication};
 use crate::record::{RECORD_XATTR, Record, to_system_time};
-use crate::staging::{Staging, generate_staged_name};
+use crate::staging::Staging;
 use crate::tree::Tree;
 
 /// A new object up to this length is received into memory and created by one mutation.
 const MAX_WHOLE_FILE_LENGTH: u64 = 256 << 10;
-const MAX_PUBLISH_ATTEMPTS: usize = 16;
 const MAX_RESOLVE_ATTEMPTS: usize = 32;
 pub const FILE_MODE: u16 = 0o666;
 
@@ -30,19 +29,20 @@ pub async fn seal_file(tree: &Tree, file: &mut OpenFile, record: Record) -> Resu
 }
 
 /// Returns what `name` refers to, if `conditions` permit replacing or removing that.
-async fn check_target(
+pub async fn check_target(
     tree: &Tree,
     directory: &Inode,
     name: &Name,
     conditions: &Conditions,
 ) -> Result<Option<Arc<Inode>>> {
-    let Some(inode) = tree.find_child(directory, name).await? else {
+    let Some(mut inode) = tree.find_child(directory, name).await? else {
         return check_absent_target(conditions).map(|()| None);
     };
     if inode.kind == FileKind::Directory {
         return Err(Errno::IsDirectory.into());
     }
     if conditions.restricts_writes() {
+        inode = tree.store_inode(inode).await?;
         check_present_target(conditions, &Record::load(tree, &inode).await?, &inode)?;
     }
     Ok(Some(inode))
@@ -59,7 +59,7 @@ fn check_absent_target(conditions: &Conditions) -> Result<()> {
 }
 
 /// A replacement must not disclose a private file.
-fn restrict_mode(mode: u16, previous: &Inode) -> u16 {
+pub fn restrict_mode(mode: u16, previous: &Inode) -> u16 {
     mode & (previous.mode | 0o700)
 }
 
@@ -74,82 +74,6 @@ async fn retry_if_stale<T, F: Future<Output = Result<T>>>(attempt: impl Fn() -> 
     attempt().await
 }
 
-/// Gives the sealed `file` its name. Returns true if it has replaced another file. Fails with
-/// `Stale` if `directory` has been removed.
-pub async fn publish_file(
-    tree: &Tree,
-    file: &OpenFile,
-    (directory, name): (&Inode, &Name),
-    conditions: &Conditions,
-) -> Result<bool> {
-    for _ in 0..MAX_PUBLISH_ATTEMPTS {
-        let Some(previous) = check_target(tree, directory, name, conditions).await? else {
-            match tree.link_file(file.inode.id, directory, name).await {
-                Err(error) if error.has_errno(&[Errno::Exists]) => continue,
-                result => return result.map(|()| false).map_err(Error::map_absent_to_stale),
-            }
-        };
-        let mode = restrict_mode(file.inode.mode, &previous);
-        if mode != file.inode.mode {
-            file.set_mode(mode).await?;
-        }
-        let staging = Staging::find_or_create(tree).await?;
-        let staged_name = Name::new(generate_staged_name().as_bytes())?;
-        staging.tree.link_file(file.inode.id, &staging.directory, &staged_name).await?;
-        let (source, target) = ((staging.directory.id, &staged_name), (directory, name));
-        let Err(error) =
-            replace_target(tree, (file, mode), source, target, previous, conditions).await
-        else {
-            return Ok(true);
-        };
-        // The file cannot be linked again after that, so the client has to repeat the request.
-        staging.remove_entry(&staged_name).await?;
-        return Err(match error {
-            error if error.has_errno(&[Errno::Stale]) && conditions.restricts_writes() => {
-                build_precondition_error()
-            }
-            error if error.is_absent() && conditions.if_match.is_some() => {
-                build_precondition_error()
-            }
-            error if error.is_absent() || error.has_errno(&[Errno::WouldBlock]) => break,
-            error => error,
-        });
-    }
-    Err(Error::new(
-        S3ErrorCode::SlowDown,
-        "the name is being changed concurrently; repeat the request",
-    ))
-}
-
-/// Renames `source`, the name of `file`, over `previous`. Checks the target again whenever its mode has
-/// changed, or with `conditions` its bytes. Fails with `WouldBlock` if that does not end.
-async fn replace_target(
-    tree: &Tree,
-    (file, mut mode): (&OpenFile, u16),
-    source: (InodeId, &Name),
-    target @ (directory, name): (&Inode, &Name),
-    mut previous: Arc<Inode>,
-    conditions: &Conditions,
-) -> Result<()> {
-    for _ in 0..MAX_PUBLISH_ATTEMPTS {
-        let expected = conditions.restricts_writes().then_some(&previous);
-        let data_version = expected.map(|inode| inode.data_version);
-        let state = ExpectedState { mode: previous.mode, data_version };
-        match tree.replace_file(source, target, state, expected.map(|inode| inode.id)).await {
-            Err(error) if error.has_errno(&[Errno::WouldBlock]) => {}
-            result => return result,
-        }
-        // A file lease can outlast the change that the shard has just refused.
-        tree.client.lookup_uncached(directory.id, name).await?;
-        previous = check_target(tree, directory, name, conditions).await?.unwrap_or(previous);
-        if mode != restrict_mode(mode, &previous) {
-            mode = restrict_mode(mode, &previous);
-            file.set_mode(mode).await?;
-        }
-    }
-    Err(Errno::WouldBlock.into())
-}
-
 /// An object that has no name yet.
 pub struct Upload<'a> {
     tree: &'a Tree,
@@ -157,6 +81,8 @@ pub struct Upload<'a> {
     name: &'a Name,
     conditions: Conditions,
     pub file: OpenFile,
+    /// See [`Publication::source`].
+    pub source: Option<Staging>,
 }
 
 /// What a path refers to before an upload.
@@ -211,17 +137,22 @@ impl<'a> Upload<'a> {
             tree.create_file(&directory, mode).await.map_err(Error::map_absent_to_stale)
         };
         let file = retry_if_stale(create_file).await?;
-        Ok(Self { tree, parent_names, name, conditions, file })
+        Ok(Self { tree, parent_names, name, conditions, file, source: None })
     }
 
     pub async fn publish(mut self, record: Record) -> Result<Published> {
         let record = seal_file(self.tree, &mut self.file, record).await?;
-        let has_replaced = retry_if_stale(|| async {
-            let directory = self.tree.create_directories(self.parent_names).await?;
-            publish_file(self.tree, &self.file, (&directory, self.name), &self.conditions).await
-        })
-        .await?;
-        Ok(Published { record, inode: self.file.inode.clone(), has_replaced })
+        let Self { tree, parent_names, name, conditions, file, source } = self;
+        let (inode, parent) = (file.inode.clone(), Parent::Path(parent_names.into()));
+        let publication = Publication {
+            tree: tree.clone(),
+            file,
+            parent,
+            name: name.clone(),
+            conditions,
+            source,
+        };
+        Ok(Published { record, inode, has_replaced: publication.publish_file().await? })
     }
 }
 
@@ -256,15 +187,12 @@ async fn put_directory(tree: &Tree, names: &[Name], conditions: &Conditions) -> 
 pub async fn put_object(
     tree: &Tree,
     path: &ObjectPath,
-    mut content: Content<'_>,
+    content: Content<'_>,
     record: Record,
 ) -> Result<Published> {
     let conditions = Conditions::from_headers(content.headers, "");
     if path.is_directory {
-        if content.receive_chunk().await?.is_some_and(|data| !data.is_empty()) {
-            let message = "a path that ends with `/` is a directory, which cannot have a body";
-            return Err(Error::new(S3ErrorCode::InvalidArgument, message));
-        }
+        content.verify_empty().await?;
         let inode = retry_if_stale(|| put_directory(tree, &path.names, &conditions)).await?;
         return Ok(Published { record: Record::for_directory(), inode, has_replaced: false });
     }
@@ -278,6 +206,8 @@ pub async fn put_object(
     let ((data, digests), (name, parent_names)) =
         (content.read_whole().await?, split_file_path(path)?);
     let record = Record { digests, ..record };
+    // The path and its permissions can have changed during the body.
+    let destination = check_upload(tree, path, &conditions).await?;
     let directory = match destination.has_parent {
         true => destination.directory,
         false => retry_if_stale(|| tree.create_directories(parent_names)).await?,
@@ -304,8 +234,7 @@ pub async fn delete_object(tree: &Tree, path: &ObjectPath, headers: &HeaderMap) 
         return Err(build_conditional_delete_error());
     }
     let (name, parent_names) = path.names.split_last().ok_or(Errno::AccessDenied)?;
-    let parent =
-        allow_absent(tree.resolve_directory(parent_names).await)?.ok_or(Errno::NotFound)?.inode;
+    let parent = tree.resolve_without_symlinks(parent_names).await?;
     let inode = tree.find_child(&parent, name).await?.ok_or(Errno::NotFound)?;
     match (path.is_directory, inode.kind == FileKind::Directory) {
         (true, true) => tree.remove_empty_tree(&parent, name).await,

@@ -56,6 +56,30 @@ impl Acl {
         is_valid.then_some(Self(entries)).ok_or(Errno::InvalidArgument.into())
     }
 
+    pub fn from_mode(mode: u16) -> Self {
+        let create_entry = |tag| AclEntry { tag, permissions: 0, id: UNDEFINED_ID };
+        Self([OWNER, OWNING_GROUP, OTHER].map(create_entry).into()).with_mode(mode)
+    }
+
+    /// This ACL for another owning group, without the permissions that anybody would gain by that.
+    pub fn restrict_for_new_group(mut self) -> Self {
+        let intersect_entries = |tags: [u16; 3]| {
+            let entries = self.0.iter().filter(|entry| tags.contains(&entry.tag));
+            entries.fold(7, |permissions, entry| permissions & entry.permissions)
+        };
+        // A member of the new group can have matched any of these, and one of the old becomes other.
+        let group_permissions = intersect_entries([OWNING_GROUP, NAMED_GROUP, OTHER]);
+        let other_permissions = intersect_entries([OWNING_GROUP, MASK, OTHER]);
+        for entry in &mut self.0 {
+            match entry.tag {
+                OWNING_GROUP => entry.permissions = group_permissions,
+                OTHER => entry.permissions = other_permissions,
+                _ => {}
+            }
+        }
+        self
+    }
+
     pub fn to_bytes(&self) -> Bytes {
         let entries = self.0.iter().flat_map(|&AclEntry { tag, permissions, id }| {
             (u64::from(tag) | u64::from(permissions) << 16 | u64::from(id) << 32).to_le_bytes()

@@ -1,6 +1,7 @@
 //! The public API.
 
 mod attributes;
+mod changed_bytes;
 mod directories;
 mod files;
 mod handover;

@@ -2,6 +2,7 @@
 
 use std::fs::File;
 use std::io::Read;
+use std::os::unix::ffi::OsStrExt;
 use std::os::unix::fs::MetadataExt;
 use std::path::Path;
 
@@ -33,7 +34,14 @@ pub async fn upload_path(
     let parent = files.resolve_path(parent_path).await?;
     ensure!(parent.kind == FileKind::Directory, "{parent_path:?} is not a directory");
     files.check_access(&parent, WRITE_ACCESS | EXECUTE_ACCESS)?;
-    match is_archive || source.metadata()?.is_dir() {
+    let is_tree = is_archive || source.metadata()?.is_dir();
+    // `split_path` drops a trailing `/` or `/.`.
+    let last_component = path.as_os_str().as_bytes().rsplit(|byte| *byte == b'/').next();
+    ensure!(
+        is_tree || last_component == Some(name.as_bytes()),
+        "{path:?} names a directory; append the name of the file"
+    );
+    match is_tree {
         true => upload_tree(files, source, source_path, (parent.id, name)).await,
         false => upload_file(files, source, (parent.id, name)).await,
     }

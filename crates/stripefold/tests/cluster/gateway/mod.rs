@@ -3,8 +3,10 @@
 mod configuration;
 mod failures;
 mod http;
+mod multipart;
 mod permissions;
 mod races;
+mod refusals;
 mod s3;
 
 use std::fs;
@@ -12,6 +14,8 @@ use std::io::{BufRead, BufReader, Write};
 use std::os::unix::fs::PermissionsExt;
 use std::path::{Path, PathBuf};
 use std::process::{Child, Command, Stdio};
+
+use rustix::process::{Pid, Signal, kill_process};
 
 use crate::harness::{ClusterBuilder, TestCluster};
 
@@ -78,13 +82,22 @@ impl Fixture {
     }
 
     fn start_gateway(&self, options: &[&str]) -> Gateway {
+        self.start_gateway_with_environment(options, &[])
+    }
+
+    fn start_gateway_with_environment(
+        &self,
+        options: &[&str],
+        environment: &[(&str, &str)],
+    ) -> Gateway {
         let log = tempfile::NamedTempFile::new_in(self.cluster.get_state_directory()).unwrap();
         let mut command = self.cluster.create_command(&["gateway", "--listen=127.0.0.1:0"]);
         command.args((!options.contains(&"--root=/")).then_some("--root=/served"));
         command
             .args(["--log-level=info", "--log-format=json", "--keys"])
             .arg(self.get_local_path("keys.toml"))
-            .args(options);
+            .args(options)
+            .envs(environment.iter().copied());
         let process = command.stdout(Stdio::piped()).stderr(log.reopen().unwrap()).spawn().unwrap();
         let (mut gateway, mut line) = (Gateway { process, address: String::new() }, String::new());
         BufReader::new(gateway.process.stdout.take().unwrap()).read_line(&mut line).unwrap();
@@ -198,6 +211,11 @@ impl Gateway {
         let response =
             self.send_s3(key_id, &format!("POST {path}?uploads="), b"").expect_status(200);
         response.list_elements("UploadId").remove(0)
+    }
+
+    fn stop_gracefully(&mut self) {
+        kill_process(Pid::from_child(&self.process), Signal::TERM).unwrap();
+        self.process.wait().unwrap();
     }
 
     fn kill(&mut self) {

@@ -134,3 +134,32 @@ fn uploads_stop_at_a_quota_needs_root() {
     assert_eq!(fixture.list_names("bucket"), ["file"]);
     assert_eq!(fs::read(fixture.root.join("bucket/file")).unwrap(), [1; 1000]);
 }
+
+#[test]
+fn replacement_grants_no_access_that_the_old_file_denied_needs_root() {
+    crate::posix::support::require_root();
+    let fixture = Fixture::start();
+    let (gateway, bucket) = (fixture.start_gateway(&[]), fixture.root.join("bucket"));
+    // Each script changes `file`, which has mode 644, or its directory. Then `bob` reads the file.
+    for (index, (script, status)) in [
+        ("chgrp 61002 . file; chmod g+s .; chmod 600 file; setfacl -m u:61005:r file", 403),
+        ("setfacl -m u:61002:- file", 403),
+        ("setfacl -m g:61002:- file", 403),
+        ("chgrp 61002 .; chmod g+s .; chmod 640 file", 403),
+        ("chgrp 61002 file; chmod 604 file", 403),
+        ("chmod 640 file; setfacl -m d:u:61002:r .", 403),
+        ("chmod 600 file; setfacl -m u:61002:r file", 200),
+        ("chmod 640 file; setfacl -m g:61002:r file; setfacl -m d:g:61002:r,d:o::- .", 200),
+        ("chgrp 61005 file", 200),
+    ]
+    .into_iter()
+    .enumerate()
+    {
+        let setup = format!("mkdir -m 777 {index}; cd {index}; touch file; chmod 644 file");
+        crate::posix::support::run_script(&bucket, &format!("{setup}; {script}"));
+        let read_file = || gateway.send_http("bob", &format!("GET /bucket/{index}/file"), b"");
+        assert_eq!(read_file().status, status, "before the upload: {script}");
+        gateway.send_http("alice", &format!("PUT /bucket/{index}/file"), b"new").expect_status(200);
+        assert_eq!(read_file().status, status, "{script}");
+    }
+}

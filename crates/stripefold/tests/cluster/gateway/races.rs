@@ -11,7 +11,7 @@ use rustix::process::{Pid, Signal, kill_process};
 
 use super::failures::start_upload;
 use super::{Fixture, set_mode};
-use crate::harness::TestCluster;
+use crate::harness::{TestCluster, generate_bytes, wait_until};
 
 const ROUND_COUNT: u32 = 30;
 
@@ -155,4 +155,93 @@ fn follow_ends_at_a_truncation_although_the_last_bytes_are_rewritten_identically
     let build_log = |header: &str, footer: &str| [header, &"\n".repeat(64 << 10), footer].concat();
     let (old_log, new_log) = (build_log("run 1", ""), build_log("run 2", "end"));
     assert_eq!(follow_rewritten_log(old_log.as_bytes(), new_log.as_bytes()), "");
+}
+
+#[test]
+fn short_upload_resolves_its_directory_after_its_body() {
+    let fixture = Fixture::start();
+    let (gateway, directory) = (fixture.start_gateway(&[]), fixture.root.join("bucket/current"));
+    let outside = fixture.cluster.get_mountpoint(0).join("outside");
+    fs::create_dir(&directory).unwrap();
+    let mut stream = start_upload(&gateway, "/bucket/current/file", b"ab");
+    fs::rename(&directory, &outside).unwrap();
+    stream.write_all(b"b").unwrap();
+    assert_eq!(BufReader::new(stream).lines().next().unwrap().unwrap(), "HTTP/1.1 201 Created");
+    assert!(!outside.join("file").exists(), "the file is outside the root");
+    assert_eq!(fs::read(directory.join("file")).unwrap(), b"ab");
+}
+
+#[test]
+fn disconnect_during_a_replacement_leaves_nothing_in_staging() {
+    let fixture = Fixture::start();
+    let gateway = fixture.start_gateway(&[]);
+    gateway.send_http("owner", "PUT /bucket/file", b"old").expect_status(201);
+    let mut delay = Duration::ZERO;
+    for round in 0..2 * ROUND_COUNT {
+        let mut stream = start_upload(&gateway, "/bucket/file", b"ab");
+        let start_time = Instant::now();
+        stream.write_all(b"b").unwrap();
+        if round % 10 == 0 {
+            stream.read_exact(&mut [0]).unwrap();
+            delay = start_time.elapsed();
+        } else {
+            std::thread::sleep(delay * (round % 10) / 10);
+        }
+    }
+    wait_until("staging is empty", || fixture.list_names(".stripefold-uploads").is_empty());
+}
+
+#[test]
+fn download_fails_if_its_remaining_bytes_are_overwritten_but_not_after_an_append() {
+    let fixture = Fixture::start();
+    let (gateway, path) = (fixture.start_gateway(&[]), fixture.root.join("bucket/file"));
+    // It exceeds the buffers of the sockets and the pipe.
+    let content = generate_bytes(1, 48 << 20);
+    fs::write(&path, &content).unwrap();
+    for (offset, is_complete) in [(content.len(), true), (content.len() - 1000, false)] {
+        let mut command = gateway.create_curl_command("/bucket/file");
+        command.args(["--user", "owner:owner-secret"]).stdout(Stdio::piped());
+        let mut curl = command.spawn().unwrap();
+        curl.stdout.as_mut().unwrap().read_exact(&mut [0]).unwrap();
+        let file = fs::File::options().write(true).open(&path).unwrap();
+        file.write_all_at(b"changed", offset as u64).unwrap();
+        file.sync_all().unwrap();
+        // The gateway's open file gets the new version.
+        gateway.send_http("owner", "HEAD /bucket/file", b"").expect_status(200);
+        let output = curl.wait_with_output().unwrap();
+        assert!(content[1..].starts_with(&output.stdout), "the download mixes two versions");
+        assert_eq!(output.status.success(), is_complete);
+    }
+}
+
+#[test]
+fn follow_ends_at_the_hole_of_an_extension() {
+    let fixture = Fixture::start();
+    let (gateway, path) = (fixture.start_gateway(&[]), fixture.root.join("bucket/log"));
+    fs::write(&path, "first\n").unwrap();
+    let mut command = gateway.create_curl_command("/bucket/log?follow");
+    command.args(["--no-buffer", "--user", "owner:owner-secret"]).stdout(Stdio::piped());
+    let mut curl = command.spawn().unwrap();
+    curl.stdout.as_mut().unwrap().read_exact(&mut [0; 6]).unwrap();
+    let file = fs::File::options().write(true).open(&path).unwrap();
+    file.write_all_at(b"second\n", 6).unwrap();
+    file.set_len(1 << 20).unwrap();
+    file.sync_all().unwrap();
+    let mut output = Vec::new();
+    curl.stdout.as_mut().unwrap().take(8).read_to_end(&mut output).unwrap();
+    assert_eq!(output, b"second\n");
+    assert!(curl.wait().unwrap().success());
+}
+
+#[test]
+fn gateway_serves_the_directory_that_replaces_its_root() {
+    let fixture = Fixture::start();
+    let gateway = fixture.start_gateway(&[]);
+    gateway.send_http("owner", "PUT /bucket/file", b"old").expect_status(201);
+    fs::rename(&fixture.root, fixture.root.with_extension("old")).unwrap();
+    gateway.send_request(&[], "OPTIONS /", b"").expect_status(503);
+    gateway.send_s3("owner", "DELETE /bucket/file", b"").expect_status(503);
+    fs::create_dir_all(fixture.root.join("bucket")).unwrap();
+    gateway.send_http("owner", "PUT /bucket/file", b"new").expect_status(201);
+    assert_eq!(fs::read(fixture.root.join("bucket/file")).unwrap(), b"new");
 }

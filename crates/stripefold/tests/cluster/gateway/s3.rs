@@ -258,3 +258,46 @@ fn long_directory_is_listed_whole_and_a_new_listing_has_the_newest_name() {
         ["lsf", "--format=p", "--use-server-modtime", "--s3-list-version=1", "s3:bucket"];
     assert!(run_command(&mut gateway.create_rclone_command(&arguments)).lines().eq(&names));
 }
+
+#[test]
+fn write_on_a_mount_discards_the_stored_headers_but_a_copy_keeps_them() {
+    let fixture = Fixture::start();
+    let (gateway, bucket) = (fixture.start_gateway(&[]), fixture.root.join("bucket"));
+    let request = "PUT /bucket/file\nContent-Encoding: gzip\nx-amz-meta-mtime: 17";
+    gateway.send_s3("owner", request, b"old").expect_status(200);
+    crate::posix::support::run_script(&bucket, "cp -a file copy; printf new >file");
+    let headers = gateway.send_s3("owner", "HEAD /bucket/file", b"").expect_status(200).headers;
+    assert!(!headers.contains("x-amz-meta") && !headers.contains("gzip"), "{headers}");
+    let response = gateway.send_s3("owner", "HEAD /bucket/copy", b"");
+    assert_eq!(response.get_header("x-amz-meta-mtime"), "17");
+}
+
+#[test]
+fn carriage_return_is_escaped_in_a_listing_but_not_in_an_object() {
+    let fixture = Fixture::start();
+    let gateway = fixture.start_gateway(&[]);
+    let request = "PUT /bucket/Icon%0D\nContent-Type: application/xml";
+    gateway.send_s3("owner", request, b"<a>\r</a>").expect_status(200);
+    assert_eq!(gateway.send_s3("owner", "GET /bucket", b"").list_elements("Key"), ["Icon&#13;"]);
+    assert_eq!(gateway.send_s3("owner", "GET /bucket/Icon%0D", b"").body, b"<a>\r</a>");
+}
+
+#[test]
+fn unchanged_file_of_an_import_keeps_its_etag() {
+    let fixture = Fixture::start();
+    let (gateway, source) = (fixture.start_gateway(&[]), fixture.get_local_path("source"));
+    for name in ["read", "listed"] {
+        fs::create_dir_all(source.join(name)).unwrap();
+        fs::write(source.join(name).join("file"), name).unwrap();
+    }
+    let tree = fixture.root.join("bucket/tree");
+    run_command(fixture.cluster.create_command(&["tree", "import"]).arg(source).arg(&tree));
+    let send = |request: &str| gateway.send_s3("owner", request, b"");
+    let read_etag = send("HEAD /bucket/tree/read/file").get_header("etag").to_owned();
+    let listed_etag = send("GET /bucket?prefix=tree%2Flisted").list_elements("ETag").remove(0);
+    for (name, etag) in [("read", read_etag), ("listed", listed_etag.replace("&quot;", "\""))] {
+        fs::write(tree.join(name).join("sibling"), "").unwrap();
+        send(&format!("GET /bucket/tree/{name}/file\nIf-Match: {etag}")).expect_status(200);
+        send(&format!("PUT /bucket/tree/{name}/file\nIf-Match: {etag}")).expect_status(200);
+    }
+}

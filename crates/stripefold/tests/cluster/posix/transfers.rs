@@ -43,6 +43,9 @@ fn transfers_without_a_mount_are_exact_and_whole_or_absent() {
     for (arguments, expected) in [
         ("put --extract <(head -c 99999 archive) /results/new", "truncated"),
         ("put file /results", "Is a directory"),
+        ("put file /tree/latest/", "names a directory"),
+        ("put - /results/file/. </dev/null", "names a directory"),
+        ("put file /results/absent/", "names a directory"),
         ("put source /results/file", "File exists"),
         ("put file /results/absent/new", "\"absent\" does not exist"),
         ("get /tree/loop file", "loop"),

@@ -1,8 +1,8 @@
 //! The inode numbers that programs see in clones. See journal/inode-numbers.md.
 //!
 //! A file of a clone keeps the lower half of its key, which is all of its source's number that git compares.
-//! The upper half is a *prefix* that this client has reserved for the clone and the key's upper half, so
-//! no two files share a number. Any other inode, and every directory, shows its id.
+//! The upper half has a *prefix* that this client has reserved for the clone and the key's upper half, so
+//! no two files share a number. Any other inode, and every directory, shows its [encoded](crate::number_prefixes) id.
 
 use std::collections::BTreeMap;
 use std::ops::Range;
@@ -12,18 +12,19 @@ use parking_lot::Mutex;
 use rustc_hash::{FxHashMap, FxHashSet};
 use serde::{Deserialize, Serialize};
 use stripefold_protocol::image::{
-    AttachedTree, CLONE_PREFIX_COUNT, CloneOrigin, FindCloneOrigin, HasAttachment, PinId,
-    compose_clone_number, hash_clone_prefix, is_image_id,
+    AttachedTree, CloneOrigin, FindCloneOrigin, HasAttachment, PinId, compose_clone_number,
+    hash_clone_prefix, is_image_id,
 };
 use stripefold_protocol::{Error, InodeId, Result};
 use stripefold_stripes::KeyCursor;
 
 use crate::data::Files;
 use crate::metadata::Metadata;
+use crate::number_prefixes::{NumberLayout, NumberPrefixes, find_fixed_number};
 
 /// Beyond it, the files of further clones show their ids.
 const MAX_CLONE_COUNT: usize = 65_536;
-const MAX_RESERVED_PREFIX_COUNT: usize = 1 << 20;
+const MAX_RESERVED_PREFIX_COUNT: u32 = NumberLayout::MOUNT.count_prefixes() / 2;
 const MAX_ABSENT_RANGE_COUNT: usize = 65_536;
 /// From this count on, each new clone checks whether two others still exist.
 const MIN_CHECKED_CLONE_COUNT: usize = 1024;
@@ -44,6 +45,9 @@ pub(crate) struct NumberTable {
     /// By the id of the root.
     clones: BTreeMap<u64, NumberedClone>,
     reserved_prefixes: FxHashSet<u32>,
+    /// For the ids without a fixed number.
+    #[serde(default)]
+    id_prefixes: NumberPrefixes,
     /// The start of each range of inodes that show their ids, by its end.
     #[serde(skip)]
     absent_ranges: BTreeMap<u64, u64>,
@@ -76,15 +80,17 @@ impl NumberTable {
     fn compose_number(&mut self, root: InodeId, key: u64) -> Option<u64> {
         let (upper_half, reserved_prefixes) = ((key >> 32) as u32, &mut self.reserved_prefixes);
         let reserve_prefix = || {
-            (reserved_prefixes.len() < MAX_RESERVED_PREFIX_COUNT).then_some(())?;
-            let mut prefixes =
-                (hash_clone_prefix(root, key)..).map(|prefix| prefix % CLONE_PREFIX_COUNT);
-            prefixes.find(|prefix| reserved_prefixes.insert(*prefix))
+            let hash = hash_clone_prefix(root, key);
+            NumberLayout::MOUNT.reserve_prefix(reserved_prefixes, hash, MAX_RESERVED_PREFIX_COUNT)
         };
         let prefixes =
             &mut self.clones.get_mut(&root.0).filter(|clone| !clone.is_unreadable)?.prefixes;
         let prefix = (*prefixes.entry(upper_half).or_insert_with(reserve_prefix))?;
-        Some(compose_clone_number(prefix, key))
+        // Release 0.5.0 has handed a longer prefix over, whose numbers running programs can have seen.
+        Some(match prefix < NumberLayout::MOUNT.count_prefixes() {
+            true => NumberLayout::MOUNT.compose_number(prefix, key as u32),
+            false => compose_clone_number(prefix, key),
+        })
     }
 
     /// Keeps the stored files of a damaged image usable, unless that could change a reported number.
@@ -132,6 +138,13 @@ impl InodeNumbers {
 
     pub fn restore_state(&self, table: NumberTable) {
         *self.table.lock() = table;
+    }
+
+    pub fn encode_id(&self, id: InodeId) -> u64 {
+        find_fixed_number(id).unwrap_or_else(|| {
+            let NumberTable { id_prefixes, reserved_prefixes, .. } = &mut *self.table.lock();
+            id_prefixes.compose_number(NumberLayout::MOUNT, reserved_prefixes, id.0)
+        })
     }
 
     pub async fn find_numbers(
@@ -245,7 +258,7 @@ mod tests {
         assert_eq!(numbers.compose_number(unused_root, 1), None);
     }
 
-    /// So many prefixes of 28 bits contain about 7 pairs with equal hashes.
+    /// So many prefixes contain thousands of pairs with equal hashes.
     #[test]
     fn clones_with_equal_hashes_get_distinct_and_stable_numbers() {
         let roots = Vec::from_iter((1..=60_000).map(|index| InodeId(index * 100)));

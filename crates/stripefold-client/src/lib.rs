@@ -14,6 +14,7 @@ mod kernel;
 mod locks;
 mod metadata;
 mod mutations;
+mod number_prefixes;
 mod open_files;
 mod operation_log;
 mod page_cache;
@@ -37,6 +38,7 @@ pub use client::{
 pub use data::{ImageFile, ImageWriter, MIN_SHARED_LENGTH, MemoryReservation, WriteWatch};
 pub use inspector::{Inspector, PartialResult, describe_blocker, escape_text};
 pub use kernel::{KernelCache, KernelFiles, LeaseId, Validity};
+pub use number_prefixes::{NumberLayout, NumberPrefixes, decode_inode_number};
 pub use open_files::{DirectChange, OpenFiles, RevalidationCause};
 pub use quota::QuotaCharge;
 pub use sessions::AbandonedChange;

@@ -36,6 +36,6 @@ impl Call {
 
     pub fn get_inode_number(&self, id: InodeId) -> INodeNo {
         let number = self.inode_numbers.get().and_then(|numbers| numbers.get(&id));
-        INodeNo(*number.unwrap_or(&id.0))
+        INodeNo(number.copied().unwrap_or_else(|| self.adapter.client.encode_inode_id(id)))
     }
 }

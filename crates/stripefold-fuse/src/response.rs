@@ -270,7 +270,7 @@ impl Response for Listing {
     fn encode_reply(&self, call: &Call) -> Bytes {
         let mut encoder = ListingEncoder::new(self.format);
         for &(cookie, name, inode) in &self.dot_entries {
-            let target = (INodeNo(inode.0), FileKind::Directory);
+            let target = (call.get_inode_number(inode), FileKind::Directory);
             encoder.append_entry(target, name.as_bytes(), cookie, EntryOut::default());
         }
         // A grant counts as a lookup, so it is made only for an entry that fits.

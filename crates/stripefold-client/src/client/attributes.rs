@@ -286,6 +286,11 @@ impl Client {
         Ok(reply)
     }
 
+    /// The inode number of `id`, unless [`Self::find_inode_numbers`] has another.
+    pub fn encode_inode_id(&self, id: InodeId) -> u64 {
+        self.0.inode_numbers.encode_id(id)
+    }
+
     /// The numbers of those `files` that do not show their ids. None may be a directory.
     pub async fn find_inode_numbers(&self, files: &[InodeId]) -> Result<FxHashMap<InodeId, u64>> {
         self.0.inode_numbers.find_numbers(files).await

@@ -17,10 +17,6 @@ const MAX_TIMEOUT: Duration = Duration::from_secs(i32::MAX as u64);
 /// The files of a longer directory are not prefetched.
 const MAX_SIBLING_RECORD_BYTES: u64 = 1 << 20;
 
-fn build_entry(node: u64, inode: &Inode) -> EntryOut {
-    EntryOut::new(INodeNo(node), FileAttr::from_inode(inode), [MAX_TIMEOUT; 2])
-}
-
 fn parse_number<T: std::str::FromStr + ToString>(name: &[u8]) -> Result<T> {
     let number = str::from_utf8(name).ok().and_then(|text| text.parse::<T>().ok());
     // A directory must have only one name.
@@ -67,6 +63,17 @@ impl Connection {
         })
     }
 
+    fn build_attributes(&self, inode: &Inode) -> FileAttr {
+        FileAttr {
+            ino: self.views.lock().get_inode_number(inode.id),
+            ..FileAttr::from_inode(inode)
+        }
+    }
+
+    fn build_entry(&self, node: u64, inode: &Inode) -> EntryOut {
+        EntryOut::new(INodeNo(node), self.build_attributes(inode), [MAX_TIMEOUT; 2])
+    }
+
     fn find_parent(&self, node: u64) -> Result<u64> {
         Ok(self.find_location(node)?.1.map_or(node, |location| location.parent_node))
     }
@@ -86,10 +93,10 @@ impl Connection {
                     return Ok(encode_struct(EntryOut::for_absent_name(MAX_TIMEOUT)));
                 };
                 let (node, inode) = self.export_entry(&directory, entry_index).await?;
-                return Ok(encode_struct(build_entry(node, &inode)));
+                return Ok(encode_struct(self.build_entry(node, &inode)));
             }
         };
-        Ok(encode_struct(build_entry(node, &self.read_node(node).await?.inode)))
+        Ok(encode_struct(self.build_entry(node, &self.read_node(node).await?.inode)))
     }
 
     /// A cookie is the number of preceding entries.
@@ -112,8 +119,8 @@ impl Connection {
             if !encoder.has_room(&name) {
                 break;
             }
-            let target = (INodeNo(inode.id.0), inode.kind);
-            encoder.append_entry(target, &name, rank as u64 + 1, build_entry(node, &inode));
+            let target = (self.views.lock().get_inode_number(inode.id), inode.kind);
+            encoder.append_entry(target, &name, rank as u64 + 1, self.build_entry(node, &inode));
         }
         Ok(encoder.into_bytes())
     }
@@ -122,7 +129,7 @@ impl Connection {
         let inode = self.read_node(header.nodeid.0).await?.inode;
         Ok(match header.opcode {
             opcodes::READLINK => inode.symlink_target,
-            _ => encode_struct(AttrOut::new(FileAttr::from_inode(&inode), MAX_TIMEOUT)),
+            _ => encode_struct(AttrOut::new(self.build_attributes(&inode), MAX_TIMEOUT)),
         })
     }
 

@@ -7,11 +7,13 @@ use std::hash::{DefaultHasher, Hasher};
 use std::ops::Range;
 use std::sync::Arc;
 
-use rustc_hash::FxHashMap;
+use rustc_hash::{FxHashMap, FxHashSet};
 use serde::{Deserialize, Serialize};
-use stripefold_client::Client;
+use stripefold_client::{Client, NumberLayout, NumberPrefixes};
 use stripefold_protocol::image::ImageTree;
 use stripefold_protocol::{Errno, InodeId, Name, Result, UserCredentials};
+
+use crate::wire::INodeNo;
 
 /// The views that stay cached without a job.
 const MAX_IDLE_VIEW_COUNT: usize = 16;
@@ -126,6 +128,8 @@ pub struct Views {
     last_directory_node: u64,
     /// The most recently opened first.
     pub list: Vec<ViewState>,
+    #[serde(default)]
+    number_prefixes: (NumberPrefixes, FxHashSet<u32>),
 }
 
 impl Views {
@@ -135,7 +139,14 @@ impl Views {
             has_current_hashes: true,
             last_directory_node: FIRST_DIRECTORY_NODE,
             list: Vec::new(),
+            number_prefixes: Default::default(),
         }
+    }
+
+    /// The number that the kernel gets for the inode with the key `id`, in every view.
+    pub fn get_inode_number(&mut self, id: InodeId) -> INodeNo {
+        let (table, reserved_prefixes) = &mut self.number_prefixes;
+        INodeNo(table.compose_number(NumberLayout::OVERLAY, reserved_prefixes, id.0))
     }
 
     pub fn allocate_directory_node(&mut self) -> u64 {

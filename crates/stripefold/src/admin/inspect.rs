@@ -7,7 +7,7 @@ use std::path::{Component, Path};
 
 use anyhow::{Context, Result, bail, ensure};
 use futures::{StreamExt, stream};
-use stripefold_protocol::image::CLONE_NUMBER_FLAG;
+use stripefold_client::decode_inode_number;
 use stripefold_protocol::metadata::Lookup;
 use stripefold_protocol::{
     CacheId, ClusterId, Extent, ExtentData, FileKind, Inode, InodeId, Name, get_entry_shard,
@@ -85,14 +85,14 @@ pub fn find_mount_source(metadata: &Metadata) -> Option<String> {
     file_system_type.contains(".stripefold").then(|| source.to_owned())
 }
 
-/// The inode of `path` if it is on a mount of this cluster.
-fn find_mounted_inode(path: &Path, cluster_id: ClusterId) -> Option<InodeId> {
+/// The inode number of `path` if it is on a mount of this cluster.
+fn find_mounted_inode(path: &Path, cluster_id: ClusterId) -> Option<u64> {
     let metadata = path.symlink_metadata().ok()?;
     let source = &*find_mount_source(&metadata)?;
     // `mount -t stripefold` names the configuration directory instead of the cluster.
     let file = ClusterFile::read(&Path::new(source).join(CLUSTER_FILE_NAME));
     let source = file.as_ref().map_or(source, |file| file.cluster_id.trim());
-    source.eq_ignore_ascii_case(&cluster_id.to_string()).then_some(InodeId(metadata.ino()))
+    source.eq_ignore_ascii_case(&cluster_id.to_string()).then_some(metadata.ino())
 }
 
 /// With `is_relative_from_root`, a relative path that is not on a mount starts at the root.
@@ -103,14 +103,20 @@ pub async fn resolve_path(
 ) -> Result<Inode> {
     let get_inode = async |id| reader.get_inode(id).await?.context("the file was deleted");
     let find_inode = |path: &Path| find_mounted_inode(path, reader.cluster.get_config().cluster_id);
-    let (start, path) = match find_inode(path) {
-        Some(id) if id.0 & CLONE_NUMBER_FLAG == 0 => return get_inode(id).await,
-        // Only its directory shows an id.
-        Some(_) => {
-            let parent = find_inode(&path.with_file_name(".")).zip(path.file_name());
-            let (parent, name) =
-                parent.context("its directory is not on a mount of this cluster")?;
-            (Some(parent), Path::new(name))
+    let absolute_path;
+    let (start, path) = match find_inode(path).map(decode_inode_number) {
+        Some(Some(id)) => return get_inode(id).await,
+        // Only the number of an ancestor shows an id.
+        Some(None) => {
+            absolute_path = match path.file_name() {
+                Some(name) => path.with_file_name(".").canonicalize()?.join(name),
+                None => path.canonicalize()?,
+            };
+            let mut ancestors =
+                absolute_path.ancestors().map_while(|path| Some((find_inode(path)?, path)));
+            let (id, ancestor) = (ancestors.find_map(|(number, path)| Some((decode_inode_number(number)?, path))))
+                .context("no inode number above it shows an id; give the path from the root of the file system")?;
+            (Some(id), absolute_path.strip_prefix(ancestor)?)
         }
         None => (None, path),
     };

@@ -11,8 +11,9 @@ use super::support::*;
 use crate::harness::{TestCluster, get_mount_isolation, list_leftovers, run_command, wait_until};
 use crate::operations::terminate_process;
 
-/// In the order of the listings.
-const LIST_IDENTITIES: &str = "find . -mindepth 1 -printf '%p %i %C@\\n' | cat -v";
+/// In the order of the listings. It has the lower half of each inode number, and the first path with all of it.
+const LIST_IDENTITIES: &str = r#"declare -A paths; find . -mindepth 1 -printf '%i %C@ %p\0' |
+    while read -rd '' number ctime path; do echo "$path $((number & 0xffffffff)) $ctime ${paths[$number]:=$path}"; done | cat -v"#;
 
 fn open_snapshot(path: &str, should_assign_owner: bool) -> (CommandChannel, Option<PathBuf>) {
     let channel = CommandChannel::open_directory(path.as_ref()).unwrap();

@@ -3,12 +3,12 @@
 use std::io;
 use std::os::fd::{AsRawFd, FromRawFd, OwnedFd};
 use std::os::unix::ffi::OsStrExt;
-use std::thread::Builder;
 use std::time::Duration;
 
 use rustix::fs::{AtFlags, Mode, OFlags, ResolveFlags, Statx, StatxFlags, Timespec, Timestamps};
 use rustix::thread::CapabilitySet;
 use stripefold_coherence::{HelperAction, HelperCall, HelperThread};
+use stripefold_platform::start_thread_with_retries;
 use stripefold_protocol::{Name, Timestamp};
 
 use crate::foreign_descriptors::duplicate_descriptor;
@@ -21,24 +21,48 @@ const FUSE_HANDLE_TYPE: u32 = 0x81;
 /// `restart-mount` waits for each helper.
 const MAX_REPETITION_DURATION: Duration = Duration::from_millis(50);
 
+/// Even SIGKILL does not end the wait for a reply. A killed mount would never exit if the thread of `job` kept
+/// `/dev/fuse` open. So `job` must use no descriptor that it has not opened.
+fn run_without_descriptors(
+    job: impl FnOnce() -> io::Result<()> + Send + 'static,
+) -> io::Result<()> {
+    let run = || {
+        // SAFETY: it gives the thread its own descriptor table, and the thread uses no older descriptor.
+        match unsafe {
+            libc::syscall(libc::SYS_close_range, 3, u32::MAX, libc::CLOSE_RANGE_UNSHARE)
+        } {
+            0 => job(),
+            _ => Err(io::Error::last_os_error()),
+        }
+    };
+    let sleep = async |duration| std::thread::sleep(duration);
+    let thread = futures::executor::block_on(start_thread_with_retries("fuse-helper", run, sleep))?;
+    thread.join().map_err(|_| io::Error::other("the helper thread has panicked"))?
+}
+
+/// Fails if the kernel or a seccomp filter refuses a system call that helpers need.
+pub fn check_helper_calls() -> io::Result<()> {
+    let open_root = || {
+        let root = rustix::fs::open("/", OFlags::PATH, Mode::empty())?;
+        read_status(&open_name(&root, b".")?, AtFlags::STATX_DONT_SYNC).map(drop)
+    };
+    run_without_descriptors(open_root).map_err(|error| {
+        let message = format!(
+            "cannot call close_range, openat2 or statx: {error}; use Linux 5.9 or later, and allow these calls in the seccomp filter"
+        );
+        io::Error::new(error.kind(), message)
+    })
+}
+
 /// Blocks until `call` has ended.
 pub fn run_helper(binding: RootBinding, node: INodeNo, call: HelperCall) -> io::Result<()> {
-    let thread = Builder::new().name("fuse-helper".to_owned()).spawn(move || {
-        // Even SIGKILL does not end the wait for a reply. A killed mount would never exit if this thread
-        // kept `/dev/fuse` open.
-        // SAFETY: it gives the thread its own descriptor table, and the thread uses no older descriptor.
-        if unsafe { libc::syscall(libc::SYS_close_range, 3, u32::MAX, libc::CLOSE_RANGE_UNSHARE) }
-            < 0
-        {
-            return Err(io::Error::last_os_error());
-        }
+    run_without_descriptors(move || {
         let id = rustix::thread::gettid().as_raw_pid() as u32;
         let proc_path = std::fs::read_link("/proc/thread-self").unwrap_or_default();
         let _registration =
             (call.register_thread)(HelperThread { id, proc_path: proc_path.display().to_string() });
         run_action(&open_inode(&binding, node, call.path, call.is_temporary)?, call.action)
-    })?;
-    thread.join().map_err(|_| io::Error::other("the helper thread has panicked"))?
+    })
 }
 
 fn open_inode(

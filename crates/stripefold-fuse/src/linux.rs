@@ -17,7 +17,7 @@ use rustix::io::Errno;
 use rustix::process::{Pid, getpriority_process};
 use rustix::time::ClockId;
 use stripefold_coherence::{HelperCall, NameInvalidation, TEMPORARY_NAME_PREFIX, ThreadId};
-use stripefold_platform::{BoxFuture, Instant, Runtime};
+use stripefold_platform::{BoxFuture, Instant, Runtime, start_thread_with_retries};
 use zerocopy::IntoBytes;
 
 use crate::adapter::Adapter;
@@ -149,7 +149,11 @@ impl Device for LinuxDevice {
             runtime.run_woken_tasks(|| callback(result));
         };
         // Blocked notifications can fill the pool. A failure drops `callback`, which reports an error.
-        drop(std::thread::Builder::new().spawn(job));
+        let runtime = self.runtime.clone();
+        self.runtime.poll_then_spawn(async move {
+            let sleep = |duration| runtime.sleep(duration);
+            drop(start_thread_with_retries("fuse-launcher", job, sleep).await);
+        });
     }
 
     fn wait_for_queued_requests(&self) -> BoxFuture<'_, ()> {

@@ -17,6 +17,7 @@ use crate::block_mount::{hold_mount_namespace, mount_block_device};
 use crate::connection::{Connection, FUSE_HELPER_NAMES, MAX_REQUEST_BYTES};
 use crate::filesystem::RequestHandler;
 use crate::handover::Handover;
+use crate::helper_threads::check_helper_calls;
 use crate::linux::LinuxHost;
 use crate::readers::Readers;
 use crate::root_binding::{
@@ -158,7 +159,7 @@ pub fn check_fuse_available() -> io::Result<()> {
         let message = "fusermount3 is not in PATH; run `sudo apt install fuse3`, or run as root";
         return Err(io::Error::new(io::ErrorKind::NotFound, message));
     }
-    Ok(())
+    check_helper_calls()
 }
 
 /// Returns once the mount serves requests. Call `Client::shut_down` after it has ended.

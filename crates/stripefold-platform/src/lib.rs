@@ -15,6 +15,7 @@ mod network;
 mod polling;
 mod runtime;
 mod system;
+mod thread_start;
 mod timers;
 mod worker;
 
@@ -30,6 +31,7 @@ pub use network::*;
 pub use polling::is_readable;
 pub use runtime::*;
 pub use system::FATAL_LOG_TARGET;
+pub use thread_start::start_thread_with_retries;
 pub use worker::Worker;
 
 /// The platform of one metadata or storage node.

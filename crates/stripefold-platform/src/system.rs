@@ -11,7 +11,7 @@ use crate::blocking_task::InlinePolicy;
 use crate::executor::{Executor, IS_REACTOR_BLOCKED, hand_off_task, run_task, schedule_task};
 use crate::polling::PollingPolicy;
 use crate::timers::read_clock;
-use crate::{Instant, Runtime, Scheduler, ThreadingOptions};
+use crate::{Instant, Runtime, Scheduler, ThreadingOptions, start_thread_with_retries};
 
 /// The log target of the reason for which a process exits. No log level hides it.
 pub const FATAL_LOG_TARGET: &str = "stripefold::fatal";
@@ -31,9 +31,13 @@ impl Runtime {
 
 impl SystemScheduler {
     fn start_thread(&self, name: &str, run: impl FnOnce() + Send + 'static) {
-        if let Err(error) = std::thread::Builder::new().name(name.to_owned()).spawn(run) {
-            self.exit_process(&format!("cannot start thread {name}: {error}"));
-        }
+        let (runtime, name) = (Runtime::new(Arc::new(Self(self.0.clone()))), name.to_owned());
+        runtime.clone().poll_then_spawn(async move {
+            let sleep = |duration| runtime.sleep(duration);
+            if let Err(error) = start_thread_with_retries(&name, run, sleep).await {
+                runtime.exit_process(&format!("cannot start thread {name}: {error}"));
+            }
+        });
     }
 }
 

@@ -88,8 +88,11 @@ impl DaemonOptions {
         let tokio = tokio::runtime::Builder::new_multi_thread()
             .worker_threads(self.thread_count.map_or(default_thread_count, NonZeroUsize::get))
             .max_blocking_threads(MAX_BLOCKING_THREAD_COUNT)
+            // At the limit of processes, a job needs a thread that the pool already has.
+            .thread_keep_alive(Duration::from_secs(u32::MAX.into()))
             .enable_all()
             .build()?;
+        tokio.spawn_blocking(|| ());
         let result = tokio.block_on(async {
             match self.metrics_address.map(|address| serve_metrics(address, role)) {
                 Some(Err(error)) if self.are_metrics_optional => tracing::warn!("{error:#}"),

@@ -19,8 +19,7 @@ Keeping the batch open instead would need no `/proc`, but was not built: a READ 
 the page that the writer needs next. The first version read the vector of `pwritev2` in the thread pool, and still tore 14 of
 about 1,460 split records, since invalidations that waited for the writer's page had filled the pool.
 
-**What remains.** Records still tear for a hidden caller, while `restart-mount` pauses the mount, and if a buffer of a vectored
-write faults in the middle of a page.
+**What remained** is in [its own report](split-appends-tore.md).
 
 **Stale pages.** A READ through a direct descriptor now also refreshes the kernel's pages and size. Before, `sendfile` stayed
 stale after such a `read`.

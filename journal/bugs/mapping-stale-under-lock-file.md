@@ -18,5 +18,5 @@ sends no request for them (`filemap_splice_read`, `filemap_fault`), so only a re
 It was not built. Each reading `open` in a busy directory would take a lease, which is two log entries, and each commit would
 wait for all readers of its file, or `lease_term` for a dead one. The test is `known_issue_sendfile_of_an_open_descriptor_*`.
 
-The same lag remains under a lock whose grant the mount already had, if the writer does not take that lock. A refresh at each
-lock was not attempted. The test is `known_issue_sometimes_repeated_lock_of_another_file_*`.
+**Later.** The same lag remained under a lock whose grant the mount already had, if the writer did not take that lock. Each lock now
+refreshes the open files, with the cost above. The test is `repeated_lock_of_another_file_refreshes_a_read_only_mapping`.

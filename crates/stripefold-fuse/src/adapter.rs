@@ -62,8 +62,6 @@ pub struct Adapter {
     pub split_appends: SplitAppends,
     pub write_back_helpers: WriteBackHelpers,
     pub reported_loss: Mutex<Option<ReportedLoss>>,
-    /// The kernel's pages include the writes that precede this many grants of locks.
-    pub refreshed_grant_count: tokio::sync::Mutex<u64>,
     pub request_count: Counter,
     pub io_error_count: Counter,
     pub operations: OperationMonitor,
@@ -111,7 +109,6 @@ impl Adapter {
             write_back_helpers: WriteBackHelpers::default(),
             split_appends: SplitAppends::default(),
             reported_loss: Mutex::default(),
-            refreshed_grant_count: Default::default(),
             request_count: counter!("stripefold_fuse_requests_total"),
             io_error_count: counter!("stripefold_fuse_io_errors_total"),
             operations: OperationMonitor::new(options.slow_operation_threshold),
@@ -234,7 +231,8 @@ impl Adapter {
             match result {
                 Ok((entry, file)) => {
                     self.acls.record_inode(&entry.attributes.inode, true);
-                    return Ok((entry, self.describe_open_file(caller, file, flags)?));
+                    let id = entry.attributes.inode.id;
+                    return Ok((entry, self.prepare_handle(caller, id, file, flags).await?));
                 }
                 Err(Error::Posix(Errno::Exists)) if !is_exclusive => {}
                 Err(error) => return Err(error),
@@ -251,7 +249,7 @@ impl Adapter {
                 user.check_access(&existing.get_access_rules(), get_required_access(flags));
             match existing.kind {
                 // The kernel would apply the size in the reply without the inode lock.
-                FileKind::Regular if self.client.get_open_files().has_page_readers(existing.id) => {
+                FileKind::Regular if self.client.get_open_files().is_pinned(existing.id) => {
                     break;
                 }
                 FileKind::Regular if !has_setid_bits && permission.is_ok() => {}

@@ -207,6 +207,7 @@ impl Call {
     /// Keep the permit until the reply is sent.
     async fn run_admitted<T: Response>(
         &self,
+        has_inode_lock: bool,
         operation: impl Future<Output = Result<T>>,
     ) -> (Result<T>, Option<Permit>) {
         let admission = self.adapter.invalidator.get_admission();
@@ -227,7 +228,7 @@ impl Call {
             self.check_root_accesses().await?;
             // The writer can wait for the page of the others.
             if !matches!(self.opcode, Opcode::Read | Opcode::Write) {
-                self.adapter.wait_for_split_append(self.caller, self.inode).await;
+                self.adapter.wait_for_split_append(self.caller, self.inode, has_inode_lock).await;
             }
             self.load_inode_numbers(operation.await?).await
         }
@@ -259,7 +260,7 @@ impl Call {
         // Boxed at once, since each move would copy the whole future.
         Box::pin(async move {
             let (mut is_registered, inode_lock) = (false, self.inode_lock.take());
-            let mut operation = pin!(self.run_admitted(operation));
+            let mut operation = pin!(self.run_admitted(inode_lock.is_some(), operation));
             let (result, _permit) = {
                 let termination = pin!(async {
                     is_registered = true;

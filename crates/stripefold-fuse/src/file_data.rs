@@ -59,6 +59,11 @@ impl WriteRequest {
         self.write_flags.contains(WriteFlags::FUSE_WRITE_CACHE)
     }
 
+    /// The kernel has copied the bytes of this call to its pages.
+    pub fn is_cached(&self) -> bool {
+        !self.is_direct() && !self.is_write_back()
+    }
+
     pub fn is_append(&self) -> bool {
         self.open_flags.0 & libc::O_APPEND != 0
     }
@@ -84,17 +89,13 @@ impl Adapter {
         let should_truncate = flags.0 & libc::O_TRUNC != 0;
         let is_writable = flags.get_access_mode() != AccessMode::ReadOnly || should_truncate;
         let reply = self.client.open(inode, OpenOptions { is_writable, should_truncate }).await?;
-        let mut file = self.describe_open_file(caller, reply, flags)?;
-        if flags.get_access_mode() != AccessMode::WriteOnly {
-            // A read from the page cache sends no request, so the open counts as the access.
-            if self.should_update_atime && flags.0 & libc::O_NOATIME == 0 {
-                self.client.record_access(reply.handle)?;
-            }
-            self.client.get_open_files().record_reader_thread(inode, caller.thread_id);
-            // No request precedes the READ of a page fault, which a cached write can wait for.
-            if flags.0 & (libc::O_ACCMODE | libc::O_APPEND) == libc::O_RDWR {
-                Box::pin(self.client.get_open_files().keep_current_version(inode)).await;
-            }
+        let mut file = self.prepare_handle(caller, inode, reply, flags).await?;
+        // A read from the page cache sends no request, so the open counts as the access.
+        if flags.get_access_mode() != AccessMode::WriteOnly
+            && self.should_update_atime
+            && flags.0 & libc::O_NOATIME == 0
+        {
+            self.client.record_access(reply.handle)?;
         }
         // The reply to a CREATE sets the size itself.
         if flags.0 & libc::O_CREAT == 0
@@ -136,7 +137,31 @@ impl Adapter {
         .await
     }
 
-    pub fn describe_open_file(
+    /// Call for each new handle of `inode`, whichever request has opened it.
+    pub async fn prepare_handle(
+        &self,
+        caller: Caller,
+        inode: InodeId,
+        reply: OpenReply,
+        flags: OpenFlags,
+    ) -> Result<OpenedFile> {
+        let (open_files, file) =
+            (self.client.get_open_files(), self.describe_open_file(caller, reply, flags)?);
+        if flags.get_access_mode() != AccessMode::WriteOnly {
+            open_files.record_reader_thread(inode, caller.thread_id);
+        }
+        // No request precedes the READ of a page fault, which a cached write can wait for.
+        if flags.0 & (libc::O_ACCMODE | libc::O_APPEND) == libc::O_RDWR {
+            Box::pin(open_files.keep_current_version(inode)).await;
+        }
+        if let Err(error) = self.lease_kernel_size(inode).await {
+            drop(self.client.release(reply.handle).await);
+            return Err(error);
+        }
+        Ok(file)
+    }
+
+    fn describe_open_file(
         &self,
         caller: Caller,
         reply: OpenReply,
@@ -185,16 +210,23 @@ impl Adapter {
         offset: u64,
         length: usize,
     ) -> Result<Bytes> {
+        self.wait_for_acknowledged_parts(inode).await;
         self.revalidate_read(inode, handle).await?;
         self.client.read_directly(handle, offset, length).await
     }
 
-    /// A WRITE has only the descriptor's `O_APPEND`, which the flags of `pwritev2` override.
+    /// A WRITE has only the descriptor's `O_APPEND`, which the flags of `pwritev2` and `io_submit` override.
     pub async fn apply_call_flags(&self, mut request: WriteRequest) -> WriteRequest {
         if !request.is_write_back() {
             let call = self.processes.find_system_call(self.client.get_runtime(), request.caller.0);
             request.call = call.await;
-            let flags = request.call.map_or(0, |call| call.get_write_flags());
+            let flags = match request.call {
+                Some(call) if call.number == libc::SYS_io_submit => {
+                    let write = Box::pin(self.find_submitted_write(request, call)).await;
+                    write.map_or(0, |write| write.flags)
+                }
+                call => call.map_or(0, |call| call.get_write_flags()),
+            };
             if flags & libc::RWF_APPEND != 0 {
                 request.open_flags.0 |= libc::O_APPEND;
             } else if flags & libc::RWF_NOAPPEND != 0 {

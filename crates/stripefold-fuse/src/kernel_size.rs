@@ -1,7 +1,7 @@
 //! What the mount knows of the kernel's size of a regular file, and the replies that carry a size.
 //!
 //! The kernel zeroes pages from a size that it has read earlier, under the inode lock or from a reply. So
-//! while a file has readers, only [`crate::resizing`] and the holder of that lock change its size. The
+//! while a file is open, only [`crate::resizing`] and the holder of that lock change its size. The
 //! kernel is made to ignore each other reply with a different size.
 
 use std::collections::BTreeMap;
@@ -75,6 +75,10 @@ pub struct SizeChanges {
     pub waiting_loads: WaitingLoads,
     /// The offset of the last READ that has failed to let the holder of the inode lock pass.
     pub refused_offset: Option<u64>,
+    /// The size in the last reply while the file was not open, unless another change has followed.
+    pub size_before_open: Option<u64>,
+    /// The value of `holder_count` and the handle at the last failure of a direct write beyond the size.
+    pub refused_write: Option<(u64, FileHandle)>,
     /// The writable handles whose OPEN waits for the size.
     pub opening_writer_count: usize,
     pub signal: Weak<Notify>,
@@ -134,6 +138,7 @@ impl KernelSize {
     /// Call before a notification or a reply that can change the size.
     pub fn record_change(&mut self) {
         self.changes.version += 1;
+        self.changes.size_before_open = None;
         self.changes.reply.iter_mut().for_each(|reply| reply.is_overtaken = true);
     }
 
@@ -173,6 +178,7 @@ impl KernelSize {
         self.changes.reply = Some(self.create_reply(thread_id, size, false));
         self.max_size = self.max_size.max(size);
         self.changes.version += 1;
+        self.changes.size_before_open = None;
     }
 
     fn record_exact_reply(&mut self, thread_id: u32, size: u64, ctime: Timestamp) {
@@ -351,7 +357,7 @@ impl Call {
         }
         if matches!(self.opcode, Opcode::Setattr | Opcode::Link) {
             let should_keep_size =
-                !self.is_truncation && adapter.client.get_open_files().has_page_readers(inode.id);
+                !self.is_truncation && adapter.client.get_open_files().is_pinned(inode.id);
             return adapter.update_size(inode.id, |kernel| {
                 let is_known = kernel.has_size(kernel.padding_start);
                 let size = if should_keep_size && is_known { kernel.max_size } else { size };
@@ -371,7 +377,7 @@ impl Call {
     /// For a reply that the kernel can be made to ignore. `None` if it must.
     fn choose_accepted_size(&self, inode: &Inode) -> Option<u64> {
         let (adapter, thread_id, size) = (&self.adapter, self.caller.thread_id, inode.size);
-        let has_readers = || adapter.client.get_open_files().has_page_readers(inode.id);
+        let is_open = || adapter.client.get_open_files().is_pinned(inode.id);
         let is_helper = matches!(self.opcode, Opcode::Getattr)
             && adapter.coherence.is_refreshing_helper(thread_id);
         let (has_size, can_lower) = adapter
@@ -400,11 +406,14 @@ impl Call {
         {
             return None;
         }
-        if !has_readers() {
-            adapter.update_size(inode.id, |kernel| kernel.include_size(size));
+        if !is_open() {
+            adapter.update_size(inode.id, |kernel| {
+                kernel.include_size(size);
+                kernel.changes.size_before_open = Some(size);
+            });
         }
-        // In this order, either an open finds the new size, or this finds its reader.
-        if !has_readers() {
+        // In this order, either an open finds the new size, or this finds its handle.
+        if !is_open() {
             return Some(size);
         }
         // The kernel must apply the permissions in the reply to a helper.

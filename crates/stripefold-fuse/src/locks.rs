@@ -2,6 +2,7 @@
 
 use std::future::ready;
 use std::sync::{Arc, Weak};
+use std::time::Duration;
 
 use stripefold_client::{FileHandle, KernelFiles};
 use stripefold_platform::BoxFuture;
@@ -40,16 +41,13 @@ impl Adapter {
         self.refresh_other_files().await
     }
 
-    /// The earlier holders of a lock can have changed any file, and a mapping reads without a request.
+    /// Other mounts can have saved any file, even while this one has kept the grant of the lock. A mapping reads
+    /// without a request.
     async fn refresh_other_files(self: &Arc<Self>) -> Result<()> {
-        let required_count = self.client.get_lock_grant_count();
-        let mut refreshed_count = self.refreshed_grant_count.lock().await;
-        if *refreshed_count < required_count {
-            let count = self.client.get_lock_grant_count();
-            Box::pin(self.poll_files(self.client.get_open_files().list_unverified_files())).await?;
-            *refreshed_count = count;
-        }
-        Ok(())
+        let open_files = self.client.get_open_files();
+        let mut inodes = open_files.list_open_files(Duration::ZERO);
+        inodes.retain(|id| !open_files.has_verified_pages(*id) || self.is_size_outdated(*id));
+        Box::pin(self.poll_files(inodes)).await
     }
 
     async fn wait_for_lock(

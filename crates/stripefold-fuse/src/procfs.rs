@@ -11,6 +11,7 @@ use stripefold_protocol::UserCredentials;
 use stripefold_protocol::timing::Tunable;
 
 use crate::kernel::Host;
+use crate::submitted_writes::{MemoryReader, sum_vector_lengths};
 
 const SYSTEM_CALL_POLL_INTERVAL: Tunable = Tunable::from_millis(1);
 /// The kernel sends one INTERRUPT per request, so a later fatal signal is found by polling.
@@ -265,18 +266,32 @@ impl ProcessTable {
         call: &Registers,
     ) -> Option<u64> {
         let [_, address, count, ..] = call.arguments;
-        let is_vectored =
-            matches!(call.number, libc::SYS_writev | libc::SYS_pwritev | libc::SYS_pwritev2);
-        if !is_vectored || count > libc::UIO_MAXIOV as u64 {
-            return None;
-        }
-        let (host, length) = (self.host.clone(), count as usize * size_of::<libc::iovec>());
+        matches!(call.number, libc::SYS_writev | libc::SYS_pwritev | libc::SYS_pwritev2)
+            .then_some(())?;
+        let read = move |read_memory: MemoryReader| sum_vector_lengths(read_memory, address, count);
+        self.read_memory(runtime, thread_id, read).await
+    }
+
+    /// Runs `read` on the memory of the thread.
+    pub async fn read_memory<T: Send + 'static>(
+        &self,
+        runtime: &Runtime,
+        thread_id: ThreadId,
+        read: impl FnOnce(MemoryReader) -> Option<T> + Send + 'static,
+    ) -> Option<T> {
+        let host = self.host.clone();
+        let read = async move {
+            Ok(read(&|address, length| host.read_memory(thread_id, address, length)))
+        };
         // Notifications that wait for the writer's page can fill the pool.
-        let read = async move { Ok(host.read_memory(thread_id, address, length)) };
-        let read = runtime.run_on_thread("fuse-memory", read);
-        let bytes = read.await.ok()??;
-        let mut lengths = bytes.as_chunks().0.iter().skip(1).step_by(2);
-        lengths.try_fold(0_u64, |sum, length| sum.checked_add(u64::from_ne_bytes(*length)))
+        runtime.run_on_thread("fuse-memory", read).await.ok()?
+    }
+
+    /// The number of the file that the thread has open as `descriptor`. Linux shows it from 5.14 on.
+    pub fn read_inode_number(&self, thread_id: ThreadId, descriptor: u32) -> Option<u64> {
+        find_field(&self.read_file(thread_id, &format!("fdinfo/{descriptor}"))?, "ino:")?
+            .parse()
+            .ok()
     }
 
     /// The id of the thread's process, and the clock tick at which that started.
@@ -393,7 +408,7 @@ impl Threads for ProcessTable {
 #[derive(Clone, Copy, PartialEq)]
 pub struct Registers {
     pub number: c_long,
-    arguments: [u64; 6],
+    pub arguments: [u64; 6],
 }
 
 impl Registers {

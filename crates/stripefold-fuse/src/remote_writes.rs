@@ -45,7 +45,10 @@ impl Adapter {
         inode: InodeId,
         handle: FileHandle,
     ) -> Result<AttributeReply> {
-        self.client.get_open_files().record_reader_thread(inode, caller.thread_id);
+        // `SEEK_END` also sends it for a write-only handle.
+        if self.client.get_open_files().has_page_readers(inode) {
+            self.client.get_open_files().record_reader_thread(inode, caller.thread_id);
+        }
         self.revalidate_handle(inode, handle).await?;
         // A cached write can wait for a page of this read, and the file can shrink before its READ.
         if self.client.get_open_files().is_mappable(inode) {
@@ -100,6 +103,25 @@ impl Adapter {
         self.client.get_open_files().revalidate_data(inode, RevalidationCause::Read).await
     }
 
+    /// An asynchronous read of a direct handle ends at the kernel's size without a request. So while one is open,
+    /// another mount's commit returns only after [`Self::renew_kernel_size`].
+    pub async fn lease_kernel_size(&self, inode: InodeId) -> Result<()> {
+        let open_files = self.client.get_open_files();
+        match open_files.has_direct_reader(inode) {
+            true => Box::pin(open_files.lease_file_data(inode)).await,
+            false => Ok(()),
+        }
+    }
+
+    /// Call before the acknowledgement of a revoked data lease. The new one delays the next commit.
+    async fn renew_kernel_size(self: &Arc<Self>, inode: InodeId) -> Result<()> {
+        if !self.client.get_open_files().has_direct_reader(inode) {
+            return Ok(());
+        }
+        self.lease_kernel_size(inode).await?;
+        self.refresh_size(inode, SizeGoal::Growth, ready(false)).await
+    }
+
     /// See [`stripefold_client::OpenFiles::lease_mapped_pages`].
     pub fn register_page_invalidation(self: &Arc<Self>) {
         let adapter = Arc::downgrade(self);
@@ -114,12 +136,12 @@ impl Adapter {
             client.get_runtime().spawn(async move {
                 let has_lowered = |kernel: &mut KernelSize| !kernel.changes.is_lowering;
                 drop(adapter.wait_until_size(inode, has_lowered).await);
-                if !adapter.client.get_open_files().has_mapped_pages(inode) {
-                    return;
+                if adapter.client.get_open_files().has_mapped_pages(inode) {
+                    // The notification would write one page at a time.
+                    drop(adapter.write_back_mappings(inode).await);
+                    drop(adapter.drop_all_pages(inode).await);
                 }
-                // The notification would write one page at a time.
-                drop(adapter.write_back_mappings(inode).await);
-                drop(sender.send(adapter.drop_all_pages(inode).await));
+                drop(sender.send(adapter.renew_kernel_size(inode).await));
             });
             Box::pin(async move {
                 select(receiver, pin!(observer.wait_for_commit_deadlock(inode))).await;
@@ -159,16 +181,15 @@ impl Adapter {
     }
 
     /// A mapping, `splice`, `sendfile` and `copy_file_range` use the pages and the size without a request.
+    /// `RLIMIT_FSIZE` and a lock from `SEEK_END` use the size so, also that of a write-only descriptor.
     pub fn start_polling_files(self: &Arc<Self>) {
         let (adapter, runtime) = (Arc::downgrade(self), self.client.get_runtime().clone());
         self.client.get_runtime().spawn(async move {
             loop {
                 runtime.sleep(POLL_INTERVAL.get_value()).await;
                 let Some(adapter) = Weak::upgrade(&adapter) else { return };
-                let inodes = adapter
-                    .client
-                    .get_open_files()
-                    .list_files_with_readers(POLL_INTERVAL.get_value());
+                let inodes =
+                    adapter.client.get_open_files().list_open_files(POLL_INTERVAL.get_value());
                 drop(adapter.poll_files(inodes).await);
             }
         });
@@ -196,6 +217,7 @@ impl Adapter {
 
     async fn poll_file(self: &Arc<Self>, inode: InodeId) -> Result<()> {
         self.client.get_open_files().lease_mapped_pages(inode).await?;
+        self.lease_kernel_size(inode).await?;
         self.client.get_open_files().revalidate_data(inode, RevalidationCause::Timer).await?;
         self.refresh_file(inode, ready(false)).await
     }
@@ -257,7 +279,7 @@ impl Adapter {
         caller: Caller,
         inode: InodeId,
     ) -> Result<()> {
-        if !self.client.get_open_files().has_page_readers(inode)
+        if !self.client.get_open_files().is_pinned(inode)
             || self.coherence.is_helper(caller.thread_id)
         {
             return Ok(());

@@ -241,7 +241,6 @@ impl Adapter {
         can_hold_lock: impl Future<Output = bool>,
     ) -> Result<()> {
         let Some(size) = self.client.get_open_files().find_open_size(inode) else { return Ok(()) };
-        let has_readers = self.client.get_open_files().has_page_readers(inode);
         let is_pending = |present_size: u64, has_skipped_lock: bool| {
             self.access_size(inode, |kernel| {
                 let min_size = match goal {
@@ -251,7 +250,7 @@ impl Adapter {
                     SizeGoal::Mapping => kernel.get_mappable_size().min(kernel.padding_start),
                     _ => kernel.padding_start,
                 };
-                has_readers && min_size < size.min(present_size)
+                min_size < size.min(present_size)
                     || goal == SizeGoal::Read
                         && kernel.max_size.max(kernel.changes.write_end) > present_size
             })
@@ -294,10 +293,7 @@ impl Adapter {
     /// lock, if another change is running, or if there is nothing to do.
     pub fn start_resize(self: &Arc<Self>, inode: InodeId, can_skip_lock: bool) -> bool {
         let Some(size) = self.client.get_open_files().find_open_size(inode) else { return false };
-        let (writer_count, has_readers) = (
-            self.client.get_open_files().count_writable_handles(inode),
-            self.client.get_open_files().has_page_readers(inode),
-        );
+        let writer_count = self.client.get_open_files().count_writable_handles(inode);
         let start = self.access_size(inode, |kernel| {
             let changes = &mut kernel.changes;
             let (is_exclusive, can_lower, locked_page) =
@@ -310,8 +306,7 @@ impl Adapter {
                         (!has_writer && changes.reply.is_none(), true, None)
                     }
                 };
-            let is_needed =
-                has_readers && kernel.padding_start < size || can_lower && size < kernel.max_size;
+            let is_needed = kernel.padding_start < size || can_lower && size < kernel.max_size;
             if changes.is_resize_exclusive.is_some()
                 || !is_needed
                 || !is_exclusive && !can_skip_lock
@@ -340,8 +335,7 @@ impl Adapter {
                 if can_lower {
                     adapter.lower_size(inode).await?;
                 }
-                let size =
-                    adapter.client.get_open_files().find_open_size(inode).filter(|_| has_readers);
+                let size = adapter.client.get_open_files().find_open_size(inode);
                 adapter.raise_size(resize, size.unwrap_or(0)).await
             };
             let result = result.await;
@@ -633,7 +627,7 @@ impl Adapter {
         if !has_shrunk() {
             return Ok(());
         }
-        // The kernel now ignores the replies from before the file had readers.
+        // The kernel now ignores the replies from before the file was open.
         self.invalidator.drop_attributes(inode)?;
         if is_mappable {
             // A page that is loaded meanwhile cannot take a store to another mount's append. The lease delays that.
@@ -690,18 +684,22 @@ impl Adapter {
         select(call, pin!(reply)).await;
     }
 
-    /// A mount that has left its mountpoint relies on its next reply, unless that can zero a write or a store.
+    /// Nothing shows a mount that has left its mountpoint whether the kernel has taken a size. It relies only
+    /// on a reply from before the open, unless that can zero a write or a store.
     fn lower_size_without_helper(&self, inode: InodeId, is_mappable: bool) -> Result<()> {
-        let size = self
-            .client
-            .get_open_files()
-            .find_open_size(inode)
-            .filter(|_| !is_mappable)
-            .ok_or(Errno::Io)?;
-        self.update_size(inode, |kernel| {
+        let size = self.client.get_open_files().find_open_size(inode);
+        let is_lowered = self.update_size(inode, |kernel| {
+            let size = size.filter(|_| !is_mappable && size == kernel.changes.size_before_open);
+            let Some(size) = size else { return false };
             kernel.include_size(size);
             kernel.max_size = size;
+            true
         });
-        Ok(())
+        if is_lowered {
+            return Ok(());
+        }
+        Err(Error::Unavailable(format!(
+            "inode {inode} has shrunk, and no helper thread reaches it through the mountpoint"
+        )))
     }
 }

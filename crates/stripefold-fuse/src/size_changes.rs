@@ -28,7 +28,7 @@ fn get_page_start(offset: u64) -> u64 {
 }
 
 /// The last page of `range`, unless a write of `range` fills it. That write can keep it locked.
-fn find_partial_last_page(range: &Range<u64>) -> Option<u64> {
+pub fn find_partial_last_page(range: &Range<u64>) -> Option<u64> {
     let start = get_page_start(range.end.checked_sub(1)?);
     (range.end - start.max(range.start) < rustix::param::page_size() as u64).then_some(start)
 }
@@ -64,7 +64,7 @@ impl Adapter {
         Ok(())
     }
 
-    fn share_write_lock(&self, resize: Resize, can_lower: bool) {
+    pub fn share_write_lock(&self, resize: Resize, can_lower: bool) {
         let sharing = if can_lower {
             LockSharing::AnyResize
         } else {
@@ -215,9 +215,7 @@ impl Adapter {
         is_truncation: bool,
     ) -> Result<AttributeReply> {
         let inode = reply.inode.id;
-        if reply.inode.kind != FileKind::Regular
-            || !self.client.get_open_files().has_page_readers(inode)
-        {
+        if reply.inode.kind != FileKind::Regular || !self.client.get_open_files().is_pinned(inode) {
             return Ok(reply);
         }
         let resize = Resize { inode, request_id: Some(request_id), locked_page: None };

@@ -1,7 +1,6 @@
 //! `flock`, POSIX and open file description locks.
 
 use std::sync::Arc;
-use std::sync::atomic::Ordering::SeqCst;
 
 use stripefold_platform::Instant;
 use stripefold_protocol::metadata::{FileLock, LockClass, LockMode, LockRequestKind};
@@ -17,11 +16,6 @@ impl Client {
     pub fn set_kernel_files(&self, kernel: Arc<dyn KernelFiles>) {
         self.0.metadata.kernel_pins.set_kernel(kernel.clone());
         self.0.locks.kernel.get_or_init(|| kernel);
-    }
-
-    /// Grows before a lock is taken that another client can have held since this one.
-    pub fn get_lock_grant_count(&self) -> u64 {
-        self.0.locks.grant_count.load(SeqCst)
     }
 
     /// Call before a killed caller is answered, because its exit releases its locks.

@@ -41,7 +41,6 @@ pub(crate) struct Locks {
     /// completed save, and that of the last one with the stores to mappings.
     last_saves: tokio::sync::Mutex<[u64; 2]>,
     started_save_count: AtomicU64,
-    pub grant_count: AtomicU64,
     /// Counts the kernel's write-backs of dirty pages.
     pub write_back_count: AtomicU64,
     /// No grant shrinks while this is held for writing.
@@ -59,7 +58,7 @@ pub(crate) struct InodeLocks {
 impl Locks {
     pub fn new(metadata: Arc<Metadata>, files: Files) -> Arc<Self> {
         let (kernel, inodes, polled_sessions, return_gate) = Default::default();
-        let (last_saves, started_save_count, grant_count, write_back_count) = Default::default();
+        let (last_saves, started_save_count, write_back_count) = Default::default();
         let locks = Arc::new(Self {
             metadata,
             files,
@@ -68,7 +67,6 @@ impl Locks {
             polled_sessions,
             last_saves,
             started_save_count,
-            grant_count,
             write_back_count,
             return_gate,
         });

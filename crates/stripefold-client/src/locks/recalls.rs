@@ -82,7 +82,6 @@ impl Locks {
 impl InodeLocks {
     pub(super) fn adopt_grant(self: &Arc<Self>, session: &Arc<Session>, grant: LockGrant) {
         let now = self.locks.metadata.get_runtime().now();
-        self.locks.grant_count.fetch_add(1, SeqCst);
         self.update(|state| state.adopt_grant(session, grant, now));
     }
 

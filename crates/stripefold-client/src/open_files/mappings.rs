@@ -257,6 +257,14 @@ impl OpenFiles {
         Ok(())
     }
 
+    /// True while a handle of [`Self::record_direct_handle`] is open for `inode`. Its reads are direct too.
+    pub fn has_direct_reader(&self, inode: InodeId) -> bool {
+        self.0.open_inodes.find(inode).is_some_and(|open| {
+            let handles = open.mappings.direct_handles.lock();
+            handles.iter().any(|handle| self.0.file_handles.get(handle.0).is_ok())
+        })
+    }
+
     /// True if a handle of `inode` can write through the kernel's pages.
     pub fn can_have_cached_writes(&self, inode: InodeId) -> bool {
         self.0.open_inodes.find(inode).is_some_and(|open| {
@@ -288,7 +296,6 @@ impl OpenFiles {
         length: usize,
     ) -> Result<Bytes> {
         let handle = self.get_handle(handle)?;
-        handle.inode.readers.record_reader();
         self.record_reader_thread(handle.inode.id, thread_id);
         let range = offset..offset.saturating_add(length as u64);
         handle.file.check_quota_before_stores(range.clone()).await?;
@@ -381,6 +388,22 @@ impl OpenFiles {
         self.0.metadata.page_cache.discard_version(id);
     }
 
+    /// Runs `invalidation`, which drops the pages of `range` because they have bytes that the file lacks.
+    /// Those bytes stay doubtful if it fails.
+    pub async fn discard_cached_range(
+        &self,
+        id: InodeId,
+        range: Range<u64>,
+        invalidation: impl Future<Output = Result<()>>,
+    ) {
+        let Some(inode) = self.0.open_inodes.find(id) else { return };
+        let expected_count = inode.mappings.doubtful_count.load(SeqCst) + 1;
+        self.record_doubtful_range(id, range.clone());
+        if invalidation.await.is_ok() {
+            inode.mappings.clear_doubtful_ranges(&range, Some(expected_count));
+        }
+    }
+
     /// The kernel can have discarded doubtful pages of `id` without a write-back.
     pub fn record_discarded_pages(&self, id: InodeId) {
         let file = self.0.files.reopen(id);
@@ -422,7 +445,7 @@ impl OpenFiles {
     pub async fn append_at(&self, handle: FileHandle, offset: u64, data: &[u8]) -> Result<()> {
         let open = self.get_writable_handle(handle)?;
         open.file.append(data).await?;
-        if open.inode.readers.can_have_readers() {
+        if open.inode.readers.has_readers() {
             open.file.log_append(offset, data);
         }
         Ok(())

@@ -40,11 +40,6 @@ impl PageReaders {
         self.has_readers.load(SeqCst)
     }
 
-    /// Also true between an open for reading and its first READ.
-    pub fn can_have_readers(&self) -> bool {
-        self.has_readers() || !self.threads.lock().is_empty()
-    }
-
     pub fn record_padded_page(&self) {
         self.padded_count.fetch_add(1, SeqCst);
     }
@@ -80,6 +75,7 @@ impl OpenFiles {
     /// The thread `thread_id` can read the kernel's pages of the open file `inode`.
     pub fn record_reader_thread(&self, inode: InodeId, thread_id: u32) {
         let Some(open) = self.0.open_inodes.find(inode) else { return };
+        open.readers.record_reader();
         let mut threads = open.readers.threads.lock();
         threads.retain(|id| *id != thread_id);
         if threads.len() == MAX_READER_THREAD_COUNT {

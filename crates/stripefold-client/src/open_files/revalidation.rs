@@ -300,24 +300,20 @@ impl OpenFiles {
         self.0.metadata.cache.access_shard(id.get_shard(), |cache| cache.defer_eviction(key));
     }
 
-    /// The files of which the kernel can have pages, and that have been open for `min_duration`.
-    pub fn list_files_with_readers(&self, min_duration: Duration) -> Vec<InodeId> {
+    /// The regular files that have been open for `min_duration`, with any access mode.
+    pub fn list_open_files(&self, min_duration: Duration) -> Vec<InodeId> {
         let (inodes, now) = (self.0.open_inodes.list_all(), self.get_runtime().now());
         let is_selected = |open: &&Arc<OpenInode>| {
-            open.readers.has_readers() && now - open.pin.open_time >= min_duration
+            now - open.pin.open_time >= min_duration && self.0.files.reopen(open.id).is_some()
         };
         inodes.iter().filter(is_selected).map(|open| open.id).collect()
     }
 
-    /// The files of which the kernel can have pages, unless a lease proves that those are current.
-    pub fn list_unverified_files(&self) -> Vec<InodeId> {
+    /// True if a lease proves that the kernel's pages of `id` are current.
+    pub fn has_verified_pages(&self, id: InodeId) -> bool {
         let metadata = &self.0.metadata;
-        let mut inodes = self.list_files_with_readers(Duration::ZERO);
-        inodes.retain(|id| {
-            (metadata.cache.find_inode(*id))
-                .is_none_or(|inode| !metadata.page_cache.has_current_pages(*id, inode.data_version))
-        });
-        inodes
+        (metadata.cache.find_inode(id))
+            .is_some_and(|inode| metadata.page_cache.has_current_pages(id, inode.data_version))
     }
 
     /// A request through `handle` proves that the kernel has dropped the pages that its open outdated.

@@ -75,6 +75,11 @@ impl RequestHandler {
             if let Some(handle) = handle {
                 adapter.record_holder_handle(id, request_id, handle);
             }
+            if let Some((handle, size)) = handle.zip(size)
+                && adapter.is_undoing_refused_write(caller.0, (id, handle), size).await
+            {
+                return adapter.keep_kernel_size(request_id, id, size).await.map(ChangedAttributes);
+            }
             let apply = |owners, is_outside_group| {
                 let mode = changes
                     .mode

@@ -116,11 +116,15 @@ impl RequestHandler {
                 Some(request) => request,
                 None => adapter.apply_call_flags(request).await,
             };
-            match result {
-                Some(result) => adapter.finish_write(request, length, result?).await?,
-                None => Box::pin(adapter.write_part(request, &data)).await?,
+            let result = match result {
+                Some(Ok(change)) => adapter.finish_write(request, length, change).await,
+                Some(Err(error)) => Err(error),
+                None => Box::pin(adapter.write_part(request, &data)).await,
+            };
+            if result.is_err() {
+                Box::pin(adapter.discard_refused_write(request, length)).await;
             }
-            Ok(encode_struct([length as u32, 0]))
+            result.map(|()| encode_struct([length as u32, 0]))
         })
     }
 
@@ -218,7 +222,9 @@ impl RequestHandler {
             return Err(Errno::NotSupported.into());
         }
         let call = self.begin_call(Opcode::CopyFileRange, &header);
+        let source = get_file_id(source_header);
         respond!(call.with_inode_lock(target.inode, LockSharing::None), |adapter| {
+            adapter.wait_for_acknowledged_parts(source).await;
             let length =
                 adapter.copy_range((FileHandle(range.fh_in), range.off_in), target, length).await?;
             Ok(if has_long_reply {

@@ -169,7 +169,8 @@ impl RequestHandler {
         let Call { caller, inode: directory, .. } = call;
         respond!(call.with_access(RootAccess::Mode(WRITE_ACCESS | EXECUTE_ACCESS)), |adapter| {
             let (inode, file) = adapter.client.create_unlinked(directory, inode).await?;
-            Ok((inode, adapter.describe_open_file(caller, file, flags)?))
+            let file = adapter.prepare_handle(caller, inode.id, file, flags).await?;
+            Ok((inode, file))
         })
     }
 }

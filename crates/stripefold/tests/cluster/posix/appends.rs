@@ -13,15 +13,19 @@ use std::time::Duration;
 use rustix::fs::OFlags;
 use rustix::io::ReadWriteFlags;
 
+use super::asynchronous_io::AioContext;
 use super::shared_mapping::{SharedMapping, is_accepted};
 use super::support::*;
-use crate::harness::TestCluster;
+use crate::harness::{TestCluster, run_command};
 
 const RECORD_LENGTH: usize = 3000;
 
 /// Appends from two mounts through `O_RDWR` descriptors, beside a reader.
 fn check_records(append_record: impl Fn(&File, &[u8]) + Sync) {
-    let cluster = TestCluster::start();
+    check_records_on(&TestCluster::start(), append_record);
+}
+
+fn check_records_on(cluster: &TestCluster, append_record: impl Fn(&File, &[u8]) + Sync) {
     let paths = cluster.get_mounts().map(|mount| mount.join("log"));
     save_file(&paths[0], b"").unwrap();
     let append_records = |index: usize| {
@@ -55,6 +59,33 @@ fn split_append_is_atomic_with_the_flag_of_pwritev2() {
         let buffers = [&record[..100], &record[100..]].map(IoSlice::new);
         let length = rustix::io::pwritev2(file, &buffers, 0, ReadWriteFlags::APPEND);
         assert_eq!(length, Ok(RECORD_LENGTH));
+    });
+}
+
+#[test]
+fn split_append_is_atomic_with_the_flag_of_io_submit_like_that_of_pwritev2() {
+    let contexts = [(); 2].map(|()| AioContext::create());
+    check_records(|file, record| {
+        let write = (record, 0, ReadWriteFlags::APPEND);
+        assert_eq!(
+            contexts[record[0] as usize].write_ranges(file, &[write]).unwrap(),
+            RECORD_LENGTH
+        );
+    });
+}
+
+#[test]
+fn split_append_is_atomic_during_restarts_of_its_mount_needs_linux_6_9() {
+    let cluster = TestCluster::start();
+    let restart_mount = |index, _| {
+        run_command(cluster.create_command(&["restart-mount"]).arg(cluster.get_mountpoint(index)));
+    };
+    let append_record = |mut file: &File, record: &[u8]| {
+        rustix::fs::fcntl_setfl(file, OFlags::APPEND).unwrap();
+        file.write_all(record).unwrap();
+    };
+    repeat_during(2, restart_mount, || {
+        (0..3).for_each(|_| check_records_on(&cluster, append_record))
     });
 }
 

@@ -116,9 +116,16 @@ fn known_issue_append_flags_of_a_hidden_caller_apply_needs_root_needs_linux_6_9(
 }
 
 #[test]
-fn known_issue_sometimes_split_append_of_a_hidden_caller_is_atomic_needs_root() {
-    let mut command = build_isolated_command("no-ptrace", ":", &["split_append_is_atomic_after"]);
-    run_known_issue("torn record", || drop(run_command(&mut command)));
+fn split_append_of_a_hidden_caller_is_atomic_needs_root() {
+    for isolation in ["no-ptrace", "pid-namespace"] {
+        run_command(&mut build_isolated_command(isolation, ":", &["split_append_is_atomic_after"]));
+    }
+}
+
+#[test]
+fn open_descriptors_of_hidden_callers_equal_those_of_a_local_file_needs_root() {
+    let tests = ["open_descriptors_of_two_mounts", "refused_writes::"];
+    run_command(&mut build_isolated_command("no-ptrace", ":", &tests));
 }
 
 #[test]

@@ -7,6 +7,7 @@ use std::path::Path;
 
 use rustix::fs::{AtFlags, StatxFlags};
 
+use super::helper_threads::build_mount_script;
 use super::support::*;
 use crate::harness::{TestCluster, create_directory};
 
@@ -90,10 +91,7 @@ while True: pass')
             (cd moved; setpriv --reuid 1001 cat file 2> /dev/null) && echo allowed || echo denied
             kill $pid
         done"#;
-    let mount = cluster.create_command(&["mount"]);
-    let mut command = build_shell_command(directory.path(), script);
-    command.arg("bash").arg(mount.get_program()).args(mount.get_args());
-    command.envs(mount.get_envs().filter_map(|(name, value)| Some((name, value?))));
+    let mut command = build_mount_script(&cluster, directory.path(), script);
     let output = capture_output(command.env("REMOTE", cluster.get_mountpoint(0)));
     assert_eq!(output, "denied\nallowed\ndenied\nallowed");
 }

@@ -566,20 +566,18 @@ fn page_without_a_copy_is_merged_with_a_remote_store_after_an_own_commit() {
 }
 
 #[test]
-fn known_issue_sometimes_repeated_lock_of_another_file_refreshes_a_read_only_mapping() {
+fn repeated_lock_of_another_file_refreshes_a_read_only_mapping() {
     let cluster = TestCluster::start();
     let [a, b] = cluster.get_mounts();
     save_file(b.join("data"), [0]).unwrap();
     let mapping = SharedMapping::new(&File::open(a.join("data")).unwrap(), 1, false).unwrap();
     let (lock_file, writer) = (open_read_write(a.join("lock")), open_read_write(b.join("data")));
-    run_known_issue("stale mapping", || {
-        for value in 1..50 {
-            writer.write_all_at(&[value], 0).and_then(|()| writer.sync_all()).unwrap();
-            lock_file.lock().unwrap();
-            assert_eq!(mapping.load_bytes(0, 1), [value], "stale mapping");
-            lock_file.unlock().unwrap();
-        }
-    });
+    for value in 1..50 {
+        writer.write_all_at(&[value], 0).and_then(|()| writer.sync_all()).unwrap();
+        lock_file.lock().unwrap();
+        assert_eq!(mapping.load_bytes(0, 1), [value], "stale mapping");
+        lock_file.unlock().unwrap();
+    }
 }
 
 #[test]

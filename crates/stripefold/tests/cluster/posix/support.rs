@@ -10,6 +10,9 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::thread;
 use std::time::Duration;
 
+use rustix::fs::{AtFlags, StatxFlags};
+use rustix::pipe::SpliceFlags;
+
 use crate::harness::{TestCluster, run_command};
 
 impl TestCluster {
@@ -70,6 +73,19 @@ pub fn save_file(path: impl AsRef<Path>, content: impl AsRef<[u8]>) -> io::Resul
 
 pub fn open_read_write(path: impl AsRef<Path>) -> File {
     File::options().read(true).write(true).create(true).truncate(false).open(path).unwrap()
+}
+
+/// The size in the kernel's inode, without a request.
+pub fn read_cached_size(file: &File) -> u64 {
+    let flags = AtFlags::EMPTY_PATH | AtFlags::STATX_DONT_SYNC;
+    rustix::fs::statx(file, "", flags, StatxFlags::SIZE).unwrap().stx_size
+}
+
+/// Reads with one `splice`, which uses the kernel's pages and size without a request.
+pub fn splice_range(file: &File, mut offset: u64, length: usize) -> io::Result<Vec<u8>> {
+    let ((mut reader, writer), mut data) = (io::pipe()?, Vec::new());
+    rustix::pipe::splice(file, Some(&mut offset), writer, None, length, SpliceFlags::empty())?;
+    io::Read::read_to_end(&mut reader, &mut data).map(|_| data)
 }
 
 pub fn list_names(directory: impl AsRef<Path>) -> Vec<String> {

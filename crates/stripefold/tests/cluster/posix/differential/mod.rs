@@ -124,12 +124,16 @@ impl Observations {
     }
 }
 
-fn run_seeds(default_seeds: Range<u64>, is_directory_split: bool) {
-    let setting = format!("directory_split_entries={}", if is_directory_split { 2 } else { 8192 });
-    let seeds = std::env::var("STRIPEFOLD_DIFFERENTIAL_SEEDS").map_or(default_seeds, |text| {
+pub fn select_seeds(default_seeds: Range<u64>) -> Range<u64> {
+    std::env::var("STRIPEFOLD_DIFFERENTIAL_SEEDS").map_or(default_seeds, |text| {
         let (start, end) = text.split_once("..").expect("seeds have the form START..END");
         start.parse().unwrap()..end.parse().unwrap()
-    });
+    })
+}
+
+fn run_seeds(default_seeds: Range<u64>, is_directory_split: bool) {
+    let setting = format!("directory_split_entries={}", if is_directory_split { 2 } else { 8192 });
+    let seeds = select_seeds(default_seeds);
     let lifetime = Duration::from_secs(300 + 20 * (seeds.end - seeds.start));
     let cluster = TestCluster::configure().with_setting(&setting).with_lifetime(lifetime).start();
     // Not in /tmp, where a tmpfs would lack ZERO_RANGE.

@@ -164,6 +164,11 @@ impl OpenFile {
         Ok(self.client.fsync(self.handle).boxed().await?)
     }
 
+    /// See [`Client::discount_quotas`].
+    pub async fn discount_quotas(&self, directory: &Inode) -> Result<()> {
+        Ok(self.client.discount_quotas(self.inode.id, directory.id).await?)
+    }
+
     pub async fn sync_data(&mut self) -> Result<()> {
         self.client.fsync(self.handle).boxed().await?;
         self.update_inode();

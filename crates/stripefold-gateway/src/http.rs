@@ -133,7 +133,7 @@ pub async fn handle_request(state: &SharedState, request: Request<Body>) -> Resu
             Ok(response)
         }
         Method::DELETE => {
-            delete_object(&tree, &path, &request.headers).await?;
+            delete_object(&tree, &path, &request.headers, false).await?;
             Ok(build_response(StatusCode::NO_CONTENT, &[], Body::empty()))
         }
         _ => Ok(build_response(

@@ -175,9 +175,14 @@ impl Lister {
     }
 }
 
-/// `directory` holds the file, and is `None` for a common prefix.
+/// `directory` holds the file, or has the key if that ends with `/`. It is `None` for a common prefix.
 async fn load_item(tree: &Tree, key: String, directory: Option<Location>) -> Result<Option<Item>> {
     let Some(location) = directory else { return Ok(Some(Item::Prefix(key))) };
+    if key.ends_with('/') {
+        let etag = Record::for_directory().get_etag().to_owned();
+        let inode = skip_unreachable(tree.get_inode(location.inode.id).await)?;
+        return Ok(inode.map(|inode| Item::File { key, inode, etag }));
+    }
     let name_key = key.rsplit('/').next().unwrap_or_default();
     let Some(inode) = find_target(tree, location, name_key, FileKind::Regular).await? else {
         return Ok(None);
@@ -283,7 +288,15 @@ impl Walk<'_> {
                     skip_unreachable(self.tree.find_child(&location.inode, &name).await)?.flatten();
                 if let Some(child) = child.filter(|child| child.kind == FileKind::Directory) {
                     location.enter_child(child);
+                    // A client that deletes all listed keys must find those that prevent the removal.
+                    let has_key = key > self.position
+                        && skip_unreachable(self.tree.has_key(&location.inode).await)?
+                            == Some(true);
+                    let entry = has_key.then(|| (key.clone(), Some(location.clone())));
                     skip_unreachable(self.enter_directory(location, key).await)?;
+                    if entry.is_some() {
+                        return Ok(entry);
+                    }
                 }
             }
         }

@@ -252,6 +252,7 @@ impl MultipartUpload {
         let mut upload = Upload::begin(tree, path, headers).await?;
         upload.source =
             Some(Staging { tree: self.staging.tree.clone(), directory: self.directory.clone() });
+        upload.file.discount_quotas(&self.directory).await?;
         self.join_parts(&parts, &upload.file).await?;
         let hasher = hash_file(&upload.file, size, &object_names).await?;
         let checksums = hasher.verify_checksums(headers)?.1;

@@ -199,10 +199,8 @@ async fn delete_key(tree: &Tree, bucket: &str, key: &str, headers: &HeaderMap) -
     if key.is_empty() {
         return Err(s3_error!(InvalidArgument, "the key is empty"));
     }
-    match delete_object(tree, &ObjectPath::from_key(bucket, key)?, headers).await {
-        Err(error) if error.has_errno(&[Errno::NotFound, Errno::IsDirectory, Errno::NotEmpty]) => {
-            Ok(())
-        }
+    match delete_object(tree, &ObjectPath::from_key(bucket, key)?, headers, true).await {
+        Err(error) if error.has_errno(&[Errno::NotFound, Errno::IsDirectory]) => Ok(()),
         result => Ok(result?),
     }
 }
@@ -300,7 +298,7 @@ impl S3 for Operations {
     ) -> Reply<DeleteBucketOutput> {
         let tree = self.get_tree(&request)?;
         let path = parse_object_path(&tree, &request.input.bucket, "").await?;
-        match delete_object(&tree, &path, &request.headers).await {
+        match delete_object(&tree, &path, &request.headers, false).await {
             Err(error) if error.has_errno(&[Errno::NotEmpty]) => {
                 Err(s3_error!(BucketNotEmpty, "the bucket has files"))
             }

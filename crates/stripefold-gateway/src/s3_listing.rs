@@ -101,8 +101,8 @@ pub async fn list_objects(
         match item {
             Item::Prefix(prefix) => prefixes.push(CommonPrefix { prefix: Some(encode(prefix)) }),
             Item::File { key, inode, etag } => objects.push(Object {
+                size: Some(if key.ends_with('/') { 0 } else { inode.size as i64 }),
                 key: Some(encode(key)),
-                size: Some(inode.size as i64),
                 last_modified: get_modification_time(&inode),
                 e_tag: Some(ETag::Strong(etag)),
                 owner: Some(Owner { id: Some(inode.uid.to_string()), ..Default::default() }),

@@ -6,9 +6,9 @@ use std::sync::Arc;
 
 use s3s::S3ErrorCode;
 use stripefold_client::{Client, DirectoryEntry, LookupReply, Remover};
-use stripefold_protocol::metadata::{ExpectedState, NewInode, RenameMode};
+use stripefold_protocol::metadata::{ExpectedState, NewInode, RenameMode, XattrCondition};
 use stripefold_protocol::{
-    Capability, EXECUTE_ACCESS, Errno, FileKind, Inode, InodeId, Name, READ_ACCESS,
+    Capability, EXECUTE_ACCESS, Errno, FileKind, Inode, InodeId, Name, READ_ACCESS, STICKY_BIT,
     UserCredentials, WRITE_ACCESS,
 };
 
@@ -22,6 +22,7 @@ const MAX_SYMLINK_COUNT: usize = 40;
 const MAX_DEPTH: usize = 2048;
 const PAGE_ENTRY_COUNT: usize = 1024;
 const UMASK: u16 = 0o022;
+const KEY_XATTR: &str = "user.stripefold.key";
 
 /// The root, as one user accesses it.
 #[derive(Clone)]
@@ -112,7 +113,14 @@ impl Tree {
 
     /// An inode of an image gets its `data_version`, and with it its ETag, when its shard stores it.
     pub async fn store_inode(&self, inode: Arc<Inode>) -> Result<Arc<Inode>> {
-        Ok(if inode.is_unstored() { self.client.probe_inode(inode.id).await? } else { inode })
+        if !inode.is_unstored() {
+            return Ok(inode);
+        }
+        match self.client.probe_inode(inode.id).await {
+            // Reads continue on full metadata disks.
+            Err(error) if error.to_errno() == Errno::NoSpace => Ok(inode),
+            result => Ok(result?),
+        }
     }
 
     /// The staging directory of a gateway with any root.
@@ -332,9 +340,33 @@ impl Tree {
         Ok(self.client.get_trees().remove_tree(directory.id, name, &user).await?)
     }
 
+    /// True if an upload has named `directory` itself, which makes it an object of S3.
+    pub async fn has_key(&self, directory: &Inode) -> Result<bool> {
+        Ok(self.find_xattr(directory, KEY_XATTR).await?.is_some())
+    }
+
+    /// It changes nothing unless the user may set the extended attributes of `directory`.
+    pub async fn set_key(&self, directory: &Inode, has_key: bool) -> Result<()> {
+        let is_permitted = self.check_writable(directory).is_ok()
+            && (directory.mode & STICKY_BIT == 0 || self.user.is_owner(directory.uid));
+        if !is_permitted || self.has_key(directory).await? == has_key {
+            return Ok(());
+        }
+        let (name, value) = (KEY_XATTR.as_bytes(), has_key.then_some(&[][..]));
+        match self.client.set_xattr(directory.id, name, value, XattrCondition::None).await {
+            Err(error) if error.to_errno() == Errno::NoData => Ok(()),
+            result => Ok(result?),
+        }
+    }
+
     /// Removes a directory that holds only directories. Otherwise fails with `NotEmpty`, and removes
-    /// nothing unless a file is created meanwhile.
-    pub async fn remove_empty_tree(&self, parent: &Arc<Inode>, name: &Name) -> Result<()> {
+    /// nothing unless a file is created meanwhile. With `keeps_keys`, a subdirectory with a key counts as a file.
+    pub async fn remove_empty_tree(
+        &self,
+        parent: &Arc<Inode>,
+        name: &Name,
+        keeps_keys: bool,
+    ) -> Result<()> {
         self.check_writable(parent)?;
         let (mut directories, mut index) = (vec![(parent.clone(), name.clone())], 0);
         while let Some((parent, name)) = directories.get(index) {
@@ -343,7 +375,7 @@ impl Tree {
             if directory.kind != FileKind::Directory {
                 return Err(Errno::NotDirectory.into());
             }
-            let mut has_file = false;
+            let mut has_file = keeps_keys && index > 1 && self.has_key(&directory).await?;
             let add_entry = |entry: DirectoryEntry| {
                 has_file |= entry.entry.kind != FileKind::Directory;
                 directories.extend((!has_file).then(|| (directory.clone(), entry.name)));

@@ -193,7 +193,11 @@ pub async fn put_object(
     let conditions = Conditions::from_headers(content.headers, "");
     if path.is_directory {
         content.verify_empty().await?;
-        let inode = retry_if_stale(|| put_directory(tree, &path.names, &conditions)).await?;
+        let inode = retry_if_stale(|| async {
+            let inode = put_directory(tree, &path.names, &conditions).await?;
+            tree.set_key(&inode, true).await.map(|()| inode).map_err(Error::map_absent_to_stale)
+        })
+        .await?;
         return Ok(Published { record: Record::for_directory(), inode, has_replaced: false });
     }
     let destination = check_upload(tree, path, &conditions).await?;
@@ -228,8 +232,14 @@ pub async fn put_object(
     upload.publish(record).await
 }
 
-/// Removes a file or a symlink. A path that ends with `/` removes a directory without files.
-pub async fn delete_object(tree: &Tree, path: &ObjectPath, headers: &HeaderMap) -> Result<()> {
+/// Removes a file or a symlink. A path that ends with `/` removes a directory without files. With
+/// `is_single_key`, other keys prevent that too, and a directory that stays loses its own key.
+pub async fn delete_object(
+    tree: &Tree,
+    path: &ObjectPath,
+    headers: &HeaderMap,
+    is_single_key: bool,
+) -> Result<()> {
     if Conditions::from_headers(headers, "").restricts_writes() {
         return Err(build_conditional_delete_error());
     }
@@ -237,7 +247,12 @@ pub async fn delete_object(tree: &Tree, path: &ObjectPath, headers: &HeaderMap) 
     let parent = tree.resolve_without_symlinks(parent_names).await?;
     let inode = tree.find_child(&parent, name).await?.ok_or(Errno::NotFound)?;
     match (path.is_directory, inode.kind == FileKind::Directory) {
-        (true, true) => tree.remove_empty_tree(&parent, name).await,
+        (true, true) => match tree.remove_empty_tree(&parent, name, is_single_key).await {
+            Err(error) if is_single_key && error.has_errno(&[Errno::NotEmpty]) => {
+                tree.set_key(&inode, false).await
+            }
+            result => result,
+        },
         (false, false) => tree.remove_name(&parent, name, false).await,
         (true, false) => Err(Errno::NotFound.into()),
         (false, true) => Err(Errno::IsDirectory.into()),

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use stripefold_protocol::metadata::{Effects, NewInode, Operation};
-use stripefold_protocol::usage::{TreeUsage, Usage};
+use stripefold_protocol::usage::Usage;
 use stripefold_protocol::{
     DirectoryFlag, Entry, Errno, Error, FileKind, Inode, InodeId, Name, Result,
 };
@@ -324,7 +324,7 @@ impl Client {
     ) -> Result<EntryReply> {
         self.0.files.commit(inode).await?;
         let attributes = self.0.metadata.get_inode(inode).await?;
-        let usage = TreeUsage::from_inode(&attributes).to_usage();
+        let usage = self.compute_link_usage(&attributes, directory).await?;
         let quota_charge = self.reserve_name_quota(directory, name, usage).await?;
         let target = Entry { inode, kind: attributes.kind };
         let create_operation = || Operation::Link { directory, name: name.clone(), target };

@@ -6,7 +6,7 @@ use stripefold_protocol::metadata::{Operation, RenameMode, check_name_not_reserv
 use stripefold_protocol::usage::{
     GetQuotaUsage, GetRetainedBytes, GetUsage, QuotaUsage, TreeUsage, Usage,
 };
-use stripefold_protocol::{Errno, Error, FileKind, InodeId, Name, Result, ShardId};
+use stripefold_protocol::{Errno, Error, FileKind, Inode, InodeId, Name, Result, ShardId};
 use tokio::sync::MutexGuard;
 
 use super::Client;
@@ -33,6 +33,28 @@ impl Client {
     /// Fails with `QuotaExceeded` unless `amount` fits below `directory`. Commit it right afterwards.
     pub async fn reserve_quota(&self, directory: InodeId, amount: Usage) -> Result<QuotaCharge> {
         self.charge_quotas(&self.0.quotas.list_directory_quotas(directory).await?, amount).await
+    }
+
+    /// The open `file` is going to replace files in `directory` that have its bytes. So its writes, and its
+    /// link into `directory`, charge no bytes to the quotas that count those files.
+    pub async fn discount_quotas(&self, file: InodeId, directory: InodeId) -> Result<()> {
+        let quotas = self.0.quotas.list_directory_quotas(directory).await?;
+        self.0.files.set_discounted_quotas(file, quotas.into_keys().collect());
+        Ok(())
+    }
+
+    /// What a new name of `inode` in `directory` is charged.
+    pub(super) async fn compute_link_usage(
+        &self,
+        inode: &Inode,
+        directory: InodeId,
+    ) -> Result<Usage> {
+        let usage = TreeUsage::from_inode(inode).to_usage();
+        let discounted = self.0.files.list_discounted_quotas(inode.id);
+        let is_discounted = !discounted.is_empty()
+            && (self.0.quotas.list_directory_quotas(directory).await?.keys())
+                .all(|id| discounted.contains(id));
+        Ok(if is_discounted { Usage { bytes: 0, ..usage } } else { usage })
     }
 
     /// Like [`Self::reserve_quota`], but `Exists` takes precedence, as `mkdir -p` needs. Every new

@@ -63,6 +63,8 @@ pub(super) struct FileState {
     pub former_ancestors: Vec<InodeId>,
     /// The quotas of the names that this client's last removal has left, while `quotas` was `None`.
     pub fallback_quotas: crate::quota::QuotaList,
+    /// See [`crate::Client::discount_quotas`].
+    pub discounted_quotas: Vec<InodeId>,
 }
 
 impl FileState {
@@ -111,6 +113,7 @@ impl File {
                 quotas: None,
                 former_ancestors: Vec::new(),
                 fallback_quotas: Default::default(),
+                discounted_quotas: Vec::new(),
             }),
             context,
         }

@@ -54,6 +54,18 @@ impl Files {
         self.0.unnamed_files.sum_bytes(directory)
     }
 
+    pub fn set_discounted_quotas(&self, id: InodeId, quotas: Vec<InodeId>) {
+        if let Some(file) = self.find_file(id) {
+            file.state.lock().discounted_quotas = quotas;
+        }
+    }
+
+    pub fn list_discounted_quotas(&self, id: InodeId) -> Vec<InodeId> {
+        self.find_file(id)
+            .map(|file| file.state.lock().discounted_quotas.clone())
+            .unwrap_or_default()
+    }
+
     /// No shard records where the last name of a file was. `ids` can include inodes that are not open.
     pub fn record_removed_name(&self, directory: InodeId, ids: impl IntoIterator<Item = InodeId>) {
         for file in ids.into_iter().filter_map(|id| self.find_file(id)) {
@@ -99,7 +111,8 @@ impl File {
         offset: Option<u64>,
         length: u64,
     ) -> Result<QuotaCharge> {
-        let quotas = self.list_quotas().await?;
+        let mut quotas = self.list_quotas().await?;
+        quotas.retain(|id, _| !self.state.lock().discounted_quotas.contains(id));
         if quotas.is_empty() {
             return Ok(QuotaCharge::default());
         }

@@ -9,7 +9,7 @@ use std::path::Path;
 use anyhow::{Result, ensure};
 use stripefold_client::Remover;
 use stripefold_fuse::commands::RecordDecoder;
-use stripefold_protocol::metadata::{NewInode, RenameMode};
+use stripefold_protocol::metadata::{NewInode, RenameMode, TemporaryTree, TreeContent};
 use stripefold_protocol::{
     Capability, EXECUTE_ACCESS, Errno, Error, FileKind, InodeId, Name, PERMISSION_BITS,
     WRITE_ACCESS,
@@ -66,6 +66,31 @@ async fn upload_tree(
     Ok(import.attach_tree(tree).await.map(drop)?)
 }
 
+/// A link cannot replace a name. The cluster removes the temporary tree if this process dies.
+async fn replace_file(
+    RemoteFiles { client, user }: &RemoteFiles,
+    file: InodeId,
+    target @ (directory, name): (InodeId, &Name),
+) -> Result<()> {
+    let staged_name = format!(".stripefold-put-{:016x}", rand::random::<u64>());
+    let tree = TemporaryTree {
+        directory,
+        name: Name::new(staged_name.as_bytes())?,
+        creator: user.clone(),
+    };
+    let root = NewInode::new(FileKind::Directory, 0o700, user.uid, user.gid);
+    let staging =
+        client.get_trees().create_temporary_tree(tree, TreeContent::EmptyDirectory(root)).await?;
+    let rename = async {
+        client.link(file, staging.get_root(), name).await?;
+        let has_privilege = &|_: (_, &_), _: &_| user.has_capability(Capability::Fowner);
+        let remover = Remover { uid: Some(user.uid), has_privilege, expected_directory: None };
+        client.rename_as([(staging.get_root(), name), target], RenameMode::Replace, &remover).await
+    };
+    let result = rename.await.map(drop);
+    Ok(result.and(client.get_trees().remove_temporary_tree(&staging).await)?)
+}
+
 async fn upload_file(files: &RemoteFiles, source: File, location: (InodeId, Name)) -> Result<()> {
     let (RemoteFiles { client, user }, (directory, name)) = (files, location);
     let metadata = Some(source.metadata()?).filter(|metadata| metadata.is_file());
@@ -83,16 +108,7 @@ async fn upload_file(files: &RemoteFiles, source: File, location: (InodeId, Name
     client.fsync(file.handle).await?;
     match client.link(inode.id, directory, &name).await {
         Err(Error::Posix(Errno::Exists)) => {
-            let staged_name = format!(".stripefold-put-{:016x}", rand::random::<u64>());
-            let staged_name = Name::new(staged_name.as_bytes())?;
-            client.link(inode.id, directory, &staged_name).await?;
-            let has_privilege = &|_: (_, &_), _: &_| user.has_capability(Capability::Fowner);
-            let remover = Remover { uid: Some(user.uid), has_privilege, expected_directory: None };
-            let names = [(directory, &staged_name), (directory, &name)];
-            if let Err(error) = client.rename_as(names, RenameMode::Replace, &remover).await {
-                client.unlink(directory, &staged_name).await?;
-                return Err(error.into());
-            }
+            replace_file(files, inode.id, (directory, &name)).await?
         }
         result => drop(result?),
     }

@@ -94,3 +94,19 @@ fn gateway_serves_tls_with_a_restricted_certificate() {
     }
     assert_eq!(fs::read(fixture.root.join("bucket/file")).unwrap(), b"second");
 }
+
+#[test]
+#[should_panic(expected = "the gateways cannot share the root")]
+fn known_issue_gateways_with_and_without_squashed_root_share_no_root() {
+    let fixture = Fixture::start();
+    let credentials = fixture.get_local_path("squashed.pem").display().to_string();
+    let mut command = fixture.cluster.create_command(&["admin", "issue-certificate", "squashed"]);
+    run_command(command.args(["--squash-root", "--output", &credentials]));
+    set_mode(fixture.root.join("bucket"), 0o777);
+    let gateways =
+        [&[][..], &["--credentials", &credentials]].map(|options| fixture.start_gateway(options));
+    gateways[0].send_http("alice", "PUT /bucket/file", b"").expect_status(201);
+    let statuses =
+        gateways.map(|gateway| gateway.send_http("alice", "PUT /bucket/file", b"").status);
+    assert_eq!(statuses, [200; 2], "the gateways cannot share the root");
+}

@@ -4,7 +4,7 @@ use std::fs;
 use std::time::{Duration, Instant};
 
 use super::{Fixture, Gateway, Response, set_mode};
-use crate::harness::wait_until;
+use crate::harness::{generate_bytes, run_command, wait_until};
 use crate::posix::support::{require_root, run_script};
 
 /// Returns the elements `PartNumber` and `ETag`. `path` has the upload's id at the end of its query.
@@ -132,4 +132,28 @@ fn sweep_removes_only_what_a_gateway_has_staged_needs_root() {
         wait_until("the upload is removed", || !staging.join(&id).exists());
     }
     assert!(names.iter().all(|name| staging.join(name).join("firmware").exists()));
+}
+
+#[test]
+fn completion_counts_its_bytes_once_per_quota_needs_root() {
+    require_root();
+    let fixture = Fixture::start();
+    fs::create_dir(fixture.root.join("bucket/small")).unwrap();
+    for (path, limit) in [(".", "--bytes=5MiB"), ("bucket/small", "--bytes=2MiB")] {
+        let mut command = fixture.cluster.create_command(&["quota", "set", limit]);
+        run_command(command.arg(fixture.root.join(path)));
+    }
+    let (gateway, content) = (fixture.start_gateway(&[]), generate_bytes(1, 3 << 20));
+    let path = create_upload_path(&gateway, "file");
+    let parts = [upload_part(&gateway, &path, 1, &content)];
+    complete_upload(&gateway, &path, &parts).expect_status(200);
+    assert!(fs::read(fixture.root.join("bucket/file")).unwrap() == content);
+    gateway.send_s3("owner", "PUT /bucket/second", &content).expect_error("InsufficientStorage");
+
+    gateway.send_s3("owner", "DELETE /bucket/file", b"").expect_status(204);
+    run_command(fixture.cluster.create_command(&["quota", "remove"]).arg(&fixture.root));
+    let gateway = fixture.start_gateway(&[]);
+    let path = create_upload_path(&gateway, "small/file");
+    let parts = [upload_part(&gateway, &path, 1, &content)];
+    complete_upload(&gateway, &path, &parts).expect_error("InsufficientStorage");
 }

@@ -158,6 +158,22 @@ fn follow_ends_at_a_truncation_although_the_last_bytes_are_rewritten_identically
 }
 
 #[test]
+fn replacement_recreates_a_directory_that_is_removed_with_its_target() {
+    let fixture = Fixture::start();
+    let (gateway, path) = (fixture.start_gateway(&[]), fixture.root.join("bucket/a/file"));
+    for round in 0..2 * ROUND_COUNT {
+        gateway.send_http("owner", "PUT /bucket/a/file", b"old");
+        let mut stream = start_upload(&gateway, "/bucket/a/file", b"ab");
+        stream.write_all(b"b").unwrap();
+        std::thread::sleep(Duration::from_micros(150) * round);
+        fs::remove_file(&path).unwrap();
+        drop(fs::remove_dir(path.parent().unwrap()));
+        let status_line = BufReader::new(stream).lines().next().unwrap().unwrap();
+        assert!(status_line.starts_with("HTTP/1.1 20"), "{status_line}");
+    }
+}
+
+#[test]
 fn short_upload_resolves_its_directory_after_its_body() {
     let fixture = Fixture::start();
     let (gateway, directory) = (fixture.start_gateway(&[]), fixture.root.join("bucket/current"));

@@ -301,3 +301,39 @@ fn unchanged_file_of_an_import_keeps_its_etag() {
         send(&format!("PUT /bucket/tree/{name}/file\nIf-Match: {etag}")).expect_status(200);
     }
 }
+
+#[test]
+fn delete_of_a_directory_key_keeps_the_other_keys() {
+    let fixture = Fixture::start();
+    let gateway = fixture.start_gateway(&[]);
+    let send = |request: &str| gateway.send_s3("owner", request, b"");
+    let keys = ["job/", "job/a/outputs/", "job/b/", "job/b/file"];
+    keys.iter().for_each(|key| drop(send(&format!("PUT /bucket/{key}")).expect_status(200)));
+    for page_length in [1, 1000] {
+        assert_eq!(list_keys(&gateway, "", "", page_length), keys);
+    }
+    assert_eq!(send("GET /bucket").list_elements("Size"), ["0"; 4]);
+    for key in ["job/b/", "job/b/file", "job/"] {
+        send(&format!("DELETE /bucket/{key}")).expect_status(204);
+    }
+    send("HEAD /bucket/job/a/outputs/").expect_status(200);
+    assert_eq!(list_keys(&gateway, "", "", 1000), ["job/a/outputs/"]);
+    // Directories without a key of their own go with their ancestor.
+    for key in ["job/a/outputs/", "job/"] {
+        send(&format!("DELETE /bucket/{key}")).expect_status(204);
+    }
+    assert_eq!(fixture.list_names("bucket"), [""; 0]);
+    send("PUT /bucket/job/").expect_status(200);
+    send("DELETE /bucket").expect_status(204);
+}
+
+#[test]
+#[should_panic(expected = "the copy has outdated metadata")]
+fn known_issue_write_to_a_copy_keeps_the_stored_headers() {
+    let fixture = Fixture::start();
+    let (gateway, bucket) = (fixture.start_gateway(&[]), fixture.root.join("bucket"));
+    gateway.send_s3("owner", "PUT /bucket/file\nx-amz-meta-mtime: 17", b"old").expect_status(200);
+    crate::posix::support::run_script(&bucket, "cp -a file copy; printf new >copy");
+    let headers = gateway.send_s3("owner", "HEAD /bucket/copy", b"").expect_status(200).headers;
+    assert!(!headers.contains("x-amz-meta"), "the copy has outdated metadata");
+}

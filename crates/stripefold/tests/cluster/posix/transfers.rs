@@ -5,7 +5,7 @@ use std::process::Stdio;
 
 use super::support::*;
 use super::tree_import::{CREATE_SOURCE, DESCRIBE_DETAILS, DESCRIBE_TREE};
-use crate::harness::{TestCluster, create_directory, generate_bytes, run_command};
+use crate::harness::{TestCluster, create_directory, generate_bytes, run_command, wait_until};
 
 #[test]
 fn transfers_without_a_mount_are_exact_and_whole_or_absent() {
@@ -89,4 +89,22 @@ fn download_reads_the_entries_that_replace_listed_ones() {
     assert!(child.wait().unwrap().success());
     std::fs::write(local.path().join("archive"), archive).unwrap();
     assert_eq!(run_script(local.path(), "tar xOf archive ./z ./directory/file"), "new\nnew");
+}
+
+#[test]
+fn cluster_removes_what_a_killed_replacement_has_staged() {
+    let cluster =
+        TestCluster::configure().with_setting("session_timeout=2s").with_mounts(1).start();
+    let root = cluster.get_mountpoint(0);
+    save_file(root.join("file"), "old").unwrap();
+    let has_staged_name = || list_names(&root).iter().any(|name| name != "file");
+    wait_until("a command is killed before it has removed its staged name", || {
+        let mut command = cluster.create_command(&["files", "put", "-", "/file"]);
+        let mut child = command.stdin(Stdio::null()).spawn().unwrap();
+        while child.try_wait().unwrap().is_none() && !has_staged_name() {}
+        child.kill().unwrap();
+        child.wait().unwrap();
+        has_staged_name()
+    });
+    wait_until("the staged name is removed", || !has_staged_name());
 }

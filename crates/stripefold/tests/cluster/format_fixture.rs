@@ -52,6 +52,19 @@ const CHECK_WORKSPACES: &str = "cd jobs
     seq 100001 | cmp - edited/directory/numbers
     stat -f -c %c .";
 
+/// Features of format 5: policies, an owned tree, and an image that continues another.
+const WRITE_POLICIES: &str = "mkdir -p jobs/{cache,owners}; cd jobs
+    seq 300000 > cache/compressed
+    stripefold policy set cache --max-bytes 1GiB
+    stripefold policy set owners --own-children
+    mkdir owners/job; seq 1000 > owners/job/output; sync owners/job
+    stripefold tree clone $(stripefold snapshot create edited continued) second";
+const CHECK_POLICIES: &str = "cd jobs
+    seq 300000 | cmp - cache/compressed
+    seq 1000 | cmp - owners/job/output
+    seq 100001 | cmp - second/directory/numbers
+    stripefold policy show cache; stripefold policy show owners";
+
 /// An offset and a length.
 type Write = (usize, usize);
 
@@ -240,11 +253,18 @@ fn check_crash_directories(cluster: &TestCluster) {
 fn write_format_fixture() {
     let builder = configure_cluster().with_metadata_nodes(5).with_setting("shard_count=5");
     let builder = builder.with_setting("metadata_replica_count=3");
+    let builder = builder.with_setting("repack_age=5s");
     let cluster = builder.with_setting("raft_log_retention=1MiB").start();
     write_tree(&cluster.get_mountpoint(0));
     wait_until("the directory is split", || is_split(&cluster));
     check_tree(&cluster.get_mountpoint(0));
     run_cli_script(&cluster.get_mountpoint(0), WRITE_WORKSPACES);
+    run_cli_script(&cluster.get_mountpoint(0), WRITE_POLICIES);
+    wait_until("2 MB of cold files have moved", || {
+        let metric = "stripefold_metadata_cold_repacked_bytes_total";
+        let read_metric = |index| cluster.read_metric(&format!("metadata-{index}"), metric);
+        (0..5).map(read_metric).sum::<f64>() > 2e6
+    });
     let mut command = cluster.create_command(&["admin", "backup", "create", BACKUP_FILE]);
     run_command(command.current_dir(cluster.get_state_directory()));
     write_bulk_attributes(&cluster.get_mountpoint(0));
@@ -334,19 +354,28 @@ fn format_version_2_is_readable_after_a_crash() {
 
 #[test]
 fn format_version_3_is_readable_after_a_crash_and_from_its_backup() {
-    check_archive_and_its_backup("format-v3-crashed");
+    check_archive_and_its_backup("format-v3-crashed", check_workspaces);
 }
 
 #[test]
 fn format_version_4_is_readable_after_a_crash_and_from_its_backup() {
-    check_archive_and_its_backup("format-v4-crashed");
+    check_archive_and_its_backup("format-v4-crashed", check_workspaces);
 }
 
-fn check_archive_and_its_backup(name: &str) {
+#[test]
+fn format_version_5_is_readable_after_a_crash_and_from_its_backup() {
+    check_archive_and_its_backup("format-v5-crashed", |cluster| {
+        check_workspaces(cluster);
+        let rules = run_cli_script(&cluster.get_mountpoint(0), CHECK_POLICIES);
+        assert!(rules.contains("1.0 GiB") && rules.contains("Own children:  yes"), "{rules}");
+    });
+}
+
+fn check_archive_and_its_backup(name: &str, check_features: fn(&TestCluster)) {
     let restored = RestoredCluster::extract_archive(name);
     restored.start_and_check();
     let cluster = &restored.cluster;
-    check_workspaces(cluster);
+    check_features(cluster);
     terminate_process(cluster, "mount-0");
     let path = cluster.get_state_directory().join(BACKUP_FILE);
     let path = path.to_str().unwrap();
@@ -355,7 +384,7 @@ fn check_archive_and_its_backup(name: &str) {
     cluster.start_process("mount-0");
     assert!(!cluster.get_mountpoint(0).join("crash").exists());
     check_tree(&cluster.get_mountpoint(0));
-    check_workspaces(cluster);
+    check_features(cluster);
 }
 
 fn check_workspaces(cluster: &TestCluster) {

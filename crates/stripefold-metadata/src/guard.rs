@@ -7,7 +7,7 @@ use futures::future::BoxFuture;
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
 use stripefold_platform::{Backoff, Instant};
-use stripefold_protocol::metadata::{LeaseKey, Lookup};
+use stripefold_protocol::metadata::{ApplyLog, LeaseKey, Lookup};
 use stripefold_protocol::timing::{MAX_SCOPE_CHECK_AGE, MAX_USAGE_DELAY, Tunable};
 use stripefold_protocol::usage::MAX_NAME_DIRECTORY_COUNT;
 use stripefold_protocol::{
@@ -176,7 +176,13 @@ impl Guard {
     }
 
     /// For a file that was in the scope once. Fails with `Stale` if all its names have left.
-    async fn check_file(&self, scope: Scope, id: InodeId, permission: Permission) -> Result<()> {
+    async fn check_file(
+        &self,
+        scope: Scope,
+        id: InodeId,
+        permission: Permission,
+        can_wait: bool,
+    ) -> Result<()> {
         // The capability of reserved numbers also covers the directories that have got one of them.
         if self.directories.lock().contains_key(&id)
             && self.check_directory(scope, id, permission).await.is_ok()
@@ -188,7 +194,7 @@ impl Guard {
         let deadline = runtime.now() + MAX_USAGE_DELAY;
         let mut max_age = MAX_SCOPE_CHECK_AGE;
         loop {
-            let is_last_attempt = runtime.now() >= deadline;
+            let is_last_attempt = runtime.now() >= deadline || !can_wait && max_age.is_zero();
             // An absent file is deleted, or has a number that is reserved for this client.
             let Some((file, names)) = self.read_inode(id).await? else { return Ok(()) };
             let is_directory = file.kind == FileKind::Directory;
@@ -206,7 +212,9 @@ impl Guard {
                 return Err(Errno::Stale.into());
             }
             max_age = Duration::ZERO;
-            backoff.wait(runtime).await;
+            if can_wait {
+                backoff.wait(runtime).await;
+            }
         }
     }
 
@@ -290,6 +298,7 @@ impl NamespaceGuard for Guard {
         id: InodeId,
         permission: Permission,
         has_capability: bool,
+        can_wait: bool,
     ) -> BoxFuture<'_, Result<()>> {
         Box::pin(async move {
             if !has_capability {
@@ -303,7 +312,15 @@ impl NamespaceGuard for Guard {
             if permission == Permission::Hold {
                 return Ok(());
             }
-            self.check_file(scope, id, permission).await
+            self.check_file(scope, id, permission, can_wait).await
+        })
+    }
+
+    fn get_applied_end<'a>(&'a self, log: &'a ApplyLog) -> BoxFuture<'a, Result<u64>> {
+        Box::pin(async move {
+            let shards = self.shards.upgrade().ok_or(Error::Busy)?;
+            let leader = shards.wait_for_election(log.session.shard).await?;
+            Ok(leader.read(|reader| reader.get_applied_end(log)))
         })
     }
 

@@ -330,7 +330,7 @@ fn is_own_data(change: &FileChange) -> bool {
     }
 }
 
-fn list_logged_accesses(operation: &LoggedOperation) -> Vec<Access> {
+pub(crate) fn list_logged_accesses(operation: &LoggedOperation) -> Vec<Access> {
     let mut accesses = match &operation.change {
         LoggedChange::Create { directory, inode, .. } => list_creation_accesses(*directory, inode),
         LoggedChange::SetAttributes(changes) => list_attribute_accesses(operation.inode, changes),

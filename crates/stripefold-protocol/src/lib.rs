@@ -11,6 +11,7 @@ pub mod controller;
 pub mod history;
 pub mod image;
 pub mod latency;
+pub mod log_accesses;
 pub mod metadata;
 pub mod space;
 pub mod storage;

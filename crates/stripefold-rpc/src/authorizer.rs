@@ -8,6 +8,7 @@ use parking_lot::RwLock;
 use ring::hmac;
 use stripefold_platform::Instant;
 use stripefold_protocol::access::{Access, GetCapabilityKey, Resource};
+use stripefold_protocol::metadata::ApplyLog;
 use stripefold_protocol::{Errno, Error, InodeId, Name, Peer, Permission, Result, Scope, encode};
 
 use crate::ClusterClient;
@@ -19,14 +20,19 @@ const MIN_KEY_REFRESH_AGE: Duration = Duration::from_secs(10);
 
 /// The checks that need the namespace. Only a metadata node has them.
 pub trait NamespaceGuard: Send + Sync {
-    /// Without a capability, `inode` has to be a directory in the subtree.
+    /// Without a capability, `inode` has to be a directory in the subtree. With `can_wait`, a refusal
+    /// waits for the new names that other shards have yet to report.
     fn check_inode(
         &self,
         scope: Scope,
         inode: InodeId,
         permission: Permission,
         has_capability: bool,
+        can_wait: bool,
     ) -> BoxFuture<'_, Result<()>>;
+
+    /// The position below which the shard has applied the operations of the epoch of `log`.
+    fn get_applied_end<'a>(&'a self, log: &'a ApplyLog) -> BoxFuture<'a, Result<u64>>;
 
     fn check_removal(
         &self,
@@ -79,6 +85,7 @@ impl Authorizer {
         peer: Peer,
         access: Access,
         capability: Option<Capability>,
+        can_wait: bool,
     ) -> Result<()> {
         let capability = capability.filter(|capability| {
             access.list_resources().any(|required| capability.resource.contains_resource(&required))
@@ -89,7 +96,7 @@ impl Authorizer {
         };
         match (access, &self.namespace) {
             (Access::Inode(inode, permission), Some(namespace)) => {
-                namespace.check_inode(peer.scope, inode, permission, has_capability).await
+                namespace.check_inode(peer.scope, inode, permission, has_capability, can_wait).await
             }
             (Access::Removal(directory, name), Some(namespace)) => {
                 namespace.check_removal(peer.scope, directory, name).await
@@ -102,6 +109,10 @@ impl Authorizer {
             (access @ (Access::Superuser | Access::Change), _) => check_scope(peer.scope, &access),
             _ => Err(Errno::AccessDenied.into()),
         }
+    }
+
+    pub(crate) async fn get_applied_end(&self, log: &ApplyLog) -> Result<u64> {
+        self.namespace.as_ref().ok_or(Errno::AccessDenied)?.get_applied_end(log).await
     }
 
     pub(crate) async fn issue_capabilities(

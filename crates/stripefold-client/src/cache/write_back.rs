@@ -13,15 +13,17 @@ use super::{Partition, ShardCache};
 impl ShardCache {
     /// Adds `directories` to the overlay, if the next operation can use their write leases. Returns
     /// the operation's `grant_index` and end position. Each lease has to be owned, so that no other
-    /// client goes on without the operation after a lease term.
+    /// client goes on without the operation after a lease term, and all in one tree.
     fn begin_operation(
         &mut self,
         directories: &[InodeId],
         is_excluding: bool,
     ) -> Option<(u64, u64)> {
-        let mut grant_index = 0;
+        let (mut grant_index, mut tree) = (0, None);
         for &directory in directories {
-            grant_index = grant_index.max(self.find_owned_grant(directory)?.index);
+            let grant = self.find_owned_grant(directory)?;
+            (*tree.get_or_insert(grant.owned_tree) == grant.owned_tree).then_some(())?;
+            grant_index = grant_index.max(grant.index);
             self.is_overlay_valid(directory).then_some(())?;
         }
         let end = self.log.reserve_position(is_excluding)?;
@@ -215,7 +217,7 @@ impl ShardCache {
         (!path.contains(&moved)).then_some(path)
     }
 
-    /// Renames a file within this shard, or if `can_rename_directory` a directory to an absent name in its tree.
+    /// Renames a file within this shard, or a directory to an absent name in its tree.
     pub fn log_rename(
         &mut self,
         [source, target]: [(Partition, &Name); 2],

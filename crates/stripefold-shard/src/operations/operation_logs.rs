@@ -22,7 +22,7 @@ use crate::workflows::savepoints;
 pub struct LogState {
     pub epoch: u64,
     /// The position of the next operation.
-    next_position: u64,
+    pub(crate) next_position: u64,
     /// Only a replay applies further operations of this epoch.
     pub is_refused: bool,
 }

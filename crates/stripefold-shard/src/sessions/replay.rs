@@ -1,7 +1,9 @@
 //! Applies an operation log whose leases or session have ended, unless another client's change conflicts.
 
 use serde::{Deserialize, Serialize};
-use stripefold_protocol::metadata::{LoggedChange, LoggedOperation, Preconditions, ReplayLog};
+use stripefold_protocol::metadata::{
+    ApplyLog, LoggedChange, LoggedOperation, Preconditions, ReplayLog,
+};
 use stripefold_protocol::{ClientId, Errno, Error, InodeId, Result, SessionId, Timestamp};
 
 use crate::applier::Applier;
@@ -31,6 +33,14 @@ impl Reader<'_> {
             Some(partition) => Ok(partition.change_time),
             None => Ok(self.get_inode(id)?.inode.ctime),
         }
+    }
+
+    /// The position below which the operations of the epoch of `request` are applied.
+    pub fn get_applied_end(&self, request: &ApplyLog) -> u64 {
+        let (sessions, id) = (&self.state.sessions, &request.session.id);
+        let log = (sessions.records.get(id).map(|session| session.log))
+            .or_else(|| Some(sessions.expired_logs.get(id)?.log));
+        log.filter(|log| log.epoch == request.epoch).map_or(0, |log| log.next_position)
     }
 
     /// The log of the live session `id`, as if that expired now.

@@ -78,6 +78,18 @@ impl Transaction {
         ) && self.get_round() == 1
     }
 
+    /// Gives the changes that an earlier entry has dated the times with which they were `predicted`.
+    fn copy_predicted_times(&mut self, predicted: &Effects) {
+        let outputs = self.rounds.iter_mut().flatten().flatten();
+        for change in outputs.flat_map(|output| &mut output.effects.entries) {
+            for other in &predicted.entries {
+                if (other.directory, &other.name) == (change.directory, &change.name) {
+                    change.time = change.time.max(other.time);
+                }
+            }
+        }
+    }
+
     pub fn get_round(&self) -> usize {
         self.rounds.len()
     }
@@ -241,7 +253,7 @@ pub(crate) fn start_transaction(
         lease_keys: Vec::new(),
         predicted_effects: None,
     };
-    let progress = advance_transaction(applier, number, transaction)?;
+    let progress = advance_transaction(applier, number, transaction, None)?;
     if let Progress::Running(_) = progress {
         applier.events.started_transactions.push(number);
     }
@@ -270,14 +282,16 @@ pub(crate) fn resume_transaction(
     };
     transaction.rounds[round - 1].extend(results);
     transaction.outbox.clear();
-    if transaction.predicted_effects.take().is_some() {
+    let predicted_effects = transaction.predicted_effects.take();
+    if predicted_effects.is_some() {
         // The rename may have returned, and the new name has dated the directory already.
         applier.entry_time = Timestamp::default();
     }
     applier.cache = transaction.cache;
     applier.lease_keys = take(&mut transaction.lease_keys);
     let origin = transaction.origin;
-    if let Progress::Finished(outcome) = advance_transaction(applier, number, transaction)?
+    if let Progress::Finished(outcome) =
+        advance_transaction(applier, number, transaction, predicted_effects)?
         && let Some((session, sequence)) = origin
     {
         applier.state.sessions.record_outcome(applier.store, session, sequence, outcome);
@@ -289,10 +303,13 @@ fn advance_transaction(
     applier: &mut Applier,
     number: u64,
     mut transaction: Transaction,
+    predicted_effects: Option<Effects>,
 ) -> Result<Progress> {
     let mut execution =
         Execution { applier, transaction: &mut transaction, next_round: 0, undo_steps: Vec::new() };
-    let result = match execution.run_workflow() {
+    let result = execution.run_workflow();
+    predicted_effects.inspect(|effects| transaction.copy_predicted_times(effects));
+    let result = match result {
         Ok(()) => Ok(merge_effects(
             transaction.rounds.into_iter().flatten().flatten().map(|output| output.effects),
         )),

@@ -4,13 +4,15 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use stripefold_protocol::metadata::{AttributeChanges, OwnershipChange, RenameMode, TimeChange};
-use stripefold_protocol::{Entry, Errno, Inode, Result, Scope, Timestamp};
+use stripefold_protocol::{Entry, Errno, Inode, NodeKind, Result, Scope, Timestamp};
 use stripefold_sim::checks::check_namespace;
 use stripefold_sim::counters::CounterTotals;
 
 use crate::owned_trees::heal_network;
 use crate::replays::{AFTER_SESSION_TIMEOUT, assert_fenced};
-use crate::write_back::{create_leased_directory, create_mode_change, run_write_back_scenario};
+use crate::write_back::{
+    create_leased_directory, create_mode_change, run_write_back_scenario, unlink_locally,
+};
 use crate::*;
 
 type Tree = BTreeMap<Location, Inode>;
@@ -308,4 +310,72 @@ fn shard_refuses_the_log_of_a_restricted_mount_that_has_lost_its_access() {
         assert_fenced(tenant.client.sync_all().await);
         assert_eq!(a.lookup(&create_location(root, "late")).await, Ok(None));
     });
+}
+
+/// The tenant removes files with outer links and their directory, and loses the replies for `duration`.
+fn remove_linked_files_without_replies(duration: Duration) {
+    let configure = |settings: &mut Settings| settings.garbage_retention = Duration::from_secs(20);
+    run_scenario(1, configure, async |scenario @ Scenario { cluster, a, .. }| {
+        let (tenant, _, root) = start_tenant(scenario).await;
+        let output = a.make_directory(root, "output").await.unwrap();
+        let files = create_files(a, output, "file", 40).await;
+        for (index, location) in files.iter().enumerate() {
+            let file = a.lookup(location).await.unwrap().unwrap();
+            a.link(file, &create_location(ROOT, index.to_string())).await.unwrap();
+        }
+        scenario.sleep(2 * LEASE_TERM).await;
+        for directory in [root, output, root, output] {
+            tenant.list_directory(directory).await.unwrap();
+            let location = create_location(directory, "temporary");
+            tenant.make_node(&location, FileKind::Symlink).await.unwrap();
+            tenant.unlink(&location).await.unwrap();
+            scenario.sleep(PROPAGATION_DELAY).await;
+        }
+        for location in &files {
+            tenant.get_attributes(tenant.lookup(location).await.unwrap().unwrap()).await.unwrap();
+        }
+        let network = cluster.get_world().get_network();
+        for node in cluster.get_nodes(NodeKind::Metadata) {
+            network.block_link(&node.machine, &tenant.machine);
+        }
+        files.iter().for_each(|location| unlink_locally(&tenant, location));
+        let location = create_location(root, "output");
+        tenant.remove_without_sync(&location, FileKind::Directory).now_or_never().unwrap().unwrap();
+        scenario.sleep(duration).await;
+        network.reset_connections(&tenant.machine);
+        heal_network(scenario).await;
+        tenant.client.sync_all().await.unwrap();
+        assert_eq!(tenant.lookup(&location).await, Ok(None));
+        assert_eq!(a.lookup(&location).await, Ok(None));
+    });
+}
+
+#[test]
+fn restricted_mount_repeats_the_removal_of_files_with_outer_links() {
+    remove_linked_files_without_replies(2 * LEASE_TERM);
+}
+
+#[test]
+fn restricted_mount_replays_the_removal_of_a_purged_directory() {
+    remove_linked_files_without_replies(AFTER_SESSION_TIMEOUT + Duration::from_secs(40));
+}
+
+#[test]
+fn rename_and_link_between_owned_trees_are_durable_on_return() {
+    for is_link in [false, true] {
+        run_write_back_scenario(async |scenario @ Scenario { a, b, .. }| {
+            let (_, files) = create_leased_directory(a, "job").await;
+            let (results, _) = create_leased_directory(a, "results").await;
+            let (file, target) =
+                (a.lookup(&files[0]).await.unwrap(), create_location(results, "new"));
+            a.client.sync_all().await.unwrap();
+            match is_link {
+                true => a.link(file.unwrap(), &target).await.unwrap(),
+                false => a.rename(&files[0], &target, RenameMode::Replace).await.unwrap(),
+            }
+            a.machine.kill();
+            scenario.sleep(AFTER_SESSION_TIMEOUT).await;
+            assert_eq!(b.lookup(&target).await, Ok(file));
+        });
+    }
 }

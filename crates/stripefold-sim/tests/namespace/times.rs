@@ -368,3 +368,24 @@ fn known_issue_older_change_that_completes_last_does_not_lower_the_mtime() {
         );
     });
 }
+
+#[test]
+fn replacing_rename_between_split_directories_dates_its_source() {
+    let configure = |settings: &mut Settings| settings.directory_split_entries = 4;
+    run_scenario(1, configure, async |scenario @ Scenario { a, .. }| {
+        let mut directories = Vec::new();
+        for name in ["incoming", "done"] {
+            directories.push(a.make_directory(ROOT, name).await.unwrap());
+            create_files(a, directories[directories.len() - 1], "file", 8).await;
+        }
+        for (round, prefix) in (0..16).flat_map(|round| [(round, "old"), (round, "new")]) {
+            let source = create_location(directories[0], format!("{prefix}-{round}"));
+            a.write_file(&source, b"result").await.unwrap();
+            scenario.sleep(PROPAGATION_DELAY).await;
+            let previous_times = read_times(a, directories[0]).await;
+            let target = create_location(directories[1], round.to_string());
+            a.rename(&source, &target, RenameMode::Replace).await.unwrap();
+            assert!(read_times(a, directories[0]).await.0 > previous_times.0, "{source:?}");
+        }
+    });
+}

@@ -1,8 +1,9 @@
 //! `tree remove` returns once the link counts are exact, and waits for nothing else.
 
 use stripefold_protocol::metadata::{OwnershipChange, RenameMode, ShardStatistics};
-use stripefold_protocol::{NodeKind, UserCredentials};
+use stripefold_protocol::{Errno, NodeKind, UserCredentials};
 
+use crate::write_back::create_mode_change;
 use crate::*;
 
 const USER: &UserCredentials = &UserCredentials::ROOT;
@@ -144,5 +145,89 @@ fn removal_without_a_hard_link_does_not_wait_for_the_deletion() {
         a.remove_tree(&create_location(ROOT, "tree"), USER).await.unwrap();
         let statistics = scenario.get_shard_statistics().await;
         assert!(statistics.iter().any(|shard| shard.pending_removal_count > 0));
+    });
+}
+
+/// Runs `test` with the location of an owned tree of `a`, a directory near its root and its deepest one.
+fn run_job_removals(test: impl AsyncFn(&Scenario, Location, [InodeId; 2])) {
+    for seed in 0..12 {
+        // Each level of the removal's walk then takes a round trip.
+        let configure = |settings: &mut Settings| settings.leader_lease_reads = false;
+        run_scenario(seed, configure, async |scenario @ Scenario { a, b, .. }| {
+            let jobs = make_public_directory(b, ROOT, "jobs").await;
+            b.own_children(jobs).await.unwrap();
+            let job = make_public_directory(a, jobs, "job").await;
+            let work = make_public_directory(a, job, "work").await;
+            let mut deep = work;
+            for _ in 0..28 {
+                deep = make_public_directory(a, deep, "level").await;
+            }
+            test(scenario, create_location(jobs, "job"), [work, deep]).await;
+        });
+    }
+}
+
+async fn make_public_directory(mount: &SimulatedMount, parent: InodeId, name: &str) -> InodeId {
+    let directory = mount.make_directory(parent, name).await.unwrap();
+    mount.client.set_attributes(directory, None, create_mode_change(0o777)).await.unwrap();
+    directory
+}
+
+#[test]
+fn removal_finds_a_protected_directory_that_logged_renames_move() {
+    run_job_removals(async |scenario @ Scenario { a, b, .. }, location, [work, deep]| {
+        let user =
+            UserCredentials { uid: 1000, gid: 1000, groups: Some(Vec::new()), capabilities: 0 };
+        let [mut source, mut target] = [deep, work].map(|id| create_location(id, "protected"));
+        let protected = a.make_directory(deep, "protected").await.unwrap();
+        a.client.set_attributes(protected, None, create_mode_change(0o755)).await.unwrap();
+        let file = a.write_file(&create_location(protected, "file"), b"saved").await.unwrap();
+        let move_directory = async {
+            while a.rename(&source, &target, RenameMode::NoReplace).await.is_ok() {
+                std::mem::swap(&mut source, &mut target);
+                scenario.sleep(Duration::from_millis(3)).await;
+                drop(a.client.sync_all().await);
+            }
+        };
+        let remove_tree = async {
+            scenario.sleep(PROPAGATION_DELAY).await;
+            b.remove_tree(&location, &user).await
+        };
+        tokio::select! {
+            biased;
+            result = remove_tree => assert_eq!(result, Err(Errno::AccessDenied.into())),
+            () = move_directory => panic!("a rename has failed"),
+        }
+        assert_eq!(b.read_file(file).await.unwrap(), b"saved"[..]);
+    });
+}
+
+#[test]
+fn removal_of_a_running_job_ends_its_calls_and_fences_no_mount() {
+    run_job_removals(async |scenario @ Scenario { a, b, .. }, location, [work, _]| {
+        let mut directories = Vec::new();
+        let run_job = async {
+            while let Ok(id) = a.make_directory(work, directories.len().to_string()).await {
+                directories.push(id);
+                scenario.sleep(Duration::from_millis(1)).await;
+                drop(a.client.sync_all().await);
+            }
+            std::future::pending::<()>().await
+        };
+        let remove_tree = async {
+            scenario.sleep(PROPAGATION_DELAY).await;
+            b.remove_tree(&location, USER).await
+        };
+        tokio::select! {
+            biased;
+            result = remove_tree => result.unwrap(),
+            () = run_job => {}
+        }
+        let links = Vec::from_iter(directories.iter().map(|id| create_location(*id, "late")));
+        for result in join_all(links.iter().map(|link| a.make_node(link, FileKind::Symlink))).await
+        {
+            assert_eq!(result, Err(Errno::NotFound.into()));
+        }
+        a.write_file(&create_location(ROOT, "other"), b"saved").await.unwrap();
     });
 }

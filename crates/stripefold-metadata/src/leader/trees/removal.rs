@@ -53,12 +53,12 @@ impl Leader {
                 }
                 return Ok(walk.unfenced_checks);
             } else {
-                self.end_write_leases(&walk.leased_items).await?;
+                self.end_write_leases(&mut walk.leased_items).await?;
                 walk.local_items.append(&mut walk.leased_items);
                 deadline = self.runtime.now() + MAX_WALK_DURATION.get_value();
             }
             if self.runtime.now() > deadline {
-                let items = walk.local_items.drain(..);
+                let items = walk.local_items.drain(..).filter(|item| !item.is_below_lease);
                 walk.unfenced_checks.extend(items.map(|item| (self.shard, item.check)));
             }
             if walk.unfenced_checks.len() > MAX_FENCE_COUNT {
@@ -82,13 +82,15 @@ impl Leader {
         Ok(self.retry_query(Arc::new(check_items), true).await?.value)
     }
 
-    /// Fails with `Busy` if that takes long. The fences prevent new grants.
-    async fn end_write_leases(self: &Arc<Self>, items: &[WalkItem]) -> Result<()> {
+    /// Fails with `Busy` if that takes long. The fences prevent new grants. Removes the items below
+    /// other leases without a wait, since a logged move can take them out of the tree.
+    async fn end_write_leases(self: &Arc<Self>, items: &mut Vec<WalkItem>) -> Result<()> {
+        for directory in items.iter().filter_map(|item| item.check.get_directory()) {
+            self.start_recall(directory);
+        }
+        items.retain(|item| !item.is_below_lease);
         let directories =
             Vec::from_iter(items.iter().filter_map(|item| item.check.get_directory()));
-        for directory in &directories {
-            self.start_recall(*directory);
-        }
         let directories = parking_lot::Mutex::new(directories);
         let check_holders = move |reader: Reader<'_>| {
             let mut directories = directories.lock();

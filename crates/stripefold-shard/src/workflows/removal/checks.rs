@@ -43,13 +43,14 @@ pub struct WalkItem {
     depth: u8,
     /// The directory whose entry has led here, unless `depth` is 0.
     parent: Option<InodeId>,
-    /// Repeats the check after a write lease has ended. No subdirectory is created under one.
-    is_repetition: bool,
+    /// Only finds further write leases, so that all of a tree end at once. It is below a leased
+    /// directory, whose check will reach it again.
+    pub is_below_lease: bool,
 }
 
 impl From<RemovalCheck> for WalkItem {
     fn from(check: RemovalCheck) -> Self {
-        Self { check, depth: 0, parent: None, is_repetition: false }
+        Self { check, depth: 0, parent: None, is_below_lease: false }
     }
 }
 
@@ -90,6 +91,17 @@ impl Reader<'_> {
         (user, cache): (&UserCredentials, CacheId),
         page: &mut WalkPage,
     ) -> Result<()> {
+        // Logged operations ignore fences, so the entries are final only once the write lease has ended.
+        if let Some(directory) = item.check.get_directory() {
+            let is_leased = self.find_exclusive_holder(directory).is_some();
+            if is_leased || item.is_below_lease {
+                if !item.is_below_lease {
+                    self.check_no_silent_owner(directory, cache)?;
+                }
+                page.leased_items.extend(is_leased.then(|| item.clone()));
+                return self.list_items_below_lease(directory, item.depth + 1, page);
+            }
+        }
         // A logged `rmdir` or `unlink` can have removed the inode.
         let (directory, rules, start_hash) = match item.check.clone() {
             RemovalCheck::Entries { directory, rules, start_hash } => {
@@ -125,18 +137,12 @@ impl Reader<'_> {
             !partition.shards.is_empty() && self.state.usage.has_unreported_name(directory);
         let build_check =
             |start_hash| RemovalCheck::Entries { directory, rules: rules.clone(), start_hash };
-        if matches!(item.check, RemovalCheck::Directory(_)) && !item.is_repetition {
+        if matches!(item.check, RemovalCheck::Directory(_)) {
             let shards = partition.shards.iter().filter(|shard| **shard != self.state.id);
             page.unfenced_checks.extend(shards.map(|shard| (*shard, build_check(0))));
         }
-        let mut should_check_owners = false;
-        if self.find_exclusive_holder(directory).is_some() {
-            page.leased_items.push(WalkItem { is_repetition: true, ..item.clone() });
-        } else if partition.entry_count > 0 {
-            should_check_owners = check_directory(&rules, user)?;
-        }
-        let mut subdirectory_count =
-            if item.is_repetition { 0 } else { partition.subdirectory_count };
+        let should_check_owners = partition.entry_count > 0 && check_directory(&rules, user)?;
+        let mut subdirectory_count = partition.subdirectory_count;
         if subdirectory_count == 0 && !should_check_owners {
             return Ok(());
         }
@@ -161,7 +167,7 @@ impl Reader<'_> {
                 // A materialization that has begun can add one level.
                 shard if shard == self.state.id && depth < MAX_FENCE_DEPTH => {
                     let parent = Some(directory);
-                    page.local_items.push(WalkItem { check, depth, parent, is_repetition: false });
+                    page.local_items.push(WalkItem { check, depth, parent, is_below_lease: false });
                 }
                 shard => page.unfenced_checks.push((shard, check)),
             };
@@ -173,6 +179,35 @@ impl Reader<'_> {
                 add_check(RemovalCheck::Directory(entry.inode), item.depth + 1);
             }
             subdirectory_count > 0 || should_check_owners
+        })
+    }
+
+    fn list_items_below_lease(
+        &self,
+        directory: InodeId,
+        depth: u8,
+        page: &mut WalkPage,
+    ) -> Result<()> {
+        let partition = self.find_partition(directory)?.filter(|_| depth < MAX_FENCE_DEPTH);
+        if partition.is_none_or(|partition| partition.subdirectory_count == 0) {
+            return Ok(());
+        }
+        let (start_key, mut entry_count) = (build_key(Prefix::Entry, &[directory.0], &[]), 0);
+        self.scan_entries(directory, &start_key, |_, record| {
+            if let Some(entry) = record.entry
+                && entry.kind == FileKind::Directory
+                && entry.inode.get_shard() == self.state.id
+            {
+                let check = RemovalCheck::Directory(entry.inode);
+                page.local_items.push(WalkItem {
+                    check,
+                    depth,
+                    parent: None,
+                    is_below_lease: true,
+                });
+            }
+            entry_count += 1;
+            entry_count < PAGE_LENGTH
         })
     }
 }

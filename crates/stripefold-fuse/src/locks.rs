@@ -29,6 +29,7 @@ impl Adapter {
         lock: FileLock,
         should_wait: bool,
     ) -> Result<()> {
+        let previous_locks = self.client.list_own_locks(inode, &lock);
         match should_wait {
             true => self.wait_for_lock(caller, handle, lock).await?,
             false => self.client.set_lock(handle, lock).await?,
@@ -36,9 +37,12 @@ impl Adapter {
         if lock.mode == LockMode::Unlocked {
             return Ok(());
         }
-        self.client.get_open_files().confirm_open(handle)?;
-        self.refresh_file(inode, ready(false)).await?;
-        self.refresh_other_files().await
+        let refresh = async {
+            self.client.get_open_files().confirm_open(handle)?;
+            self.refresh_file(inode, ready(false)).await?;
+            self.refresh_other_files().await
+        };
+        refresh.await.inspect_err(|_| self.client.undo_lock(inode, lock, previous_locks))
     }
 
     /// Other mounts can have saved any file, even while this one has kept the grant of the lock. A mapping reads

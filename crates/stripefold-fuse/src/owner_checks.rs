@@ -8,7 +8,8 @@
 use stripefold_coherence::KernelId;
 use stripefold_protocol::metadata::{AttributeChanges, Owners, TimeChange};
 use stripefold_protocol::{
-    Capability, Errno, Error, Inode, Result, SETGID_BIT, UserCredentials, WRITE_ACCESS,
+    Capability, Errno, Error, FileKind, Inode, InodeId, READ_ACCESS, Result, SETGID_BIT,
+    SETUID_BIT, UserCredentials, WRITE_ACCESS,
 };
 
 use crate::adapter::{Adapter, CallerIds};
@@ -85,6 +86,29 @@ impl Adapter {
             inode = Box::pin(self.client.probe_inode(inode.id)).await?;
         }
         Err(Errno::Stale.into())
+    }
+
+    /// Repeats the check of `fs.protected_hardlinks`, for which the kernel uses its cached mode and owner too.
+    pub async fn check_link_source(&self, (thread_id, ids): CallerIds, id: InodeId) -> Result<()> {
+        let Some((uid, gid)) = ids.filter(|(uid, _)| *uid != 0) else { return Ok(()) };
+        let (inode, processes) = (self.client.get_owners(id).await?, &self.processes);
+        if inode.uid == uid || !processes.are_hard_links_protected() {
+            return Ok(());
+        }
+        let user = processes.read_credentials(thread_id, uid, gid);
+        let is_safe = inode.kind == FileKind::Regular
+            && inode.mode & SETUID_BIT == 0
+            && inode.mode & (SETGID_BIT | 0o010) != SETGID_BIT | 0o010
+            && user.check_access(&inode.get_access_rules(), READ_ACCESS | WRITE_ACCESS).is_ok();
+        let runtime = self.client.get_runtime();
+        match !is_safe
+            && processes
+                .lacks_capability(runtime, thread_id, &user, Capability::Fowner, &inode)
+                .await
+        {
+            true => Err(Errno::NotPermitted.into()),
+            false => Ok(()),
+        }
     }
 
     /// Fails unless `caller` may make `change`. Returns true if that must clear the setgid bit.

@@ -227,6 +227,12 @@ impl ProcessTable {
         }
     }
 
+    pub fn are_hard_links_protected(&self) -> bool {
+        self.host
+            .read_proc_file("sys/fs/protected_hardlinks")
+            .is_some_and(|text| text.trim() == "1")
+    }
+
     /// True if the own thread at `path` is known not to wait for a page.
     pub fn is_unblocked(&self, path: &str) -> bool {
         self.find_blocked_state(path) == Some(false)

@@ -11,7 +11,7 @@ use futures::{FutureExt, StreamExt};
 use stripefold_client::{AttributeReply, FileHandle, RevalidationCause};
 use stripefold_platform::Instant;
 use stripefold_protocol::timing::Tunable;
-use stripefold_protocol::{Error, FileKind, Inode, InodeId, Result};
+use stripefold_protocol::{Errno, FileKind, Inode, InodeId, Result};
 
 use crate::adapter::Adapter;
 use crate::admission::Gate;
@@ -195,16 +195,15 @@ impl Adapter {
         });
     }
 
-    /// Refreshes the open files `inodes`. Fails if the cluster does not answer.
+    /// Refreshes the open files `inodes`. Fails unless each is current, or has ended for this mount.
     pub async fn poll_files(self: &Arc<Self>, inodes: Vec<InodeId>) -> Result<()> {
         let poll_file = |inode| async move {
             let result = self.poll_file(inode).await;
             result.or_else(|error| {
                 tracing::debug!(%inode, %error, "cannot revalidate an open file");
-                if matches!(error, Error::Timeout | Error::Unavailable(_)) {
-                    Err(error)
-                } else {
-                    Ok(())
+                match error.to_errno() {
+                    Errno::Stale | Errno::NotFound | Errno::AccessDenied => Ok(()),
+                    _ => Err(error),
                 }
             })
         };

@@ -74,6 +74,21 @@ impl Client {
         }
     }
 
+    /// The locks on `inode` that the owner of `lock` holds, for [`Self::undo_lock`].
+    pub fn list_own_locks(&self, inode: InodeId, lock: &FileLock) -> Vec<(FileHandle, FileLock)> {
+        self.0.locks.find_inode(inode).map_or(Vec::new(), |locks| locks.list_own_locks(lock))
+    }
+
+    /// Takes back what the call for `lock` has added to `previous_locks`.
+    pub fn undo_lock(
+        &self,
+        inode: InodeId,
+        lock: FileLock,
+        previous_locks: Vec<(FileHandle, FileLock)>,
+    ) {
+        self.0.locks.find_inode(inode).inspect(|locks| locks.undo_lock(lock, &previous_locks));
+    }
+
     pub async fn find_lock_conflict(
         &self,
         id: FileHandle,

@@ -52,6 +52,33 @@ pub(super) fn replace_range(locks: &mut Vec<HeldLock>, mut request: HeldLock) {
     locks.extend((mode != LockMode::Unlocked).then_some(request));
 }
 
+/// Returns the range of the granted `request` to the owner's `previous_locks`. One that the request has made
+/// shared stays so, because another owner can have locked it since.
+pub(super) fn undo_request(
+    locks: &mut Vec<HeldLock>,
+    request: FileLock,
+    previous_locks: &[(FileHandle, FileLock)],
+) {
+    // Another thread of the owner can have unlocked the range, or closed the file.
+    let is_granted = |held: &&HeldLock| {
+        let lock = &held.lock;
+        has_same_owner(lock, &request)
+            && lock.mode == request.mode
+            && lock.start <= request.start
+            && request.end <= lock.end
+    };
+    let Some(&granted) = locks.iter().find(is_granted) else { return };
+    replace_range(locks, HeldLock { lock: request.with_mode(LockMode::Unlocked), ..granted });
+    for &(handle, previous) in previous_locks {
+        let mode = if request.mode == LockMode::Shared { request.mode } else { previous.mode };
+        let (start, end) = (previous.start.max(request.start), previous.end.min(request.end));
+        replace_range(
+            locks,
+            HeldLock { lock: FileLock { mode, start, end, ..previous }, handle, ..granted },
+        );
+    }
+}
+
 #[cfg(test)]
 mod tests {
     use LockMode::{Exclusive, Shared, Unlocked};
@@ -60,12 +87,39 @@ mod tests {
 
     fn apply_requests(requests: &[(LockMode, u64, u64)]) -> Vec<(LockMode, u64, u64)> {
         let mut locks = Vec::new();
-        for &(mode, start, end) in requests {
-            let lock = FileLock::for_range(mode, start, end);
-            replace_range(&mut locks, HeldLock { lock, handle: FileHandle(1), is_flushed: false });
-        }
+        requests.iter().for_each(|request| _ = apply_request(&mut locks, *request));
+        describe_locks(locks)
+    }
+
+    fn apply_request(
+        locks: &mut Vec<HeldLock>,
+        (mode, start, end): (LockMode, u64, u64),
+    ) -> FileLock {
+        let lock = FileLock::for_range(mode, start, end);
+        replace_range(locks, HeldLock { lock, handle: FileHandle(1), is_flushed: false });
+        lock
+    }
+
+    fn describe_locks(mut locks: Vec<HeldLock>) -> Vec<(LockMode, u64, u64)> {
         locks.sort_by_key(|held| held.lock.start);
         locks.iter().map(|held| (held.lock.mode, held.lock.start, held.lock.end)).collect()
+    }
+
+    #[test]
+    fn undone_request_keeps_the_previous_locks_but_upgrades_none() {
+        let undo_last_request = |mode| {
+            let mut locks = Vec::new();
+            let previous = [(Shared, 0, 9), (Exclusive, 20, 29)]
+                .map(|request| (FileHandle(1), apply_request(&mut locks, request)));
+            let request = apply_request(&mut locks, (mode, 5, 24));
+            undo_request(&mut locks, request, &previous);
+            describe_locks(locks)
+        };
+        assert_eq!(undo_last_request(Exclusive), [(Shared, 0, 9), (Exclusive, 20, 29)]);
+        assert_eq!(
+            undo_last_request(Shared),
+            [(Shared, 0, 9), (Shared, 20, 24), (Exclusive, 25, 29)]
+        );
     }
 
     #[test]

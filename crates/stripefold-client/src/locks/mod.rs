@@ -21,7 +21,7 @@ use stripefold_protocol::{Errno, Error, InodeId, Request, Result};
 
 pub(crate) use self::handover::SavedLocks;
 pub(crate) use self::held::HeldLock;
-use self::held::{has_same_owner, replace_range};
+use self::held::{has_same_owner, replace_range, undo_request};
 use self::state::LockState;
 use crate::FileHandle;
 use crate::KernelFiles;
@@ -140,6 +140,18 @@ impl InodeLocks {
     /// True if the owner of `lock` holds any lock.
     pub fn has_owner(&self, lock: &FileLock) -> bool {
         self.state.lock().held.iter().any(|held| has_same_owner(&held.lock, lock))
+    }
+
+    /// Those of the owner of `lock` that overlap it.
+    pub fn list_own_locks(&self, lock: &FileLock) -> Vec<(FileHandle, FileLock)> {
+        let state = self.state.lock();
+        let is_own =
+            |held: &&HeldLock| has_same_owner(&held.lock, lock) && held.lock.overlaps(lock);
+        state.held.iter().filter(is_own).map(|held| (held.handle, held.lock)).collect()
+    }
+
+    pub fn undo_lock(self: &Arc<Self>, lock: FileLock, previous_locks: &[(FileHandle, FileLock)]) {
+        self.update(|state| undo_request(&mut state.held, lock, previous_locks));
     }
 
     /// Returns true if the caller has to commit the file. Otherwise each lock that another client

@@ -91,9 +91,11 @@ impl RequestHandler {
 
     pub(super) fn link_inode(&self, header: &InHeader, node: INodeNo, name: Name) -> HandlerResult {
         let (call, parent) = self.begin_change(Opcode::Link, header, &name);
-        let (id, request_id) = (self.get_inode_id(node), header.unique);
+        let (id, request_id, caller) =
+            (self.get_inode_id(node), header.unique, get_caller_ids(header));
         let call = call.with_accesses(|_| [(id, RootAccess::Mode(READ_ACCESS))]);
         respond!(call.with_inode_lock(InodeId(node.0), LockSharing::AnyResize), |adapter| {
+            Box::pin(adapter.check_link_source(caller, id)).await?;
             let mut entry = adapter.client.link(id, parent, &name).await?;
             entry.attributes =
                 adapter.prepare_exact_reply(request_id, entry.attributes, false).await?;

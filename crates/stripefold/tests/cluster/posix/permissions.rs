@@ -470,3 +470,44 @@ else:
     let arguments = ["-c", r#"exec python3 -c "$0" "$1" 3<&0 </dev/null"#, script, statement];
     capture_output(std::process::Command::new("sh").args(arguments).stdin(file))
 }
+
+/// Returns the path on the first mount of a file of user 1002 that was moved into a sticky directory there.
+/// The second mount has then run `script` on it.
+fn change_moved_file(cluster: &TestCluster, name: &str, script: &str) -> std::path::PathBuf {
+    let [a, b] = cluster.get_mounts().map(|mount| mount.join(name));
+    fs::create_dir(&a).unwrap();
+    run_script(
+        &a,
+        "mkdir -m 1777 shared staging; install -o 1002 -m 666 /dev/null staging/file; mv staging/file shared",
+    );
+    warm_caches(|| drop(fs::metadata(a.join("shared/file"))));
+    run_script(&b.join("shared"), script);
+    a.join("shared/file")
+}
+
+#[test]
+fn link_is_protected_after_a_remote_chmod_of_a_moved_file_needs_root() {
+    require_root();
+    let cluster = TestCluster::start();
+    let is_protected =
+        fs::read_to_string("/proc/sys/fs/protected_hardlinks").unwrap().trim() == "1";
+    for (name, mode) in (0..12).zip(["4666", "2676", "644", "2666"].iter().cycle()) {
+        let path = change_moved_file(&cluster, &name.to_string(), &format!("chmod {mode} file"));
+        run_as_user(1001, || {
+            let is_linked = fs::hard_link(&path, path.with_extension("link")).is_ok();
+            assert_eq!(is_linked, !is_protected || *mode == "2666", "mode {mode}");
+        });
+    }
+}
+
+#[test]
+#[should_panic(expected = "the new owner was refused")]
+fn known_issue_new_owner_removes_a_moved_file_from_a_sticky_directory_needs_root() {
+    require_root();
+    let (cluster, mut errors) = (TestCluster::start(), Vec::new());
+    for name in 0..20 {
+        let path = change_moved_file(&cluster, &name.to_string(), "chown 1001 file");
+        run_as_user(1001, || errors.extend(fs::remove_file(&path).err()));
+    }
+    assert!(errors.is_empty(), "the new owner was refused: {errors:?}");
+}

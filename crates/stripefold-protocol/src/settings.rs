@@ -55,8 +55,9 @@ pub struct Settings {
     /// Silence of a leader after which its followers start an election.
     #[serde(with = "humantime_serde")]
     pub election_timeout: Duration,
-    /// A leader answers reads without a round trip while its followers' leases last. Turn it off
-    /// if clocks can run more than 20% apart or stand still (journal/leader-lease-reads.md).
+    /// A leader answers reads without a round trip while its followers' leases last. It is off
+    /// because a leader whose clock has stopped would answer from old state. Turn it on only if no
+    /// clock can stop or run 20% apart from another (journal/leader-lease-reads.md).
     pub leader_lease_reads: bool,
     /// Only tests set it, to log short write sets in parts too.
     #[serde(skip)]
@@ -143,7 +144,7 @@ impl Default for Settings {
             node_out_timeout: Duration::from_secs(60),
 
             election_timeout: Duration::from_millis(350),
-            leader_lease_reads: true,
+            leader_lease_reads: false,
             early_reply_round_trip: Duration::from_micros(500),
             raft_log_retention: ByteSize::mib(256),
 

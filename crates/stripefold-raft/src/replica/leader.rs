@@ -277,7 +277,10 @@ impl Replica {
         leader.read_count += 1;
         let index = self.raft.raft_log.committed.max(leader.first_index);
         let index = index.max(leader.tickets.early_index);
-        let has_lease = leader.transfer_deadline.is_none() && node.runtime.now() < leader.lease_end;
+        // The followers can have other settings, such as the defaults of an earlier release.
+        let has_lease = !node.timing.granted_lease.is_zero()
+            && leader.transfer_deadline.is_none()
+            && node.runtime.now() < leader.lease_end;
         let counters = &node.counters;
         if has_lease { &counters.lease_reads } else { &counters.quorum_reads }.increment(1);
         if has_lease && index <= self.applied_index {

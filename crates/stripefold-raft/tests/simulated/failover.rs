@@ -149,12 +149,32 @@ fn idle_groups_cost_no_syncs_and_little_traffic() {
     });
 }
 
+#[test]
+fn a_leader_that_was_replaced_while_its_clock_stopped_answers_no_read() {
+    Simulation::new(1).run(|world| async move {
+        let cluster = Cluster::start(world.clone(), 3, 1, Settings::default()).await;
+        cluster.check_convergence(GROUP).await;
+        cluster.read(0, GROUP).await.unwrap();
+        world.get_network().isolate_machine(&cluster.machines[0]);
+        cluster.machines[0].pause_with_stopped_clocks(write_at_successor(&world, &cluster)).await;
+        assert!(cluster.read(0, GROUP).await.is_err(), "the replaced leader has answered");
+    });
+}
+
+/// Repeats a write at nodes 1 and 2 until one of them commits it.
+async fn write_at_successor(world: &World, cluster: &Cluster) {
+    while cluster.write(1, GROUP, 8).await.is_err() && cluster.write(2, GROUP, 8).await.is_err() {
+        world.sleep(Duration::from_millis(1)).await;
+    }
+}
+
 /// Node 2 campaigns all the time, and node 1 wrongly takes the leader for dead.
 #[test]
 fn a_follower_that_suspects_its_leader_still_honors_the_lease() {
     for seed in 0..30 {
         Simulation::new(seed).run(|world| async move {
-            let cluster = Cluster::start(world.clone(), 3, 1, Settings::default()).await;
+            let settings = Settings { leader_lease_reads: true, ..Settings::default() };
+            let cluster = Cluster::start(world.clone(), 3, 1, settings).await;
             let (network, machines) = (world.get_network(), &cluster.machines);
             cluster.check_convergence(GROUP).await;
             network.partition_machines(&machines[..1], &machines[2..]);
@@ -177,17 +197,15 @@ fn a_follower_that_suspects_its_leader_still_honors_the_lease() {
 fn a_restart_with_a_shorter_election_timeout_honors_the_earlier_lease() {
     Simulation::new(1).run(|world| async move {
         let election_timeout = Duration::from_secs(10);
-        let settings = Settings { election_timeout, ..Settings::default() };
+        let settings =
+            Settings { election_timeout, leader_lease_reads: true, ..Settings::default() };
         let cluster = Cluster::start(world.clone(), 3, 1, settings).await;
         cluster.check_convergence(GROUP).await;
         cluster.read(0, GROUP).await.unwrap();
         world.get_network().isolate_machine(&cluster.machines[0]);
         cluster.settings.lock().election_timeout = Duration::from_millis(100);
         [1, 2].into_iter().for_each(|index| cluster.start_node(index));
-        while cluster.write(1, GROUP, 8).await.is_err() && cluster.write(2, GROUP, 8).await.is_err()
-        {
-            world.sleep(Duration::from_millis(1)).await;
-        }
+        write_at_successor(&world, &cluster).await;
         assert!(cluster.read(0, GROUP).await.is_err());
     });
 }

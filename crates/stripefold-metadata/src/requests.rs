@@ -15,6 +15,15 @@ pub struct PushSummaries {
 }
 define_request!(151, PushSummaries => (), Role::NODE);
 
+/// Returns once no change that `clients` have sent so far can still take effect in `shard`.
+/// See [`stripefold_protocol::metadata::LiftChangeBarrier`].
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct RaiseChangeBarriers {
+    pub shard: ShardId,
+    pub clients: Vec<stripefold_protocol::ClientId>,
+}
+define_request!(7302, RaiseChangeBarriers => (), Role::NODE);
+
 /// Reads an inode without recalling a write lease.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct ReadCommittedInode {

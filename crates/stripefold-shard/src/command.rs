@@ -162,6 +162,9 @@ pub enum Command {
     RecordPolicyClocks(Vec<(InodeId, u64, PolicyClock)>),
     RecordCloneTimes(Vec<stripefold_protocol::image::PinId>),
     ExpireFiles(Box<ExpiryBatch>),
+    RaiseChangeBarriers(Vec<stripefold_protocol::ClientId>),
+    /// With the log index of the barrier.
+    LiftChangeBarrier(SessionId, u64),
 }
 
 /// The settings that influence the state machine. They are logged so that replicas agree on them.

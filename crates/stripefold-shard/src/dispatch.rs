@@ -11,7 +11,7 @@ use crate::namespace::usage::{
 };
 use crate::namespace::{access_times, hard_links, inodes, policies, splits};
 use crate::operations::reserved_files;
-use crate::sessions::{evictions, replay};
+use crate::sessions::{barriers, evictions, replay};
 use crate::trees::{images, materialization, unreadable_images};
 use crate::workflows::removal::deletion;
 use crate::workflows::{expiry, image_changes, steps, temporary_trees, transactions};
@@ -25,6 +25,8 @@ pub(crate) fn dispatch_command(applier: &mut Applier, command: Command) -> Resul
         }
         Command::PrepareEviction(client) => evictions::fence_client(applier, client),
         Command::EvictClient(client) => evictions::evict_client(applier, client),
+        Command::RaiseChangeBarriers(clients) => barriers::raise_barriers(applier, clients),
+        Command::LiftChangeBarrier(id, index) => barriers::lift_barrier(applier, id, index),
         Command::CloseSession { session } => sessions::close_session(applier, session, false)?,
         Command::ExpireSession { session } => replay::expire_session(applier, session)?,
         Command::RecordSilences(silences) => sessions::record_silences(applier, silences),

@@ -62,7 +62,7 @@ impl OperationLog {
                     let rank = self.sessions.get_session_rank(session);
                     let send =
                         || self.context.cluster.call_quorum(shard, rank, &build_mutation, deadline);
-                    return self.sessions.send_under_locks(deadline, send).await;
+                    return self.sessions.send_under_locks(session, false, deadline, send).await;
                 }
                 Err(mark) => {
                     self.context
@@ -125,7 +125,7 @@ impl OperationLog {
         let rank = self.sessions.get_session_rank(session);
         let send =
             || self.context.cluster.call_quorum(session.shard, rank, &build_request, deadline);
-        let result = self.sessions.send_under_locks(deadline, send).await;
+        let result = self.sessions.send_under_locks(session, false, deadline, send).await;
         match &result {
             Err(Error::SessionExpired) => self.sessions.record_session_expiry(session),
             Err(error) if is_refusal(error) => {
@@ -149,7 +149,8 @@ impl OperationLog {
         self.sessions.wait_for_leader(shard, deadline).await?;
         self.wait_for_other_claims(shard).await?;
         let send = || self.context.cluster.call_leader(shard, &request, deadline);
-        let result = self.sessions.send_under_locks(deadline, send).await;
+        let result =
+            self.sessions.send_under_locks(request.log.session, true, deadline, send).await;
         let end = RequestMarks::new(&request.log).end;
         match &result {
             _ if self.cache.access_shard(shard, |cache| cache.is_confirmed(end)) => {}

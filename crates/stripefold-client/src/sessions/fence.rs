@@ -34,6 +34,8 @@ impl Sessions {
     }
 
     pub fn fence_client(self: &Arc<Self>, reason: FenceReason) {
+        // A fenced client drops its dependencies.
+        let lock_shards = self.list_lock_shards();
         if self.fence.set(reason).is_err() {
             return;
         }
@@ -45,7 +47,7 @@ impl Sessions {
             if let Some(session) = self.end_session(shard, |_, _| true)
                 && self.check_restartable().is_ok()
             {
-                self.start_closing_session(session);
+                self.start_closing_session(session, lock_shards.contains(&shard));
             }
         }
         self.context.spawn_background(self.clone().report_fence(reason));

@@ -13,8 +13,8 @@ use futures::channel::oneshot;
 use futures::future::{Shared, join_all};
 use parking_lot::{Mutex, MutexGuard, RwLock};
 use stripefold_platform::Instant;
-use stripefold_protocol::metadata::SessionHandle;
-use stripefold_protocol::{Error, Result};
+use stripefold_protocol::metadata::{BarrierStatus, LiftChangeBarrier, SessionHandle};
+use stripefold_protocol::{Error, Feature, Result, ShardId};
 use tokio::sync::Notify;
 
 use super::{Session, Sessions};
@@ -108,9 +108,13 @@ impl Sessions {
         sessions.values().map(|(session, _)| session).find(|session| is_selected(session)).cloned()
     }
 
+    pub(super) fn list_lock_shards(&self) -> Vec<ShardId> {
+        self.lock_sessions.sessions.read().keys().map(|session| session.shard).collect()
+    }
+
     fn find_unverified_lock_session(&self) -> Option<Arc<Session>> {
         self.find_lock_session(|session| {
-            session.is_expired() || session.get_term_end() <= self.context.get_runtime().now()
+            session.is_expired() || !session.has_verified_term(self.context.get_runtime().now())
         })
     }
 
@@ -120,9 +124,11 @@ impl Sessions {
         self.find_unverified_lock_session().is_none() && self.find_fence().is_none()
     }
 
-    /// Call it when any session has expired. The clocks can have missed a pause of the machine.
+    /// Call it when any session has expired, has been opened or has a barrier. The clocks can have missed
+    /// a pause of the machine, in which a lock has passed on. That includes the cached grants.
     pub(super) fn end_lock_terms(&self) {
-        self.lock_sessions.sessions.read().values().for_each(|(session, _)| session.end_term());
+        let now = self.context.get_runtime().now();
+        self.iterate_sessions().for_each(|session| session.require_renewal(now));
     }
 
     /// Returns a session whose locks have to be reclaimed. Fails once the client is fenced.
@@ -159,9 +165,52 @@ impl Sessions {
         }
     }
 
-    /// Runs `send`, whose request must be idempotent. A call repeats its request until its deadline,
-    /// so it is not polled from the end of a term of the locks until their verification.
+    /// Runs `send`, whose request must be idempotent and is a change or a replay of `session`.
     pub async fn send_under_locks<T, F: Future<Output = Result<T>>>(
+        self: &Arc<Self>,
+        session: SessionHandle,
+        is_replay: bool,
+        deadline: Instant,
+        send: impl Fn() -> F,
+    ) -> Result<T> {
+        let mut is_first_attempt = true;
+        loop {
+            let result = self.send_during_terms(deadline, &send).await;
+            if !matches!(result, Err(Error::SessionExpired))
+                || !self.context.cluster.get_map().supports(Feature::ChangeBarriers)
+            {
+                return result;
+            }
+            let status = Box::pin(self.call_lift_barrier(session, None)).await?;
+            // Without an index, a concurrent call can have lifted the barrier.
+            if !status.is_session_open && !is_replay || status.index.is_none() && !is_first_attempt
+            {
+                return result;
+            }
+            is_first_attempt = false;
+            if status.index.is_some() {
+                self.end_lock_terms();
+                Box::pin(self.verify_locks(deadline)).await.map_err(|_| Error::Timeout)?;
+                Box::pin(self.call_lift_barrier(session, status.index)).await?;
+            }
+        }
+    }
+
+    /// Each error leaves the outcome of the change unknown.
+    async fn call_lift_barrier(
+        &self,
+        session: SessionHandle,
+        index: Option<u64>,
+    ) -> Result<BarrierStatus> {
+        let request = LiftChangeBarrier { session, index };
+        let call = |deadline| self.context.cluster.call_leader(session.shard, &request, deadline);
+        let result = self.context.run_with_deadline(call).await;
+        result.map_err(|error| if error == Error::SessionExpired { error } else { Error::Timeout })
+    }
+
+    /// A call repeats its request until its deadline, so it is not polled from the end of a term of the
+    /// locks until their verification.
+    async fn send_during_terms<T, F: Future<Output = Result<T>>>(
         self: &Arc<Self>,
         deadline: Instant,
         send: impl Fn() -> F,

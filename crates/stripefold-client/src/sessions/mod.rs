@@ -20,10 +20,10 @@ use parking_lot::{Mutex, MutexGuard};
 use stripefold_platform::Instant;
 use stripefold_protocol::clients::{ClientIdentity, FenceReason};
 use stripefold_protocol::metadata::{
-    CloseSession, OpenSession, Revocation, SessionHandle, SessionTerms,
+    AbandonSession, CloseSession, OpenSession, Revocation, SessionHandle, SessionTerms,
 };
 use stripefold_protocol::timing::Tunable;
-use stripefold_protocol::{ClientId, Error, Result, SessionTimeouts, ShardId};
+use stripefold_protocol::{ClientId, Error, Feature, Result, SessionTimeouts, ShardId};
 use tokio::sync::Notify;
 
 pub(crate) use self::handover::SavedMetadata;
@@ -163,6 +163,8 @@ impl Sessions {
         self.check_index(shard, seen_index, terms.session.id.0)?;
         // After a suspend this precedes the next synchronization of the clock.
         self.context.clock.observe_time(terms.time);
+        // The barriers that were raised so far do not cover this session.
+        self.end_lock_terms();
         let session = Session::open(terms, request_time, self.context.get_runtime());
         let term_end = session.get_term_end();
         self.cache.access_shard(shard, |cache| {
@@ -257,14 +259,15 @@ impl Sessions {
                 && now - session.get_last_mutation_time() > session_timeout
         };
         if let Some(session) = self.end_session(shard, is_idle) {
-            self.start_closing_session(session);
+            self.start_closing_session(session, false);
         }
     }
 
-    fn start_closing_session(self: &Arc<Self>, session: SessionHandle) {
+    fn start_closing_session(self: &Arc<Self>, session: SessionHandle, needs_barriers: bool) {
         let (sessions, deadline) = (self.clone(), self.context.create_deadline());
-        self.context
-            .spawn_background(async move { sessions.close_session(session, deadline).await });
+        self.context.spawn_background(async move {
+            sessions.close_session(session, needs_barriers, deadline).await
+        });
     }
 
     /// Stops the client and closes its sessions, so that no other client waits for its leases.
@@ -275,14 +278,23 @@ impl Sessions {
         let has_running_change = self.wait_for_abandoned_changes(..).now_or_never().is_none()
             || Arc::strong_count(&self.lock_sessions.transaction_token) > 1;
         self.context.stop();
+        let is_unanswered = |session: Arc<Session>| {
+            session.has_pending_mutation() || session.has_unfenced_mutation()
+        };
+        let has_log =
+            |shard| self.cache.access_shard(shard, |cache| cache.find_end_mark().is_some());
+        let has_sent_change = self.iterate_sessions().any(is_unanswered)
+            || self.cache.iterate_logged_shards().any(has_log);
+        let lock_shards = &self.list_lock_shards();
         let closures = self.cache.iterate_shards().map(|shard| async move {
-            let has_lock = |session: &Session| session.get_handle().shard == shard;
-            if has_running_change && self.find_lock_session(has_lock).is_some() {
+            let has_lock = lock_shards.contains(&shard);
+            if has_running_change && has_lock {
                 return None;
             }
             let session = self.end_session(shard, |_, _| true)?;
             self.close_session(
                 session,
+                has_sent_change && has_lock,
                 self.context.get_runtime().now() + CLOSE_TIMEOUT.get_value(),
             )
             .await;
@@ -291,11 +303,14 @@ impl Sessions {
         join_all(closures.collect::<Vec<_>>()).await;
     }
 
-    async fn close_session(&self, session: SessionHandle, deadline: Instant) {
-        let request = CloseSession { session };
-        if let Err(error) =
-            self.context.cluster.call_leader(session.shard, &request, deadline).await
-        {
+    /// With `needs_barriers`, a change under the locks of `session` can still be on its way to a shard.
+    async fn close_session(&self, session: SessionHandle, needs_barriers: bool, deadline: Instant) {
+        let cluster = &self.context.cluster;
+        let result = match needs_barriers && cluster.get_map().supports(Feature::ChangeBarriers) {
+            true => cluster.call_leader(session.shard, &AbandonSession { session }, deadline).await,
+            false => cluster.call_leader(session.shard, &CloseSession { session }, deadline).await,
+        };
+        if let Err(error) = result {
             tracing::debug!(shard = %session.shard, %error, "cannot close the session");
         }
     }

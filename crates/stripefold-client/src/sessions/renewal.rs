@@ -231,7 +231,7 @@ impl Sessions {
         if session.get_term_end() <= time && self.is_session_live(session) {
             drop(runtime.run_with_timeout(TERM_WAIT_TIMEOUT.get_value(), term_extended).await);
         }
-        while !session.is_expired() && session.get_term_end() <= time {
+        while !session.is_expired() && !session.has_verified_term(time) {
             self.wait_for_leader(handle.shard, deadline).await?;
             // A concurrent call can clear the leader hint, so all replicas are candidates.
             let nodes = match self.context.cluster.get_leader_hint(handle.shard.into()) {

@@ -69,6 +69,8 @@ struct SessionState {
     /// When the last successful renewal of any kind was sent.
     contact_time: Instant,
     term_start: Instant,
+    /// An earlier `term_start` does not verify the session's locks.
+    min_term_start: Instant,
     /// Shortens the first interval. Clients that start together would otherwise always renew together.
     skipped_fraction: f64,
     last_mutation_time: Instant,
@@ -235,8 +237,19 @@ impl Session {
         self.state.lock().term_end
     }
 
-    pub(super) fn end_term(&self) {
-        self.state.lock().term_end = Instant::default();
+    /// Until a renewal that is sent from `now` on, the session's locks are not verified.
+    pub(super) fn require_renewal(&self, now: Instant) {
+        let mut state = self.state.lock();
+        state.min_term_start = state.min_term_start.max(now);
+    }
+
+    pub(super) fn has_verified_term(&self, time: Instant) -> bool {
+        let state = self.state.lock();
+        time < state.term_end && state.term_start >= state.min_term_start
+    }
+
+    pub(super) fn has_pending_mutation(&self) -> bool {
+        !self.state.lock().mutations.pending.is_empty()
     }
 
     /// The shard cannot have ended the session before this time.

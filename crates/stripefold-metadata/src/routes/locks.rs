@@ -4,6 +4,7 @@ use stripefold_protocol::metadata::*;
 use stripefold_shard::LockChange;
 
 use super::registry::{Routes, check_length};
+use crate::requests::RaiseChangeBarriers;
 
 pub fn add_lock_routes(routes: &mut Routes<'_>) {
     routes.add(
@@ -27,6 +28,16 @@ pub fn add_lock_routes(routes: &mut Routes<'_>) {
         |leader, peer, ReclaimLocks { session, inode }| async move {
             leader.authorize(session.id, peer.certificate_id).await?;
             leader.change_locks(session.id, inode, LockChange::Reclaim).await
+        },
+    );
+    routes.add(
+        |request: &RaiseChangeBarriers| request.shard,
+        |leader, _, request| leader.raise_barriers(request.clients),
+    );
+    routes.add(
+        |request: &LiftChangeBarrier| request.session.shard,
+        |leader, peer, LiftChangeBarrier { session, index }| {
+            leader.lift_barrier(session.id, peer.certificate_id, index)
         },
     );
     routes.add(

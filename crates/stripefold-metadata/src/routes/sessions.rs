@@ -1,11 +1,14 @@
 //! Routes that open and close sessions, and that acquire and release leases.
 
-use stripefold_protocol::Error;
+use std::sync::Arc;
+
 use stripefold_protocol::metadata::*;
+use stripefold_protocol::{Error, Peer, Result, SessionId};
 use stripefold_shard::{Command, Prefetch, Reply};
 
 use super::registry::{Routes, check_length};
 use super::scopes::grant_permitted_leases;
+use crate::leader::Leader;
 
 pub fn add_session_routes(routes: &mut Routes<'_>) {
     routes.add(
@@ -16,14 +19,14 @@ pub fn add_session_routes(routes: &mut Routes<'_>) {
     );
     routes.add(
         |request: &CloseSession| request.session.shard,
-        |leader, peer, CloseSession { session }| async move {
-            match leader.authorize(session.id, peer.certificate_id).await {
-                Ok(()) => {
-                    leader.propose(Command::CloseSession { session: session.id }).await.map(drop)
-                }
-                Err(Error::SessionExpired) => Ok(()),
-                Err(error) => Err(error),
-            }
+        |leader, peer, CloseSession { session: SessionHandle { id, .. } }| {
+            end_session(leader, peer, id, Command::CloseSession { session: id })
+        },
+    );
+    routes.add(
+        |request: &AbandonSession| request.session.shard,
+        |leader, peer, AbandonSession { session: SessionHandle { id, .. } }| {
+            end_session(leader, peer, id, Command::ExpireSession { session: id })
         },
     );
     routes.add(
@@ -70,4 +73,17 @@ pub fn add_session_routes(routes: &mut Routes<'_>) {
             }
         },
     );
+}
+
+async fn end_session(
+    leader: Arc<Leader>,
+    peer: Peer,
+    id: SessionId,
+    command: Command,
+) -> Result<()> {
+    match leader.authorize(id, peer.certificate_id).await {
+        Ok(()) => leader.propose(command).await.map(drop),
+        Err(Error::SessionExpired) => Ok(()),
+        Err(error) => Err(error),
+    }
 }

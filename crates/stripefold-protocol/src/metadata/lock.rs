@@ -154,6 +154,33 @@ pub struct ReclaimLocks {
 }
 define_request!(3100, ReclaimLocks => LockGrant, Role::ANY);
 
+/// Before a lock of an expired session passes on, each shard raises a *barrier* for all sessions of its
+/// client. They then refuse changes and replays with `SessionExpired`.
+///
+/// Lifts the session's barrier unless it was raised after `index`. The client must have verified its
+/// locks since it learned of that index. Fails with `SessionExpired` if not even a replay is possible.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct LiftChangeBarrier {
+    pub session: SessionHandle,
+    /// With `None` the request only reads.
+    pub index: Option<u64>,
+}
+define_request!(7300, LiftChangeBarrier => BarrierStatus, Role::ANY);
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct BarrierStatus {
+    pub is_session_open: bool,
+    /// The log index of the barrier that remains.
+    pub index: Option<u64>,
+}
+
+/// Like [`super::CloseSession`], but the locks pass on only behind barriers ([`LiftChangeBarrier`]).
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct AbandonSession {
+    pub session: SessionHandle,
+}
+define_request!(7301, AbandonSession => (), Role::ANY);
+
 /// Reports stores through a shared mapping that the session's range locks do not protect. No other
 /// session is granted a range lock in `start..=end` until no session has one there. Fails with
 /// `Io` if another session has claimed a part of the range; the new claim is recorded even then.

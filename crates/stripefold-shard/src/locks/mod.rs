@@ -30,6 +30,10 @@ pub enum LockChange {
     Grant {
         lock: FileLock,
         can_widen: bool,
+        /// All shards have barriers for the former holders as of this log index. `None` until the
+        /// cluster supports them.
+        #[serde(default)]
+        barrier_index: Option<u64>,
     },
     Return {
         index: u64,
@@ -177,7 +181,7 @@ pub(crate) fn change_locks(
         applier.state.locks.grants.get(&(inode, session)).cloned().unwrap_or_else(absent_row);
     let mut result = Ok(());
     match change {
-        LockChange::Grant { lock, can_widen } => {
+        LockChange::Grant { lock, can_widen, barrier_index } => {
             row.grant.inode_version = applier.get_reader().get_inode(inode)?.inode.version;
             let is_free =
                 |lock| applier.state.locks.find_lock_conflict(session, inode, lock).is_none();
@@ -187,12 +191,15 @@ pub(crate) fn change_locks(
                 && row.grant.locks.iter().any(|granted| granted.class == LockClass::Range)
                 && is_free(whole_file)
                 && applier.state.locks.list_expired_conflicts(inode, whole_file).is_empty();
-            if !is_free(lock) {
+            let former_holders = applier.state.list_former_holders(session, inode, lock);
+            let is_stopped = |(_, index): &_| barrier_index.is_none_or(|end| *index <= end);
+            if !is_free(lock) || !former_holders.iter().all(is_stopped) {
                 return Err(Errno::WouldBlock.into());
             }
             add_lock(&mut row.grant.locks, if should_widen { whole_file } else { lock })?;
             row.grant.index = applier.index;
-            applier.state.locks.remove_expired_conflicts(applier.store, inode, lock);
+            let clients = former_holders.into_iter().map(|(client, _)| client);
+            expired_locks::remove_expired_conflicts(applier, inode, lock, clients);
         }
         // The reply to an earlier attempt was lost.
         LockChange::Reclaim if !row.grant.locks.is_empty() => return Ok(row.grant),
@@ -207,7 +214,9 @@ pub(crate) fn change_locks(
         LockChange::Claim { start, end } => {
             let claim = FileLock::for_range(LockMode::Exclusive, start, end);
             add_lock(&mut row.claims, claim)?;
-            applier.state.locks.remove_expired_conflicts(applier.store, inode, claim);
+            for client in applier.state.locks.list_expired_conflicts(inode, claim) {
+                expired_locks::forget_expired_locks(applier, inode, client);
+            }
             if applier.state.locks.find_other_claim(session, inode, claim).is_some() {
                 result = Err(Errno::Io.into());
             }
@@ -241,5 +250,5 @@ pub(crate) fn release_session_locks(applier: &mut Applier, session: SessionId, s
             expired_locks::keep_expired_locks(applier, session, key.0, row);
         }
     }
-    applier.state.locks.limit_expired_locks(applier.store);
+    expired_locks::limit_expired_locks(applier);
 }

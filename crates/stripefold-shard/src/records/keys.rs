@@ -33,6 +33,7 @@ pub enum Prefix {
     LockGrants = 50,
     ExpiredLocks = 51,
     SessionSilences = 52,
+    ChangeBarriers = 53,
     MiscountedStripeCount = 60,
     IncreaseMarkers = 110,
     Snapshots = 111,

@@ -52,6 +52,7 @@ const DISCARDED_PREFIXES: &[Prefix] = &[
     Prefix::LockGrants,
     Prefix::ExpiredLocks,
     Prefix::SessionSilences,
+    Prefix::ChangeBarriers,
     Prefix::OpenImages,
     Prefix::Transactions,
     Prefix::StepResults,

@@ -1,5 +1,6 @@
 //! Sessions and the results that make retries exactly-once (I6).
 
+pub(crate) mod barriers;
 pub(crate) mod evictions;
 pub(crate) mod pins;
 pub(crate) mod replay;
@@ -60,6 +61,8 @@ define_tables! {
         expired_logs: Table<SessionId, ExpiredLog> = ExpiredLogs,
         /// The log index of each eviction.
         evicted_clients: Table<ClientId, u64> = EvictedClients,
+        /// The log index at which each was raised.
+        barriers: Table<SessionId, u64> = ChangeBarriers,
     }
 }
 
@@ -193,6 +196,7 @@ pub(crate) fn close_session(
     };
     applier.state.sessions.clients.remove(applier.store, id);
     applier.state.sessions.silences.remove(applier.store, id);
+    barriers::remove_unused_barrier(applier, id);
     delete_results(applier, id, session, u64::MAX);
     applier.state.stripe_sequences.forget_commits(applier.store, id, u64::MAX);
     images::close_session_images(applier, id)
@@ -249,6 +253,7 @@ pub(crate) fn apply_mutation(
 ) -> Result<Progress> {
     let (id, sequence) = (request.session.id, request.sequence);
     let mut session = applier.state.authorize_session(id, owner)?;
+    applier.state.sessions.check_no_barrier(id)?;
     let completed_below = session.completed_below.max(request.completed_below);
     if sequence.checked_sub(completed_below).is_none_or(|distance| distance >= MAX_SEQUENCE_WINDOW)
         || sequence == u64::MAX
@@ -295,6 +300,7 @@ pub(crate) fn apply_log(
 ) -> Result<Reply> {
     let id = request.session.id;
     let mut session = applier.state.authorize_session(id, owner)?;
+    applier.state.sessions.check_no_barrier(id)?;
     session.log.admit_request(&request)?;
     if session.log.is_refused {
         return Err(Errno::Stale.into());

@@ -21,7 +21,7 @@ const MAX_EXPIRED_LOG_COUNT: usize = 16_384;
 #[derive(Clone, Copy, Serialize, Deserialize)]
 pub struct ExpiredLog {
     owner: u64,
-    client: ClientId,
+    pub(super) client: ClientId,
     log: LogState,
     expiry_index: u64,
 }
@@ -41,6 +41,13 @@ impl Reader<'_> {
         let log = (sessions.records.get(id).map(|session| session.log))
             .or_else(|| Some(sessions.expired_logs.get(id)?.log));
         log.filter(|log| log.epoch == request.epoch).map_or(0, |log| log.next_position)
+    }
+
+    pub(super) fn get_replayable_log(&self, id: SessionId, owner: u64) -> Result<ExpiredLog> {
+        self.describe_live_log(id)
+            .or_else(|| self.state.sessions.expired_logs.get(&id).copied())
+            .filter(|record| record.owner == owner && id.0 >= self.state.timeline_start)
+            .ok_or(Error::SessionExpired)
     }
 
     /// The log of the live session `id`, as if that expired now.
@@ -64,6 +71,7 @@ pub(crate) fn expire_session(applier: &mut Applier, id: SessionId) -> Result<()>
         && let Some((&oldest, _)) = logs.iter().min_by_key(|(_, record)| record.expiry_index)
     {
         logs.remove(applier.store, oldest);
+        sessions::barriers::remove_unused_barrier(applier, oldest);
     }
     sessions::close_session(applier, id, true)
 }
@@ -71,13 +79,11 @@ pub(crate) fn expire_session(applier: &mut Applier, id: SessionId) -> Result<()>
 pub(crate) fn replay_log(applier: &mut Applier, owner: u64, request: ReplayLog) -> Result<Reply> {
     let ReplayLog { log: request, cache, preconditions } = request;
     let id = request.session.id;
-    let mut record = (applier.get_reader().describe_live_log(id))
-        .or_else(|| applier.state.sessions.expired_logs.get(&id).copied())
-        .filter(|record| record.owner == owner && id.0 >= applier.state.timeline_start)
-        .ok_or(Error::SessionExpired)?;
+    let mut record = applier.get_reader().get_replayable_log(id, owner)?;
     if applier.state.sessions.evicted_clients.contains_key(&record.client) {
         return Err(Error::Evicted);
     }
+    applier.state.sessions.check_no_barrier(id)?;
     record.log.admit_request(&request)?;
     // A delayed `ApplyLog` would confirm these operations without waiting for their revocations.
     record.log.is_refused = true;

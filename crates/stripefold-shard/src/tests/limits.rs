@@ -127,7 +127,7 @@ fn locks_that_expire_in_several_entries_can_all_be_reclaimed() {
         Vec::from_iter((0..(MAX_COMMAND_LENGTH / 20).div_ceil(locks.len())).map(|index| {
             let inode = cluster.create(InodeId::ROOT, &index.to_string(), FileKind::Regular);
             let lock = FileLock::for_range(LockMode::Exclusive, 0, u64::MAX);
-            let grant = LockChange::Grant { lock, can_widen: false };
+            let grant = LockChange::Grant { lock, can_widen: false, barrier_index: None };
             let index = change_locks(&mut cluster, SESSIONS[0], inode, grant).index;
             change_locks(
                 &mut cluster,

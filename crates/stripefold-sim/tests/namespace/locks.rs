@@ -150,7 +150,7 @@ fn holder_that_lost_its_session_cannot_commit() {
 }
 
 /// Opens an empty file on `a` whose shard differs from that of the locked file.
-async fn open_journal(scenario: &Scenario) -> OpenHandle {
+pub async fn open_journal(scenario: &Scenario) -> OpenHandle {
     let directory = create_directory_outside_shard(&scenario.b, ROOT.get_shard()).await;
     let inode = scenario.b.write_file(&create_location(directory, "journal"), b"").await.unwrap();
     scenario.a.open_for_writing(inode).await.unwrap()
@@ -439,6 +439,17 @@ impl FailureDomain {
     fn start_nodes(&self) {
         self.nodes.iter().for_each(SimulatedNode::start);
     }
+
+    /// Starts the nodes after `takeover`, or once it waits although the holder's session has expired.
+    async fn start_nodes_after(&self, scenario: &Scenario, takeover: impl Future<Output = ()>) {
+        let (runtime, mut takeover) = (scenario.b.client.get_runtime(), pin!(takeover));
+        let timeout = scenario.cluster.get_settings().session_timeout + 2 * LEASE_TERM;
+        let result = runtime.run_with_timeout(timeout, &mut takeover).await;
+        self.start_nodes();
+        if result.is_err() {
+            takeover.await;
+        }
+    }
 }
 
 /// Runs `test` with two shards that can fail independently of each other and of the root's shard.
@@ -493,11 +504,13 @@ fn rename_of_a_dead_holder_replaces_no_file_of_the_next_holder() {
             a.machine.kill();
             domains[0].kill_nodes();
             domains[1].start_nodes();
-            set_lock(b, &successor, LockClass::Flock, LockMode::Exclusive).await.unwrap();
-            let file = b.open_for_writing(target_inode).await.unwrap();
-            b.client.write(file.handle, 0, b"second holder").await.unwrap();
-            file.close().await.unwrap();
-            domains[0].start_nodes();
+            let takeover = async {
+                set_lock(b, &successor, LockClass::Flock, LockMode::Exclusive).await.unwrap();
+                let file = b.open_for_writing(target_inode).await.unwrap();
+                b.client.write(file.handle, 0, b"second holder").await.unwrap();
+                file.close().await.unwrap();
+            };
+            domains[0].start_nodes_after(scenario, takeover).await;
             scenario.sleep(AFTER_SESSION_TIMEOUT).await;
             for (location, content) in [(&target, "second holder"), (&source, "first holder")] {
                 let inode = b.lookup(location).await.unwrap().expect("the name exists");
@@ -505,6 +518,21 @@ fn rename_of_a_dead_holder_replaces_no_file_of_the_next_holder() {
             }
         });
     }
+}
+
+#[test]
+fn lock_of_a_dead_holder_passes_only_when_all_shards_answer() {
+    run_with_failure_domains(Duration::from_secs(30), async |scenario, [_, failing]| {
+        let Scenario { a, b, .. } = scenario;
+        let ((holder, successor), runtime) = (open_on_both(scenario).await, b.client.get_runtime());
+        set_lock(a, &holder, LockClass::Flock, LockMode::Exclusive).await.unwrap();
+        a.machine.kill();
+        failing.kill_nodes();
+        let mut takeover = pin!(set_lock(b, &successor, LockClass::Flock, LockMode::Exclusive));
+        runtime.run_with_timeout(2 * AFTER_SESSION_TIMEOUT, &mut takeover).await.unwrap_err();
+        failing.start_nodes();
+        assert_eq!(runtime.run_with_timeout(2 * LEASE_TERM, takeover).await, Ok(Ok(())));
+    });
 }
 
 #[test]
@@ -622,8 +650,8 @@ fn is_rename_late(end_holder: impl AsyncFnOnce(&Scenario)) -> bool {
         failing.kill_nodes();
         start_blocked_call(a, a.rename(&source, &target, RenameMode::Replace)).await;
         end_holder(scenario).await;
-        set_lock(b, &successor, LockClass::Flock, LockMode::Exclusive).await.unwrap();
-        failing.start_nodes();
+        let takeover = set_lock(b, &successor, LockClass::Flock, LockMode::Exclusive);
+        failing.start_nodes_after(scenario, takeover.map(Result::unwrap)).await;
         scenario.sleep(AFTER_SESSION_TIMEOUT).await;
         is_late = b.lookup(&source).await.unwrap().is_none();
     });

@@ -14,6 +14,7 @@ mod expired_owners;
 mod expiry;
 mod failover;
 mod file_leases;
+mod former_holders;
 mod idle_mounts;
 mod images;
 mod kernel;

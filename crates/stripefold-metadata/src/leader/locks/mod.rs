@@ -1,5 +1,6 @@
 //! The waiters for file locks, and the recalls of the grants that block them.
 
+mod barriers;
 mod queues;
 mod recalls;
 mod waiters;

@@ -13,10 +13,11 @@ use stripefold_protocol::metadata::{
     MAX_LOCK_DEFERRAL, RequestLock,
 };
 use stripefold_protocol::timing::Tunable;
-use stripefold_protocol::{Errno, Error, InodeId, Result, SessionId};
+use stripefold_protocol::{Errno, Error, Feature, InodeId, Result, SessionId};
 use stripefold_shard::{Command, LockChange, LockConflict, Reply, ShardState};
 use tokio::sync::Notify;
 
+use super::barriers::Barriers;
 use super::recalls::LockRecalls;
 use super::waiters::{Position, Waiter, Waiters};
 use crate::leader::Leader;
@@ -33,6 +34,7 @@ pub struct LockQueues {
     /// A task serves each queue until it is empty.
     queues: BTreeMap<InodeId, Queue>,
     pub recalls: LockRecalls,
+    pub barriers: Barriers,
     request_count: u64,
 }
 
@@ -63,6 +65,8 @@ enum Decision {
 struct Pass<'a> {
     state: &'a ShardState,
     recalls: &'a mut LockRecalls,
+    /// `None` until the cluster supports them.
+    barriers: Option<&'a mut Barriers>,
     offers: &'a mut Vec<Offer>,
     inode: InodeId,
     term: u64,
@@ -132,6 +136,11 @@ impl Pass<'_> {
         }
         if is_lapsed {
             return Decision::Skip;
+        }
+        if let Some(barriers) = &mut self.barriers
+            && !barriers.request_barriers(self.state.list_former_holders(session, self.inode, lock))
+        {
+            return Decision::Stay;
         }
         if !has_offer && self.now - arrival_time > MAX_DIRECT_GRANT_AGE.get_value() {
             let expiry = self.now + OFFER_DURATION.get_value() + 2 * waiter.offer_round_trip;
@@ -287,40 +296,58 @@ impl Leader {
 
     async fn serve_lock_queue(self: Arc<Self>, inode: InodeId) {
         loop {
-            let (grants, can_widen, changed) = {
-                let LockQueues { queues, recalls, .. } = &mut *self.locks.queues.lock();
+            let has_barriers = self.cluster.get_map().supports(Feature::ChangeBarriers);
+            let (grants, can_widen, barrier_index, changed) = {
+                let LockQueues { queues, recalls, barriers, .. } = &mut *self.locks.queues.lock();
                 let Some(queue) = queues
                     .get_mut(&inode)
                     .filter(|queue| !queue.waiters.is_empty() || !queue.offers.is_empty())
                 else {
                     queues.remove(&inode);
+                    if queues.is_empty() {
+                        barriers.limit_confirmations();
+                    }
                     return;
                 };
                 let now = self.runtime.now();
-                let grants = self.read(|reader| {
+                let (grants, index) = self.read(|reader| {
                     let (state, term) = (reader.state, self.term);
                     let (granted, blocked) = Default::default();
-                    let offers = &mut queue.offers;
-                    Pass { state, recalls, offers, inode, term, now, granted, blocked }
-                        .run(&mut queue.waiters)
+                    let (offers, barriers) =
+                        (&mut queue.offers, has_barriers.then_some(&mut *barriers));
+                    let pass = Pass {
+                        state,
+                        recalls,
+                        barriers,
+                        offers,
+                        inode,
+                        term,
+                        now,
+                        granted,
+                        blocked,
+                    };
+                    (pass.run(&mut queue.waiters), reader.index)
                 });
+                self.start_raising_barriers(barriers, inode);
                 let can_widen = grants.len() == 1
                     && queue.waiters.is_empty()
                     && queue.offers.iter().all(|offer| offer.expiry <= now);
-                (grants, can_widen, queue.changed.clone())
+                (grants, can_widen, has_barriers.then_some(index), queue.changed.clone())
             };
-            join_all(grants.into_iter().map(|waiter| self.grant_lock(inode, waiter, can_widen)))
-                .await;
+            join_all(grants.into_iter().map(|waiter| {
+                let change = LockChange::Grant { lock: waiter.lock, can_widen, barrier_index };
+                self.grant_lock(inode, waiter, change)
+            }))
+            .await;
             drop(
                 self.runtime.run_with_timeout(CHECK_INTERVAL.get_value(), changed.notified()).await,
             );
         }
     }
 
-    async fn grant_lock(self: &Arc<Self>, inode: InodeId, waiter: Waiter, can_widen: bool) {
-        let change = LockChange::Grant { lock: waiter.lock, can_widen };
+    async fn grant_lock(self: &Arc<Self>, inode: InodeId, waiter: Waiter, change: LockChange) {
         let reply = match self.change_locks(waiter.session, inode, change).await {
-            // A claim, or a grant of an earlier leader, was logged first.
+            // A claim, an expiry, or a grant of an earlier leader, was logged first.
             Err(Error::Posix(Errno::WouldBlock)) => Ok(LockReply::Queued { ticket: waiter.ticket }),
             result => result.map(LockReply::Granted),
         };

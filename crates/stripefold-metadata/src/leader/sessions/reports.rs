@@ -18,7 +18,13 @@ impl Leader {
     pub async fn prepare_eviction(self: Arc<Self>, client: ClientId) -> Result<()> {
         self.propose(Command::PrepareEviction(client)).await?;
         // An expired session has no record of its client.
-        for number in self.read(|reader| reader.state.list_orphaned_transactions()) {
+        let numbers = self.read(|reader| reader.state.list_orphaned_transactions());
+        self.wait_for_transactions(numbers).await
+    }
+
+    /// Returns once readers see the outcome of each.
+    pub async fn wait_for_transactions(self: &Arc<Self>, numbers: Vec<u64>) -> Result<()> {
+        for number in numbers {
             drop(self.drive_transaction(number).await);
         }
         if self.is_current() { Ok(()) } else { Err(self.create_not_leader_error()) }

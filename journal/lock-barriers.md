@@ -1,0 +1,38 @@
+# Stopping a former lock holder without a clock
+
+## Problem
+
+A lock is in one shard and protects files in all. Four fixes had each bounded one delay of the holder's changes: its term, TCP's
+retransmissions, a relay's pause and the waits in leaders. A full send buffer and a stopped clock
+[passed all of them](bugs/former-holder-passed-other-shards.md).
+
+## Options
+
+Only the last one was built.
+
+| Option | Result |
+|---|---|
+| The data's shard asks the lock's shard before each change | A round trip per change, and a pause after the answer has the same effect |
+| Each change carries a recent time of its leader | It trusts that leader's clock, needs new methods for all changes, and does not cover mounts of 0.5.0 |
+| The next holder carries a fencing token to each shard | Its reads and third mounts need the token too, so every request changes |
+| The holder registers each shard that it changes with the lock's shard | A takeover needs only those shards, but each handover of a contended lock costs another commit. It can be added to the barriers |
+| Evict the former holder | A mount whose return of a grant was lost would be fenced hours later |
+| A barrier in each shard, which a client lifts after it has verified its locks | Chosen. It costs one commit per shard at a takeover, and nothing otherwise |
+
+## Cost
+
+A takeover waits while any shard has no majority. Without a clock, a shard that is down looks like one that only the lock's leader
+cannot reach. Three tests had taken a dead holder's lock during such an outage. They now end the outage when the lock has passed or
+has waited 10 s beyond the session's expiry, and assert the same results.
+
+A client with locks renews once more after each session that it opens, which happens mostly in its first seconds.
+
+## Wrong guesses
+
+- **Raising the barriers at the expiry is simpler.** A mount of 0.5.0 cannot lift one, so it would lose its unconfirmed operations
+  although nobody had taken its lock.
+- **A barrier per session suffices.** A holder with a stopped clock can open a new session.
+
+## Left
+
+Reads. Checking each new version of a file with a renewal would add a round trip to each file that a job reads under a lock.

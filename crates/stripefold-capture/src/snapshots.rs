@@ -139,6 +139,9 @@ async fn capture_snapshot<C: CaptureContext>(
     if path_ids[..depth].contains(&content) {
         return Err(Error::Invalid("the content is an ancestor of the source".into()));
     }
+    if content != source {
+        tree.restrict_root(&directories[depth], user)?;
+    }
     directories[depth].id = content;
     let path_keys = Vec::from_iter(directories.iter().map(|directory| directory.id.0));
     let mut names = tree.take_names_with_inherited_keys(&path_keys, user).await?;

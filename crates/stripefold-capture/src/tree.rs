@@ -16,9 +16,10 @@ use stripefold_protocol::metadata::{
 };
 use stripefold_protocol::{
     Errno, Error, Extent, ExtentData, FileKind, Inode, InodeId, Name, Result, ShardId, Stripe,
-    decode, encode,
+    UserCredentials, decode, encode,
 };
 
+use crate::conversion::restrict_captured_inode;
 use crate::predecessor::SharedContent;
 use crate::record_log::RecordLog;
 use crate::{CaptureContext, OpenImage};
@@ -52,6 +53,7 @@ pub(crate) struct CapturedTree<'a, C: CaptureContext> {
     /// Holds the stripes of the tree.
     pub image: &'a C::Image,
     pub root: InodeId,
+    root_inode: Option<ImageInode>,
     pub log: RecordLog<'a, C>,
     inodes: FxHashMap<u64, InodeLocation>,
     /// The records with further extents of an inode.
@@ -76,6 +78,7 @@ impl<'a, C: CaptureContext> CapturedTree<'a, C> {
             context,
             image,
             root,
+            root_inode: None,
             log: RecordLog::new(context, image.get_image_id().shard),
             inodes: FxHashMap::default(),
             extent_ranges: FxHashMap::default(),
@@ -138,7 +141,11 @@ impl<'a, C: CaptureContext> CapturedTree<'a, C> {
                     return Ok(());
                 };
                 let extents = inode.extents.take().unwrap_or_default();
-                self.insert_inode(id.0, &ImageInode::new(&inode, xattrs, extents));
+                let image_inode = ImageInode::new(&inode, xattrs, extents);
+                self.insert_inode(id.0, &image_inode);
+                if id == self.root {
+                    self.root_inode = Some(image_inode);
+                }
                 for shard in &inode.partitions {
                     self.add_root(*shard, CaptureRoot::Partition(id));
                 }
@@ -192,6 +199,21 @@ impl<'a, C: CaptureContext> CapturedTree<'a, C> {
         let Range { start: offset, end } = self.log_record(&encode(inode), &inode.extents);
         let (length, is_directory) = ((end - offset) as u32, inode.kind == FileKind::Directory);
         self.inodes.insert(key, InodeLocation { offset, length, is_directory });
+    }
+
+    /// Gives the root the owner, mode and ACLs of `directory` if it could otherwise admit more users.
+    pub fn restrict_root(&mut self, directory: &Inode, user: &UserCredentials) -> Result<()> {
+        let mut root = self.root_inode.take().ok_or(Errno::NotFound)?;
+        restrict_captured_inode(&mut root, user)?;
+        let limit = directory.get_access_rules();
+        let is_public = limit.mode & 0o555 == 0o555 && limit.acl.is_none();
+        let is_private = root.mode & 0o077 == 0 && root.uid == limit.uid;
+        if !is_public && !is_private {
+            let ImageInode { mode, uid, gid, security, .. } =
+                ImageInode::new(directory, Vec::new(), Vec::new());
+            self.insert_inode(self.root.0, &ImageInode { mode, uid, gid, security, ..root });
+        }
+        Ok(())
     }
 
     fn append_extents(&mut self, key: u64, extents: &[Extent]) -> Result<()> {

@@ -101,6 +101,27 @@ fn node_that_drops_large_packets_hands_over_its_groups() {
 }
 
 #[test]
+fn rack_with_two_unreachable_nodes_hands_over_its_groups() {
+    for (seed, min_length) in (0..4).zip([0, 1200].into_iter().cycle()) {
+        Simulation::new(seed).run(|world| async move {
+            let mut options = ClusterOptions { metadata_node_count: 5, ..Default::default() };
+            options.settings.inline_limit = bytesize::ByteSize::kib(64);
+            let cluster = SimulatedCluster::start(&world, options).await;
+            let mount = cluster.add_mount("a").await;
+            write_files_for(&cluster, &mount, Duration::from_secs(2)).await;
+            let leader = cluster.find_leader(RaftGroupId::CONTROLLER).unwrap();
+            let nodes = cluster.get_nodes(NodeKind::Metadata);
+            let leader_id = cluster.find_node_id(&leader);
+            let neighbor =
+                nodes.iter().find(|node| cluster.find_node_id(node) != leader_id).unwrap();
+            let rack = [&leader.machine, &neighbor.machine];
+            world.get_network().block_inbound_rack_writes(&rack, min_length);
+            write_files_for(&cluster, &mount, 3 * cluster.get_settings().session_timeout).await;
+        });
+    }
+}
+
+#[test]
 fn only_node_that_reaches_the_others_is_elected() {
     for seed in 0..3 {
         Simulation::new(seed).run(|world| async move {

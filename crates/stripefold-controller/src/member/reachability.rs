@@ -3,12 +3,13 @@
 //! Raft needs only a leader's outbound connections and small packets. Behind a firewall rule or a wrong
 //! MTU a leader would keep its groups, serve no client and expire every session.
 
+use std::collections::BTreeMap;
 use std::convert::Infallible;
-use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use bytes::Bytes;
 use futures::future::join_all;
+use parking_lot::Mutex;
 use stripefold_protocol::{Address, NodeId, NodeKind};
 use stripefold_rpc::{ClusterClient, Router};
 
@@ -23,7 +24,8 @@ static PADDING: [u8; 9216] = [0; 9216];
 
 #[derive(Default)]
 pub struct Reachability {
-    is_unreachable: AtomicBool,
+    /// For each peer whose last probe of this node has failed, the number of such probes in a row.
+    failure_counts: Mutex<BTreeMap<NodeId, u32>>,
 }
 
 pub fn add_reachability_routes(cluster: &ClusterClient, router: &mut Router) {
@@ -36,8 +38,23 @@ pub fn add_reachability_routes(cluster: &ClusterClient, router: &mut Router) {
 }
 
 impl Reachability {
-    pub fn is_unreachable(&self) -> bool {
-        self.is_unreachable.load(Ordering::Relaxed)
+    pub fn is_unreachable_from(&self, peer: NodeId) -> bool {
+        self.failure_counts.lock().get(&peer).is_some_and(|count| *count >= MAX_FAILED_ROUND_COUNT)
+    }
+
+    fn record_answer(&self, peer: NodeId, has_reached: Option<bool>, address: &Address) {
+        let mut counts = self.failure_counts.lock();
+        match has_reached {
+            Some(true) => _ = counts.remove(&peer),
+            Some(false) => {
+                let count = counts.entry(peer).or_default();
+                *count = count.saturating_add(1);
+                if *count == MAX_FAILED_ROUND_COUNT {
+                    tracing::warn!(%address, %peer, "another metadata node cannot reach this node's address");
+                }
+            }
+            None => {}
+        }
     }
 
     /// Only a peer's answer is evidence: a node without answers loses its groups to Raft anyway.
@@ -49,7 +66,7 @@ impl Reachability {
     ) -> Infallible {
         let (runtime, rpc) = (cluster.get_runtime(), cluster.get_rpc());
         let request = CheckReachability(address.clone());
-        let (mut peer_index, mut failed_round_count) = (0, 0);
+        let mut peer_index = 0;
         cluster.wait_for_map(|map| map.version > 0).await;
         loop {
             let (round_end, map) = (runtime.now() + CHECK_INTERVAL, cluster.get_map());
@@ -57,18 +74,22 @@ impl Reachability {
                 .filter(|node| node.kind == NodeKind::Metadata && node.is_up && node.id != node_id);
             let peers = Vec::from_iter(peers);
             peer_index = (peer_index + PEER_COUNT).checked_rem(peers.len()).unwrap_or(0);
-            let calls = (peers.iter().cycle().skip(peer_index).take(PEER_COUNT.min(peers.len())))
-                .map(|peer| rpc.call(&peer.address, &request, 2 * PROBE_TIMEOUT));
-            let answers = Vec::from_iter(join_all(calls).await.into_iter().flatten());
+            // After a failure all peers are asked, since those of this node's rack can still reach it.
+            let peer_count =
+                if self.failure_counts.lock().is_empty() { PEER_COUNT } else { peers.len() };
+            let request = &request;
+            let calls = (peers.iter().cycle().skip(peer_index).take(peer_count.min(peers.len())))
+                .map(|peer| async move {
+                    (peer.id, rpc.call(&peer.address, request, 2 * PROBE_TIMEOUT).await)
+                });
+            let answers = join_all(calls).await;
             // A probe can time out behind the requests of clients, which do reach this node (I12).
-            if answers.contains(&true) || !rpc.get_congestion().get_own_delay().is_zero() {
-                failed_round_count = 0;
-            } else if !answers.is_empty() {
-                failed_round_count += 1;
-            }
-            let is_unreachable = failed_round_count >= MAX_FAILED_ROUND_COUNT;
-            if !self.is_unreachable.swap(is_unreachable, Ordering::Relaxed) && is_unreachable {
-                tracing::warn!(%address, "other metadata nodes cannot reach this node's address");
+            let is_congested = !rpc.get_congestion().get_own_delay().is_zero();
+            self.failure_counts
+                .lock()
+                .retain(|id, _| !is_congested && peers.iter().any(|peer| peer.id == *id));
+            for (peer, answer) in answers.into_iter().filter(|_| !is_congested) {
+                self.record_answer(peer, answer.ok(), address);
             }
             runtime.sleep_until(round_end).await;
         }

@@ -154,9 +154,7 @@ impl<M: StateMachine> Replica<M> {
             }
             let (map, status) = (cluster.get_map(), self.group.get_status());
             let targets = map.list_target_replicas(self.group.get_id());
-            let step = (reachability.is_unreachable())
-                .then(|| choose_successor(&status, &targets))
-                .flatten()
+            let step = choose_successor(&status, &targets, reachability)
                 .or_else(|| choose_urgent_transfer(&map, &status, &targets, node_id))
                 .or_else(|| choose_membership_step(&map, &status, &targets, node_id))
                 .or_else(|| {
@@ -198,9 +196,17 @@ impl<M: StateMachine> Replica<M> {
 }
 
 /// An unreachable leader gets no request for its vote, so the successor needs a quorum without it.
-fn choose_successor(status: &GroupStatus, targets: &[NodeId]) -> Option<Step> {
+/// Only the followers that cannot reach it count, since the others can be behind the same fault.
+fn choose_successor(
+    status: &GroupStatus,
+    targets: &[NodeId],
+    reachability: &Reachability,
+) -> Option<Step> {
     let voters = &status.members.voters;
-    let followers = status.followers.iter().filter(|(id, _)| voters.contains(id));
+    let followers = status
+        .followers
+        .iter()
+        .filter(|(id, _)| voters.contains(id) && reachability.is_unreachable_from(**id));
     let active_count = followers.clone().filter(|(_, follower)| follower.is_active).count();
     let ready_ids = followers.filter(|(_, follower)| follower.is_caught_up).map(|(id, _)| *id);
     ready_ids

@@ -41,6 +41,8 @@ struct NetworkState {
     unpowered_hosts: BTreeSet<Host>,
     /// For each host, the length from which writes do not arrive on the connections that it accepts.
     inbound_limits: BTreeMap<Host, usize>,
+    /// No inbound limit applies among these.
+    rack_hosts: BTreeSet<Host>,
     listeners: BTreeMap<String, (Host, Peer, mpsc::UnboundedSender<IncomingConnection>)>,
     sockets: FxHashMap<SocketId, Socket>,
     connection_count: u64,
@@ -97,6 +99,8 @@ impl NetworkState {
     fn exceeds_inbound_limit(&self, id: SocketId, socket: &Socket) -> bool {
         let limit = self.inbound_limits.get(&socket.host);
         let limit = limit.filter(|_| id % 2 == 1 && socket.host != socket.remote_host);
+        let hosts = [&socket.host, &socket.remote_host];
+        let limit = limit.filter(|_| !hosts.iter().all(|host| self.rack_hosts.contains(*host)));
         matches!((limit, socket.incoming.front()),
             (Some(limit), Some((_, Packet::Data(bytes)))) if bytes.len() >= *limit)
     }
@@ -177,6 +181,7 @@ impl SimulatedNetwork {
             isolated_hosts: BTreeSet::new(),
             unpowered_hosts: BTreeSet::new(),
             inbound_limits: BTreeMap::new(),
+            rack_hosts: BTreeSet::new(),
             listeners: BTreeMap::new(),
             sockets: FxHashMap::default(),
             connection_count: 0,
@@ -224,6 +229,12 @@ impl SimulatedNetwork {
     /// more, as a wrong MTU does. With 0 it models a firewall rule for the machine's port.
     pub fn block_inbound_writes(&self, machine: &Machine, min_length: usize) {
         self.0.lock().inbound_limits.insert(machine.0.name.clone(), min_length);
+    }
+
+    /// Like [`Self::block_inbound_writes`] for each of `machines`, which still reach each other.
+    pub fn block_inbound_rack_writes(&self, machines: &[&Machine], min_length: usize) {
+        machines.iter().for_each(|machine| self.block_inbound_writes(machine, min_length));
+        self.0.lock().rack_hosts = machines.iter().map(|machine| machine.0.name.clone()).collect();
     }
 
     pub fn unblock_link(&self, sender: &Machine, receiver: &Machine) {

@@ -157,3 +157,20 @@ fn snapshot_directory_name_is_reserved() {
     let output = run_cli_script(&a, &format!("! stripefold tree own {path} 2>&1"));
     assert!(output.contains("Read-only"), "{output}");
 }
+
+#[test]
+fn snapshot_from_another_directory_is_as_private_as_its_source_needs_root() {
+    require_root();
+    let cluster = TestCluster::configure().with_storage_nodes(6).with_mounts(1).start();
+    let script = "mkdir -m 700 private acl jobs; mkdir -m 755 public jobs/open; setfacl -m u:1001:rx acl
+        mkdir -m 700 jobs/closed; for job in open closed; do install -m 644 /dev/null jobs/$job/key; done
+        for pair in private:open acl:open acl:closed public:open public:closed; do
+            source=${pair%:*} job=${pair#*:}
+            snapshot=$(stripefold snapshot create $source $job --from jobs/$job)
+            for uid in 1000 1001; do
+                ! setpriv --reuid $uid --regid $uid --clear-groups test -r .snapshots${snapshot#*/.snapshots}/key || echo $pair $uid
+            done
+        done";
+    let readers = run_cli_script(&cluster.get_mountpoint(0), script);
+    assert_eq!(readers, "acl:open 1001\npublic:open 1000\npublic:open 1001");
+}

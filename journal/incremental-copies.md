@@ -76,3 +76,17 @@ An access ACL is stored with the bits that it had when it was set, and the mode 
 
 A file with equal bytes was kept although its source had a hole in place of zeros. Equal data ranges would be too strict, because the target rounds them to its blocks. So a file is replaced only if it has
 a block that a new copy would lack. A target that reports no holes therefore gets a sparse file again whenever its bytes are compared.
+
+## Changing sources and doubtful targets
+
+These options were compared by reasoning, and none was timed.
+
+| Problem | Chosen | Rejected |
+|---|---|---|
+| A source directory is replaced | Check its path after each absence, and copy it again | Failing: a source in use would rarely get through. A snapshot first: most sources are local |
+| An inode number is reused | Compare birth time, size and mtime too | Keeping each linked file open: backups have millions. File handles: FUSE may give one file several. Always the ctime: each new link changes it |
+| A directory becomes private | Remove the excess access first | The whole mode first, as rsync does: a wider one exposes old entries. Mode 700 during each copy: readers of a mirror would fail |
+| The cache differs from the disk | `POSIX_FADV_DONTNEED` | `O_DIRECT` needs alignment, and not every target has it. A page that another process maps is still not dropped |
+| `--since` finds a name missing | Fail, and advise `--rescan` | Copying it: the diff has not named its hard links |
+
+The check of names makes `--since` list each changed directory on both sides, and not only in the target.

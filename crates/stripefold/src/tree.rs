@@ -8,6 +8,7 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, Result};
 use indicatif::{ProgressBar, ProgressFinish, ProgressStyle};
 use nix::unistd::{Group, User};
+use rustix::fs::{AtFlags, FileType};
 use stripefold_fuse::commands::{
     ChangeOwnership, CloneTreeWithOptions, CommandChannel, EndSilentOwnership, Progress, RemoveTree,
 };
@@ -153,6 +154,12 @@ pub(crate) fn change_ownership(path: &Path, change: OwnershipChange) -> Result<(
 
 pub fn remove_tree(path: &Path) -> Result<()> {
     let (channel, name) = CommandChannel::open_parent(path)?;
+    if path.as_os_str().as_bytes().ends_with(b"/") {
+        let status = rustix::fs::statat(&channel, name.as_bytes(), AtFlags::SYMLINK_NOFOLLOW);
+        if status.is_ok_and(|status| !FileType::from_raw_mode(status.st_mode).is_dir()) {
+            return Err(rustix::io::Errno::NOTDIR).context(format!("cannot remove {path:?}"));
+        }
+    }
     let submount = find_submount(channel.as_fd(), OsStr::from_bytes(name.as_bytes()).as_ref())
         .with_context(|| format!("cannot list the mounts in {path:?}"))?;
     if let Some(mountpoint) = submount {

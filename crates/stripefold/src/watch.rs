@@ -2,15 +2,16 @@
 
 use std::collections::BTreeMap;
 use std::ffi::OsStr;
-use std::io::Write;
+use std::io::{ErrorKind, Write};
 use std::os::unix::ffi::OsStrExt;
-use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::sync::mpsc;
 use std::time::Duration;
 
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Context, Result, anyhow, bail, ensure};
 use bytes::Bytes;
+use rustix::fs::{AtFlags, CWD, FileType, StatxFlags};
+use rustix::io::Errno;
 use serde_json::json;
 use stripefold_client::{EntryState, PathWaitResult};
 use stripefold_fuse::commands::{CommandChannel, ReadWatchBatch, WaitForPath};
@@ -18,6 +19,7 @@ use stripefold_protocol::{FileKind, Name};
 
 /// Bounds the symlinks that lead from one mount to another.
 const MAX_REDIRECTION_COUNT: usize = 40;
+const RETRY_INTERVAL: Duration = Duration::from_millis(100);
 
 #[derive(clap::Args)]
 pub struct WaitForArguments {
@@ -41,30 +43,51 @@ impl WaitForArguments {
         let Self { path, timeout } = self;
         let ((sender, receiver), absolute_path) = (mpsc::channel(), std::path::absolute(&path)?);
         // The end of the process cancels its command.
-        std::thread::spawn(move || sender.send(wait_for_path(absolute_path)));
+        std::thread::spawn(move || sender.send(wait_for_visible_path(&absolute_path)));
         let timeout = timeout.unwrap_or(Duration::MAX);
         match receiver.recv_timeout(timeout) {
             Ok(result) => result.with_context(|| format!("cannot wait for {path:?}")),
-            Err(_) if path.exists() => Ok(()),
-            Err(_) => {
-                bail!("{path:?} does not exist after {}", humantime::format_duration(timeout))
-            }
+            Err(_) => match (path.metadata(), humantime::format_duration(timeout)) {
+                (Ok(_), _) => Ok(()),
+                (Err(error), timeout) if error.kind() == ErrorKind::NotFound => {
+                    bail!("{path:?} does not exist after {timeout}")
+                }
+                (Err(error), timeout) => bail!("cannot reach {path:?} after {timeout}: {error}"),
+            },
         }
+    }
+}
+
+/// The mount answers from committed state, which can lack a removal that it has logged itself.
+fn wait_for_visible_path(path: &Path) -> Result<()> {
+    let mut has_reported_outage = false;
+    loop {
+        let find_path =
+            |()| Ok(rustix::fs::statx(CWD, path, AtFlags::STATX_DONT_SYNC, StatxFlags::TYPE)?);
+        let result = wait_for_path(path.into()).and_then(find_path);
+        let Err(error) = result else { return Ok(()) };
+        match error.downcast_ref() {
+            Some(&Errno::IO) if !std::mem::replace(&mut has_reported_outage, true) => {
+                eprintln!("note: waiting for the mount of {path:?}: {error:#}")
+            }
+            Some(&(Errno::IO | Errno::NOENT | Errno::NOTDIR | Errno::STALE)) => {}
+            _ => return Err(error),
+        }
+        std::thread::sleep(RETRY_INTERVAL);
     }
 }
 
 fn wait_for_path(mut path: PathBuf) -> Result<()> {
     for _ in 0..MAX_REDIRECTION_COUNT {
-        let (start, mut channel) = match open_start_directory(&path) {
+        let ((start, rest), mut channel) = match open_start_directory(&path) {
             Err(_) if path.exists() => return Ok(()),
             result => result?,
         };
-        let command =
-            WaitForPath(Bytes::copy_from_slice(path.strip_prefix(start)?.as_os_str().as_bytes()));
+        let command = WaitForPath(Bytes::copy_from_slice(rest.as_os_str().as_bytes()));
         path = loop {
             match channel.run_command(&command, drop)? {
                 Some(PathWaitResult::Exists) => return Ok(()),
-                Some(PathWaitResult::Leaves(target)) => break leave_directory(start, &target)?,
+                Some(PathWaitResult::Leaves(target)) => break leave_directory(&start, &target)?,
                 None => channel = channel.reopen_directory()?,
             }
         };
@@ -81,18 +104,58 @@ fn leave_directory(start: &Path, target: &[u8]) -> Result<PathBuf> {
     })
 }
 
-/// The highest ancestor on the mount of `path` that the caller can open. The mount resolves the rest,
-/// and so notices when a directory on the path is replaced.
-fn open_start_directory(path: &Path) -> Result<(&Path, CommandChannel)> {
-    let find_device = |ancestor: &Path| Some(ancestor.metadata().ok()?.dev());
-    let mut ancestors = Vec::from_iter(path.ancestors().skip(1));
-    let device = ancestors.iter().find_map(|ancestor| find_device(ancestor));
-    ancestors.retain(|ancestor| find_device(ancestor) == device);
-    let mut result = Err(anyhow::anyhow!("it has no parent directory"));
-    while let Some(ancestor) = ancestors.pop().filter(|_| result.is_err()) {
-        result = CommandChannel::open_directory(ancestor).map(|channel| (ancestor, channel));
+/// A directory, and the rest of a path from there.
+type PathSplit = (PathBuf, PathBuf);
+
+/// Follows the absolute `path` as far as it exists. Returns the directories since its last change of mount.
+fn list_start_directories(path: &Path) -> Result<Vec<PathSplit>> {
+    let (mut directory, mut rest) = (PathBuf::new(), path.to_owned());
+    let (mut splits, mut mount_id, mut symlink_count) = (Vec::new(), None, 0);
+    while let Some(name) = rest.iter().next() {
+        let (child, child_rest) = (directory.join(name), rest.iter().skip(1).collect::<PathBuf>());
+        let (flags, mask) = (
+            AtFlags::SYMLINK_NOFOLLOW | AtFlags::STATX_DONT_SYNC,
+            StatxFlags::TYPE | StatxFlags::MNT_ID,
+        );
+        let status = match rustix::fs::statx(CWD, &child, flags, mask) {
+            Err(Errno::NOENT | Errno::NOTDIR | Errno::ACCESS) => break,
+            result => result?,
+        };
+        match FileType::from_raw_mode(status.stx_mode.into()) {
+            FileType::Symlink => {
+                symlink_count += 1;
+                ensure!(symlink_count <= MAX_REDIRECTION_COUNT, Errno::LOOP);
+                let target = rustix::fs::readlink(&child, Vec::new())?;
+                rest = Path::new(OsStr::from_bytes(target.as_bytes())).join(child_rest);
+            }
+            FileType::Directory => {
+                // A bind mount has the device number of its source.
+                if mount_id.replace(status.stx_mnt_id) != Some(status.stx_mnt_id) {
+                    splits.clear();
+                }
+                (directory, rest) = (child, child_rest);
+                splits.push((directory.clone(), rest.clone()));
+            }
+            _ => break,
+        }
     }
-    result
+    Ok(splits)
+}
+
+/// The first directory on the last mount of `path` that the caller can open. The mount resolves the
+/// rest, and so notices when a directory on the path is replaced.
+fn open_start_directory(path: &Path) -> Result<(PathSplit, CommandChannel)> {
+    let mut error = anyhow!("it has no parent directory");
+    for split in list_start_directories(path)? {
+        match CommandChannel::open_directory(&split.0) {
+            Ok(channel) => return Ok((split, channel)),
+            Err(next_error) => error = next_error,
+        }
+        if error.downcast_ref() == Some(&Errno::IO) {
+            break;
+        }
+    }
+    Err(error)
 }
 
 type Listing = BTreeMap<Name, EntryState>;

@@ -27,7 +27,7 @@ pub enum PathWaitResult {
 }
 
 impl Watches {
-    /// Follows symlinks. Fails with `AccessDenied` if `user` cannot search a directory on the path.
+    /// Follows symlinks. Also waits while `user` cannot search a directory on the path.
     pub async fn wait_for_path(
         &self,
         start: InodeId,
@@ -61,7 +61,7 @@ impl Watches {
         Ok(())
     }
 
-    /// Returns `None` if a name is absent. Then `queue` learns of each change of a name on the path.
+    /// Returns `None` if a name is absent or hidden. Then `queue` learns of each change of a name on the path.
     async fn resolve_committed_path(
         &self,
         start: InodeId,
@@ -85,7 +85,18 @@ impl Watches {
             if directory.kind != FileKind::Directory {
                 return Ok(None);
             }
-            user.check_access(&directory.get_access_rules(), EXECUTE_ACCESS)?;
+            let can_search = |directory: &Inode| {
+                user.check_access(&directory.get_access_rules(), EXECUTE_ACCESS).is_ok()
+            };
+            // A copy gives a directory its mode last.
+            if !can_search(directory) {
+                let key = (directory.id.get_shard(), WatchKey::Contents(directory.id));
+                subscriptions.push(self.subscriptions.subscribe_to_key(key, queue, 0)?);
+                let current = self.read_committed_inode(directory.id).await?;
+                if !can_search(&current.ok_or(Errno::Stale)?) {
+                    return Ok(None);
+                }
+            }
             let name = match &component[..] {
                 b"" | b"." => continue,
                 b".." if inodes.len() == 1 => return leave_tree(b"..", components),

@@ -10,7 +10,7 @@ use futures::future::{Either, select};
 use stripefold_client::{AbandonedChange, Client, DirectoryHandle, RootAccess, WriteWatch};
 use stripefold_platform::Instant;
 use stripefold_protocol::{Errno, Inode, InodeId, READ_ACCESS, Result, UserCredentials};
-use tokio::sync::{Mutex, mpsc, watch};
+use tokio::sync::{Mutex, OwnedSemaphorePermit, mpsc, watch};
 
 use super::{DirectoryToken, Progress};
 use crate::adapter::Adapter;
@@ -32,6 +32,8 @@ pub struct CommandContext {
     pub(super) progress: watch::Sender<Progress>,
     /// `None` is the end that the caller has sent.
     pub(super) input: Mutex<mpsc::Receiver<Option<Bytes>>>,
+    /// Present while the command counts as running.
+    pub(super) permit: parking_lot::Mutex<Option<OwnedSemaphorePermit>>,
 }
 
 impl CommandContext {
@@ -117,6 +119,21 @@ impl CommandContext {
 
     /// The next chunk of the caller's input. Fails with `EINTR` if the caller is gone before its end.
     pub async fn read_input(&self) -> Result<Option<Bytes>> {
-        self.input.lock().await.recv().await.ok_or(Errno::Interrupted.into())
+        let mut input = self.input.lock().await;
+        if let Ok(chunk) = input.try_recv() {
+            return Ok(chunk);
+        }
+        // The producer of the input can need a permit for a command of its own.
+        drop(self.permit.lock().take());
+        let chunk = input.recv().await.ok_or(Errno::Interrupted)?;
+        self.acquire_permit().await.map(|()| chunk)
+    }
+
+    /// Waits until the mount can run another command.
+    pub(super) async fn acquire_permit(&self) -> Result<()> {
+        let permit = self.adapter.commands.command_permits.clone().acquire_owned();
+        let permit = self.run_until_cancelled(permit).await?;
+        *self.permit.lock() = Some(permit.expect("the semaphore is never closed"));
+        Ok(())
     }
 }

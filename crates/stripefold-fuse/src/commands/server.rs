@@ -40,7 +40,7 @@ pub struct CommandServer {
     handlers: FxHashMap<&'static str, (Handler, bool, bool)>,
     /// By directory handle.
     channels: Mutex<FxHashMap<u64, Arc<Channel>>>,
-    command_permits: Semaphore,
+    pub(super) command_permits: Arc<Semaphore>,
     waiter_permits: Semaphore,
     callers: Mutex<Vec<CommandCaller>>,
     pub(super) temporary_trees: TemporaryTrees,
@@ -151,7 +151,7 @@ impl CommandServer {
     pub fn new() -> Self {
         let (handlers, channels, callers, temporary_trees, restarts, pause_started) =
             Default::default();
-        let command_permits = Semaphore::new(MAX_RUNNING_COMMANDS);
+        let command_permits = Arc::new(Semaphore::new(MAX_RUNNING_COMMANDS));
         let mut server = Self {
             handlers,
             channels,
@@ -399,6 +399,7 @@ impl Adapter {
             token: channel.token,
             progress: progress_sender,
             input: input_receiver.into(),
+            permit: Mutex::default(),
         };
         let is_writable = channel.is_writable.load(Relaxed);
         let ((sender, abandonment), start_time) =
@@ -415,11 +416,14 @@ impl Adapter {
                 .ok_or(Refusal::UnknownCommand)
                 .with_context(|| format!("the mount has no command {name:?}"))?;
             ensure!(is_writable || !is_mutating, "command {name:?} needs a writable mount");
-            let _permit = match is_waiting {
-                true => (commands.waiter_permits.try_acquire().ok())
-                    .with_context(|| format!("the mount has {MAX_WAITING_COMMANDS} waiters"))?,
-                false => context.run_until_cancelled(commands.command_permits.acquire()).await??,
-            };
+            let _waiter_permit = (is_waiting.then(|| commands.waiter_permits.try_acquire().ok()))
+                .map(|permit| {
+                    permit.with_context(|| format!("the mount has {MAX_WAITING_COMMANDS} waiters"))
+                })
+                .transpose()?;
+            if !is_waiting {
+                context.acquire_permit().await?;
+            }
             // These two concern the process, and not the directory.
             if !is_restart && name != ListArguments::NAME {
                 context.check_openable(context.directory).await?;

@@ -1,12 +1,13 @@
 //! Gives an inode the owners, extended attributes, mode and mtime of another, as `rsync -aAX` does.
 
-use std::fs::File;
+use std::fs::{File, Metadata};
 use std::os::unix::fs::MetadataExt;
 use std::sync::OnceLock;
 
 use anyhow::{Context, Result};
 use bytes::Bytes;
 use rustix::fs::{AtFlags, CWD, Mode, Timespec, Timestamps, UTIME_OMIT, XattrFlags};
+use stripefold_protocol::{PERMISSION_BITS, SETGID_BIT, SecurityXattr};
 
 use super::reading::{OpenInode, get_descriptor_path, read_xattrs};
 
@@ -24,6 +25,40 @@ pub struct Caller {
     groups: Vec<u32>,
     /// The first mtime that a target could not store.
     pub clamped_mtime: OnceLock<i64>,
+    /// Describes the first owners and mode that a target has accepted but not stored.
+    pub ignored_permissions: OnceLock<String>,
+}
+
+struct XattrChanges {
+    added: Vec<(Bytes, Bytes)>,
+    removed: Vec<(Bytes, Bytes)>,
+}
+
+impl XattrChanges {
+    fn is_empty(&self) -> bool {
+        self.added.is_empty() && self.removed.is_empty()
+    }
+}
+
+fn set_owners(file: &File, (uid, gid): (u32, u32)) -> Result<()> {
+    std::os::unix::fs::chown(get_descriptor_path(file), Some(uid), Some(gid))
+        .with_context(|| format!("cannot set owner {uid}:{gid}"))
+}
+
+fn get_owners(metadata: &Metadata) -> (u32, u32) {
+    (metadata.uid(), metadata.gid())
+}
+
+/// The mode of a copy with `owners`.
+fn choose_mode(source: &Metadata, owners: (u32, u32)) -> u32 {
+    let keeps_setid_bits = source.is_dir() || owners == get_owners(source);
+    if keeps_setid_bits { source.mode() } else { source.mode() & !SETID_BITS }
+}
+
+fn read_access_acl(file: &File) -> Result<Option<Bytes>> {
+    let is_access_acl =
+        |name: &[u8]| SecurityXattr::from_name(name) == Some(SecurityXattr::AccessAcl);
+    Ok(read_xattrs(file)?.into_iter().find(|(name, _)| is_access_acl(name)).map(|(_, value)| value))
 }
 
 fn set_mode(file: &File, mode: u32) -> Result<()> {
@@ -39,6 +74,7 @@ impl Caller {
             uid,
             groups: groups.map(|gid| gid.as_raw()).collect(),
             clamped_mtime: OnceLock::new(),
+            ignored_permissions: OnceLock::new(),
         })
     }
 
@@ -55,34 +91,81 @@ impl Caller {
         Ok(())
     }
 
+    /// Removes the access to the directory `target` that `source` does not grant, and adds none.
+    pub fn restrict_access(&self, source: &OpenInode, target: &File) -> Result<()> {
+        let (expected, actual) = (&source.metadata, target.metadata()?);
+        let (uid, gid) = self.choose_owners(expected, &actual);
+        if uid != actual.uid() && actual.uid() != self.uid {
+            set_owners(target, (self.uid, actual.gid()))?;
+        }
+        let shared_bits = u32::from(PERMISSION_BITS) & !OWNER_BITS;
+        if actual.mode() & shared_bits == 0 {
+            return Ok(());
+        }
+        let (acl, mode) = (read_access_acl(&source.file)?, expected.mode());
+        let permitted_bits = if gid == actual.gid() && acl == read_access_acl(target)? {
+            mode
+        } else if acl.is_none() {
+            // The classes have other members, so only what all users may do is permitted.
+            (mode >> 3 & mode & 0o7) * 0o11
+        } else {
+            0
+        };
+        match actual.mode() & shared_bits & !permitted_bits {
+            0 => Ok(()),
+            excess_bits => set_mode(target, actual.mode() & !excess_bits),
+        }
+    }
+
+    fn choose_owners(&self, expected: &Metadata, actual: &Metadata) -> (u32, u32) {
+        let can_set_group = self.uid == 0 || self.groups.contains(&expected.gid());
+        (
+            if self.uid == 0 { expected.uid() } else { actual.uid() },
+            if can_set_group { expected.gid() } else { actual.gid() },
+        )
+    }
+
+    /// True if [`Self::copy_attributes`] would change nothing.
+    pub fn has_equal_attributes(&self, source: &OpenInode, target: &OpenInode) -> Result<bool> {
+        let (expected, actual) = (&source.metadata, &target.metadata);
+        let owners = self.choose_owners(expected, actual);
+        Ok((owners, choose_mode(expected, owners)) == (get_owners(actual), actual.mode())
+            && expected.modified()? == actual.modified()?
+            && self.compare_xattrs(&source.file, &target.file)?.is_empty())
+    }
+
     /// The ACLs come last, since they can remove the permission to set the others.
     fn read_copied_xattrs(&self, file: &File) -> Result<Vec<(Bytes, Bytes)>> {
         let mut xattrs = read_xattrs(file)?;
         xattrs.retain(|(name, _)| {
-            let is_privileged = self.uid == 0 && !name.starts_with(b"system.");
-            is_privileged || name.starts_with(b"user.") || name.starts_with(ACL_PREFIX)
+            self.uid == 0 || name.starts_with(b"user.") || name.starts_with(ACL_PREFIX)
         });
         xattrs.sort_by_key(|(name, _)| name.starts_with(ACL_PREFIX));
         Ok(xattrs)
     }
 
-    fn copy_xattrs(&self, source: &File, target: &File) -> Result<bool> {
+    fn compare_xattrs(&self, source: &File, target: &File) -> Result<XattrChanges> {
         let (mut added, mut removed) =
             (self.read_copied_xattrs(source)?, self.read_copied_xattrs(target)?);
         let expected_names = Vec::from_iter(added.iter().map(|(name, _)| name.clone()));
         added.retain(|xattr| !removed.contains(xattr));
         removed.retain(|(name, _)| !expected_names.contains(name) && name != SELINUX_NAME);
-        if added.is_empty() && removed.is_empty() {
+        Ok(XattrChanges { added, removed })
+    }
+
+    fn copy_xattrs(&self, source: &File, target: &File) -> Result<bool> {
+        let changes = self.compare_xattrs(source, target)?;
+        if changes.is_empty() {
             return Ok(false);
         }
         self.grant_owner_access(target)?;
         let path = get_descriptor_path(target);
         let describe_failure =
             |name: &[u8]| format!("cannot change extended attribute {}", name.escape_ascii());
-        for (name, _) in removed {
+        for (name, _) in changes.removed {
             rustix::fs::removexattr(&path, &name[..]).with_context(|| describe_failure(&name))?;
         }
-        for (name, value) in added {
+        for (name, value) in changes.added {
             rustix::fs::setxattr(&path, &name[..], &value, XattrFlags::empty())
                 .with_context(|| describe_failure(&name))?;
         }
@@ -93,23 +176,25 @@ impl Caller {
     pub fn copy_attributes(&self, source: &OpenInode, target: &File) -> Result<bool> {
         let (expected, mut actual) = (&source.metadata, target.metadata()?);
         let path = get_descriptor_path(target);
-        let uid = if self.uid == 0 { expected.uid() } else { actual.uid() };
-        let can_set_group = self.uid == 0 || self.groups.contains(&expected.gid());
-        let gid = if can_set_group { expected.gid() } else { actual.gid() };
-        let mut is_changed = (uid, gid) != (actual.uid(), actual.gid());
+        let owners = self.choose_owners(expected, &actual);
+        let mut is_changed = owners != get_owners(&actual);
         if is_changed {
-            std::os::unix::fs::chown(&path, Some(uid), Some(gid))
-                .with_context(|| format!("cannot set owner {uid}:{gid}"))?;
+            set_owners(target, owners)?;
         }
         is_changed |= self.copy_xattrs(&source.file, target)?;
         if is_changed {
             actual = target.metadata()?;
         }
-        let keeps_setid_bits = expected.is_dir() || (uid, gid) == (expected.uid(), expected.gid());
-        let mode = if keeps_setid_bits { expected.mode() } else { expected.mode() & !SETID_BITS };
+        let mode = choose_mode(expected, owners);
         if actual.mode() != mode && !expected.is_symlink() {
             set_mode(target, mode)?;
-            is_changed = true;
+            (actual, is_changed) = (target.metadata()?, true);
+        }
+        // Linux clears the setgid bit for a caller outside the group.
+        let is_mode_stored = (actual.mode() ^ mode) & !u32::from(SETGID_BIT) == 0;
+        if get_owners(&actual) != owners || !is_mode_stored && !expected.is_symlink() {
+            self.ignored_permissions
+                .get_or_init(|| format!("{}:{} and {:o}", owners.0, owners.1, mode & 0o7777));
         }
         if actual.modified()? != expected.modified()? {
             let times = Timestamps {

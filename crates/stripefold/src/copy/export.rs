@@ -1,8 +1,9 @@
 //! `snapshot export`, and the marker that records which snapshot a directory holds.
 
-use std::ffi::CString;
+use std::ffi::{CString, OsStr};
 use std::fs::File;
 use std::io::{Read, Write};
+use std::os::unix::ffi::OsStrExt;
 use std::path::Path;
 
 use anyhow::{Context, Result, bail, ensure};
@@ -11,11 +12,11 @@ use rustix::io::Errno;
 use serde::{Deserialize, Serialize};
 use stripefold_fuse::commands::{CommandChannel, DiffEntry, IdentifySnapshot};
 
-use super::attributes::Caller;
-use super::copier::{Copier, CopyOptions, Selection};
+use super::copier::{Copier, CopyOptions, Selection, is_copied_name};
 use super::diff::{check_diff_complete, fetch_diff};
-use super::files::{is_temporary_name, replace_entry};
-use super::reading::{OpenInode, list_entries};
+use super::files::replace_entry;
+use super::lock::TargetLock;
+use super::reading::{OpenInode, list_names};
 use super::{MARKER_FILE_NAME, MARKER_XATTR_NAME, open_directory, open_target, resolve_target};
 
 const MAX_MARKER_LENGTH: usize = 1024;
@@ -95,9 +96,31 @@ fn build_selection(entries: Vec<DiffEntry>) -> Result<Selection> {
     selections.pop().context("the diff has no root")
 }
 
+fn has_copied_entries(root: &OpenInode) -> Result<bool> {
+    Ok(list_names(root)?.iter().any(|name| is_copied_name(name, true)))
+}
+
+/// Fails if `target`, which is at `path` in the export, lacks a name of `source`.
+fn check_names([source, target]: [&OpenInode; 2], path: &Path, is_recursive: bool) -> Result<()> {
+    let (target_names, is_root) = (list_names(target)?, path.as_os_str().is_empty());
+    for name in list_names(source)?.iter().filter(|name| is_copied_name(name, is_root)) {
+        let path = path.join(OsStr::from_bytes(name.to_bytes()));
+        ensure!(target_names.contains(name), "{path:?} was removed from the export; use --rescan");
+        if is_recursive
+            && let source = OpenInode::open_entry(&source.file, name)?
+            && source.metadata.is_dir()
+        {
+            let target = OpenInode::open_entry(&target.file, name)?;
+            ensure!(target.metadata.is_dir(), "{path:?} was replaced in the export; use --rescan");
+            check_names([&source, &target], &path, true)?;
+        }
+    }
+    Ok(())
+}
+
 /// Fails unless the run that `partial` describes may change the directory `root` with its `marker`.
 fn check_marker(
-    root: &File,
+    root: &OpenInode,
     marker: Option<&Marker>,
     partial: &Marker,
     is_rescan: bool,
@@ -105,8 +128,7 @@ fn check_marker(
     let since = if let Marker::Partial { since, .. } = partial { since.as_ref() } else { None };
     match marker {
         None => {
-            let is_empty = list_entries(root)?.iter().all(|(_, _, name)| is_temporary_name(name));
-            ensure!(is_empty, "the directory is not empty, and is not an export");
+            ensure!(!has_copied_entries(root)?, "the directory is not empty, and is not an export");
             ensure!(since.is_none(), "the directory is empty; export without --since");
         }
         Some(marker) if is_rescan || marker == partial => {}
@@ -141,16 +163,43 @@ pub fn export_snapshot(
         "the snapshot has an entry with the reserved name {MARKER_FILE_NAME:?}"
     );
     let target = open_target(path, &directory)?;
-    let marker = read_marker(&target.file)?;
     let partial = Marker::Partial { snapshot: snapshot.clone(), since };
     let complete = Marker::Complete { snapshot };
-    let mut options =
-        CopyOptions { should_delete: true, should_compare_bytes: true, should_sync_inodes: false };
+    let read_usable_marker = || {
+        let marker = read_marker(&target.file)?;
+        // The marker outlasts `rm -rf DIRECTORY/*`.
+        let is_stale = !has_copied_entries(&target)?
+            && match (old_path, &marker) {
+                (None, _) => true,
+                (Some(_), Some(marker)) if *marker == complete => has_copied_entries(&source)?,
+                (Some(old_path), Some(Marker::Complete { .. })) => {
+                    has_copied_entries(&open_directory(old_path)?)?
+                }
+                (Some(_), _) => false,
+            };
+        let marker = marker.filter(|_| !is_stale);
+        if marker.as_ref() != Some(&complete) {
+            check_marker(&target, marker.as_ref(), &partial, is_rescan)?;
+        }
+        anyhow::Ok(marker)
+    };
+    // A refused directory gets no lock file.
+    read_usable_marker()?;
+    let lock = TargetLock::acquire_lock(&target.file)?;
+    let marker = read_usable_marker()?;
+    let mut options = CopyOptions {
+        should_delete: true,
+        should_compare_bytes: true,
+        should_sync_inodes: false,
+        should_verify_names: true,
+    };
     if marker.as_ref() == Some(&complete) && !is_rescan {
+        crate::daemon::raise_open_file_limit()?;
+        let result = check_names([&source, &target], Path::new(""), old_path.is_none());
+        drop(lock);
         // A kill can have come before this last step.
-        return Copier::new((path, &source), &target, options)?.finish_root();
+        return result.and(Copier::new((path, &source), &target, options)?.finish_root());
     }
-    check_marker(&target.file, marker.as_ref(), &partial, is_rescan)?;
     let mut selection = None;
     if let Some(old_path) = old_path {
         let entries = fetch_diff(old_path, path)?;
@@ -160,7 +209,6 @@ pub fn export_snapshot(
             entries.len() <= MAX_SYNCED_ENTRY_COUNT && marker.as_ref() != Some(&partial);
         selection = Some(build_selection(entries)?);
     }
-    Caller::read_credentials()?.grant_owner_access(&target.file)?;
     write_marker(&target.file, &partial)?;
     // The kernel does not forward `syncfs` to most FUSE servers.
     options.should_sync_inodes |=
@@ -172,5 +220,6 @@ pub fn export_snapshot(
         false => rustix::fs::syncfs(&target.file)?,
     }
     write_marker(&target.file, &complete)?;
+    drop(lock);
     copier.finish_root()
 }

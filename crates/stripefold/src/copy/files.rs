@@ -8,10 +8,12 @@ use std::os::unix::fs::{FileExt, MetadataExt};
 use anyhow::{Context, Result, ensure};
 use indicatif::ProgressBar;
 use itertools::Itertools;
-use rustix::fs::{AtFlags, FileType, Mode, OFlags};
+use rustix::fs::{Advice, AtFlags, FileType, Mode, OFlags};
 use rustix::io::Errno;
 
+use super::MARKER_FILE_NAME;
 use super::attributes::Caller;
+use super::lock::LOCK_FILE_NAME;
 use super::reading::{
     OpenInode, list_data_ranges, list_entries, read_block, read_data_blocks, split_into_blocks,
 };
@@ -21,6 +23,11 @@ const TEMPORARY_PREFIX: &str = ".stripefold-partial-";
 pub fn is_temporary_name(name: &CStr) -> bool {
     let digits = name.to_bytes().strip_prefix(TEMPORARY_PREFIX.as_bytes());
     digits.is_some_and(|digits| digits.len() == 16 && digits.iter().all(u8::is_ascii_hexdigit))
+}
+
+/// True for the files that a copy keeps in the root of its target.
+pub fn is_state_file_name(name: &CStr) -> bool {
+    [MARKER_FILE_NAME, LOCK_FILE_NAME].contains(&name)
 }
 
 /// It is random, so a run never renames the temporary file of a concurrent run on another mount.
@@ -96,6 +103,8 @@ pub fn has_equal_content(
     } else if should_compare_bytes {
         // A target that cannot be read is replaced.
         let Ok(target) = target.open_for_reading() else { return Ok(false) };
+        // After a failed write-back, the cached pages are clean and have bytes that the disk lacks.
+        rustix::fs::fadvise(&target, 0, None, Advice::DontNeed)?;
         has_equal_bytes([source.open_for_reading()?, target], expected.len())
     } else {
         Ok(expected.modified()? == actual.modified()?)
@@ -127,15 +136,15 @@ fn has_no_excess_blocks(
 
 /// Zeros in `target` do not equal a hole in `source`, because they take space.
 fn has_equal_bytes([source, target]: [File; 2], size: u64) -> Result<bool> {
-    let (source_ranges, target_ranges) =
-        (list_data_ranges(&source, size)?, list_data_ranges(&target, size)?);
+    let source_ranges = list_data_ranges(&source, size)?;
+    let Ok(target_ranges) = list_data_ranges(&target, size) else { return Ok(false) };
     if !has_no_excess_blocks(&source_ranges, &target_ranges, target.metadata()?.blksize().max(1)) {
         return Ok(false);
     }
     let ranges =
         source_ranges.into_iter().merge_by(target_ranges, |left, right| left.start <= right.start);
     for block in coalesce_ranges(ranges).flat_map(split_into_blocks) {
-        if read_block(&source, block.clone())? != read_block(&target, block)? {
+        if Some(read_block(&source, block.clone())?) != read_block(&target, block).ok() {
             return Ok(false);
         }
     }

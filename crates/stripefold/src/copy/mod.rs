@@ -5,7 +5,9 @@ mod copier;
 mod diff;
 mod export;
 mod files;
+mod lock;
 pub mod reading;
+mod source;
 
 use std::ffi::CStr;
 use std::fs::{DirBuilder, File, TryLockError};
@@ -20,12 +22,14 @@ use stripefold_fuse::commands::{CommandChannel, LocateDirectory};
 use self::copier::{Copier, CopyOptions};
 pub use self::diff::print_diff;
 pub use self::export::export_snapshot;
+pub use self::files::is_state_file_name;
+use self::lock::{LOCKED_MESSAGE, TargetLock};
 use self::reading::OpenInode;
 
 /// On the root of an export. It records the snapshot that the directory holds.
 const MARKER_XATTR_NAME: &str = "user.stripefold.export";
 /// Replaces that attribute on a file system without extended attributes.
-pub const MARKER_FILE_NAME: &CStr = c".stripefold-export";
+const MARKER_FILE_NAME: &CStr = c".stripefold-export";
 
 const OVERLAP_MESSAGE: &str = "the source and the target overlap";
 
@@ -46,7 +50,8 @@ fn resolve_target(target: &Path) -> Result<PathBuf> {
     }
 }
 
-/// Creates the canonical `target` if it is absent, and locks it against other copies.
+/// Creates the canonical `target` if it is absent, and locks it against the copies on its mount.
+/// Those of release 0.5.0 take no [`TargetLock`].
 fn open_target(source: &Path, target: &Path) -> Result<OpenInode> {
     let source = source.canonicalize()?;
     ensure!(!source.starts_with(target) && !target.starts_with(&source), OVERLAP_MESSAGE);
@@ -56,7 +61,7 @@ fn open_target(source: &Path, target: &Path) -> Result<OpenInode> {
     }
     let root = open_directory(target)?;
     match root.file.try_lock() {
-        Err(TryLockError::WouldBlock) => bail!("another command is copying to it"),
+        Err(TryLockError::WouldBlock) => bail!(LOCKED_MESSAGE),
         // NFS has no exclusive lock on a directory.
         Err(TryLockError::Error(_)) | Ok(()) => Ok(root),
     }
@@ -98,8 +103,15 @@ pub fn update_tree(
     })?;
     check_no_overlap(source_path, &target_channel, target_exists)?;
     let target = open_target(source_path, &target)?;
-    let options = CopyOptions { should_delete, should_compare_bytes, should_sync_inodes: true };
+    let lock = TargetLock::acquire_lock(&target.file)?;
+    let options = CopyOptions {
+        should_delete,
+        should_compare_bytes,
+        should_sync_inodes: true,
+        should_verify_names: false,
+    };
     let copier = Copier::new((source_path, &source), &target, options)?;
     let result = copier.copy_tree(None);
+    drop(lock);
     result.and(copier.finish_root())
 }

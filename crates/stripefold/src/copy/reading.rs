@@ -1,14 +1,16 @@
 //! Reads the entries, extended attributes and data of open local files.
 
+use std::collections::BTreeSet;
 use std::ffi::{CStr, CString};
 use std::fs::{File, Metadata};
 use std::ops::Range;
 use std::os::fd::AsRawFd;
 use std::os::unix::fs::{FileExt, MetadataExt};
+use std::time::SystemTime;
 
 use anyhow::{Context, Result};
 use bytes::Bytes;
-use rustix::fs::{Dir, FileType, Mode, OFlags, SeekFrom};
+use rustix::fs::{AtFlags, Dir, FileType, Mode, OFlags, SeekFrom};
 use rustix::io::Errno;
 
 use super::MARKER_XATTR_NAME;
@@ -57,6 +59,36 @@ impl OpenInode {
     }
 }
 
+/// Tells a closed file from a later one that has reused its inode number.
+#[derive(Clone, Copy, PartialEq, Eq, Hash)]
+pub struct FileVersion {
+    id: (u64, u64),
+    size: u64,
+    mtime: (i64, i64),
+    /// The birth time, or the ctime on a file system without one.
+    origin: Result<SystemTime, (i64, i64)>,
+}
+
+impl From<&Metadata> for FileVersion {
+    fn from(metadata: &Metadata) -> Self {
+        Self {
+            id: (metadata.dev(), metadata.ino()),
+            size: metadata.len(),
+            mtime: (metadata.mtime(), metadata.mtime_nsec()),
+            origin: metadata.created().map_err(|_| (metadata.ctime(), metadata.ctime_nsec())),
+        }
+    }
+}
+
+/// True if `name` in `directory` still leads to the open inode with `metadata`.
+pub fn has_entry(directory: &File, name: &CStr, metadata: &Metadata) -> Result<bool> {
+    match rustix::fs::statat(directory, name, AtFlags::SYMLINK_NOFOLLOW) {
+        Ok(status) => Ok((status.st_dev, status.st_ino) == (metadata.dev(), metadata.ino())),
+        Err(Errno::NOENT | Errno::STALE) => Ok(false),
+        Err(errno) => Err(errno.into()),
+    }
+}
+
 /// The type, the inode number and the name of each entry.
 pub fn list_entries(directory: &File) -> Result<Vec<(FileType, u64, CString)>> {
     let entries = Dir::read_from(directory)?.map(|entry| {
@@ -67,7 +99,20 @@ pub fn list_entries(directory: &File) -> Result<Vec<(FileType, u64, CString)>> {
     Ok(entries)
 }
 
-/// Omits the marker of an export, which describes only the directory that has it.
+pub fn list_names(directory: &OpenInode) -> Result<BTreeSet<CString>> {
+    Ok(list_entries(&directory.open_for_reading()?)?.into_iter().map(|(_, _, name)| name).collect())
+}
+
+/// False for what describes only its own inode: the marker of an export, the properties of a file
+/// system, and the second names under which XFS shows root its ACLs.
+pub fn is_portable_xattr(name: &[u8]) -> bool {
+    let excluded_names = [MARKER_XATTR_NAME, "trusted.SGI_ACL_FILE", "trusted.SGI_ACL_DEFAULT"];
+    let prefixes = ["user.", "trusted.", "security.", "system.posix_acl_"];
+    prefixes.iter().any(|prefix| name.starts_with(prefix.as_bytes()))
+        && !excluded_names.map(str::as_bytes).contains(&name)
+}
+
+/// Returns only the portable ones.
 pub fn read_xattrs(file: &File) -> Result<Vec<(Bytes, Bytes)>> {
     let message = "cannot read its extended attributes";
     let length = match rustix::fs::flistxattr_query(file) {
@@ -84,8 +129,7 @@ pub fn read_xattrs(file: &File) -> Result<Vec<(Bytes, Bytes)>> {
         let length = rustix::fs::getxattr(&path, name, &mut buffer[..]).context(message)?;
         Ok((names.slice_ref(name), Bytes::copy_from_slice(&buffer[..length])))
     };
-    let is_copied = |name: &&[u8]| !name.is_empty() && *name != MARKER_XATTR_NAME.as_bytes();
-    names.split(|byte| *byte == 0).filter(is_copied).map(read_value).collect()
+    names.split(|byte| *byte == 0).filter(|name| is_portable_xattr(name)).map(read_value).collect()
 }
 
 /// The ranges between the holes in the first `size` bytes.

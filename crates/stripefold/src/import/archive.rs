@@ -18,6 +18,7 @@ use tar_core::{HEADER_SIZE, Header, PaxExtensions, SparseEntry};
 use super::accounts::{AccountKind, Accounts};
 use super::compression::decompress_input;
 use super::{BLOCK_LENGTH, RecordSink, build_inode, encode_device};
+use crate::copy::reading::is_portable_xattr;
 
 /// Limits the headers of one entry, with its map of holes.
 const MAX_HEADER_BYTES: usize = 64 << 20;
@@ -275,6 +276,7 @@ impl Archive<'_> {
                 )?),
             }
         }
+        inode.xattrs.retain(|(name, _)| is_portable_xattr(name));
         Ok(ImageInode { atime: atime.unwrap_or(inode.mtime), ..inode })
     }
 }

@@ -3,7 +3,7 @@
 use std::collections::HashMap;
 use std::collections::hash_map::Entry;
 use std::ffi::CStr;
-use std::fs::File;
+use std::fs::{File, Metadata};
 use std::os::unix::fs::MetadataExt;
 
 use anyhow::{Context, Result, bail, ensure};
@@ -15,8 +15,8 @@ use stripefold_protocol::FileKind;
 use stripefold_protocol::metadata::NewInode;
 
 use super::{RecordSink, build_inode, encode_device, to_timestamp};
-use crate::copy::MARKER_FILE_NAME;
-use crate::copy::reading::{list_entries, read_data_blocks, read_xattrs};
+use crate::copy::is_state_file_name;
+use crate::copy::reading::{FileVersion, has_entry, list_entries, read_data_blocks, read_xattrs};
 
 /// For one recursion per component of the longest path.
 pub const STACK_BYTES: usize = 32 << 20;
@@ -25,13 +25,14 @@ struct Walk<'a> {
     sink: &'a mut RecordSink,
     /// After an error, the path that caused it.
     path: Vec<u8>,
-    /// The first path of each device and inode number with several links.
-    linked_paths: HashMap<(u64, u64), Bytes>,
+    /// The first path of each file with several links.
+    linked_paths: HashMap<FileVersion, Bytes>,
 }
 
 pub fn read_directory_tree(root: File, sink: &mut RecordSink) -> Result<()> {
     let mut walk = Walk { sink, path: b".".into(), linked_paths: HashMap::new() };
-    walk.read_inode(&root).with_context(|| format!("cannot read \"{}\"", walk.path.escape_ascii()))
+    walk.read_inode(&root, &root.metadata()?)
+        .with_context(|| format!("cannot read \"{}\"", walk.path.escape_ascii()))
 }
 
 impl Walk<'_> {
@@ -41,22 +42,26 @@ impl Walk<'_> {
         entries.sort_unstable_by_key(|(file_type, number, _)| (file_type.is_dir(), *number));
         let path_length = self.path.len();
         if self.path == b"." {
-            entries.retain(|(_, _, name)| name.as_c_str() != MARKER_FILE_NAME);
+            entries.retain(|(_, _, name)| !is_state_file_name(name));
         }
         for (file_type, _, name) in entries {
             self.path.extend([b"/", name.to_bytes()].concat());
             ensure!(self.path.len() <= MAX_IMPORT_PATH_LENGTH, Errno::NAMETOOLONG);
-            self.read_inode(&open_entry(directory, &name, file_type)?)?;
+            let file = open_entry(directory, &name, file_type)?;
+            let metadata = file.metadata()?;
+            self.read_inode(&file, &metadata)?;
+            // A removed directory loses its name before its entries, without an error of `readdir`.
+            let is_complete = !metadata.is_dir() || has_entry(directory, &name, &metadata)?;
+            ensure!(is_complete, "it was moved, removed or replaced during the import");
             self.path.truncate(path_length);
         }
         Ok(())
     }
 
-    fn read_inode(&mut self, file: &File) -> Result<()> {
-        let metadata = file.metadata()?;
+    fn read_inode(&mut self, file: &File, metadata: &Metadata) -> Result<()> {
         if !metadata.is_dir() && metadata.nlink() > 1 {
             let path = Bytes::copy_from_slice(&self.path);
-            match self.linked_paths.entry((metadata.dev(), metadata.ino())) {
+            match self.linked_paths.entry(metadata.into()) {
                 Entry::Vacant(entry) => drop(entry.insert_entry(path)),
                 Entry::Occupied(entry) => {
                     return self

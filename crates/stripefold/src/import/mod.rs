@@ -128,10 +128,12 @@ pub fn check_not_removed(source: &File, path: &Path) -> Result<()> {
         Ok(status) => (status.st_dev, status.st_ino) != (expected.dev(), expected.ino()),
         Err(errno) => matches!(errno, Errno::NOENT | Errno::STALE),
     };
-    // The link of the descriptor follows a rename.
-    let is_removed = std::path::absolute(path).map_or(true, is_gone)
-        && std::fs::read_link(format!("/proc/self/fd/{}", source.as_raw_fd()))
-            .map_or(true, is_gone);
+    // `rm -rf` can be emptying a source that was renamed. A relative path can outlast its directory,
+    // or lack an absolute form.
+    let is_removed = is_gone(path.into())
+        || std::path::absolute(path).map_or(true, is_gone)
+            && std::fs::read_link(format!("/proc/self/fd/{}", source.as_raw_fd()))
+                .map_or(true, is_gone);
     ensure!(!is_removed, "it was removed or replaced, or another mount has changed its path");
     Ok(())
 }

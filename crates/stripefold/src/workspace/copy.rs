@@ -12,6 +12,7 @@ use walkdir::WalkDir;
 
 use super::job::can_mount;
 use super::processes::{Supervisor, execute_command};
+use crate::copy::reading::is_portable_xattr;
 use crate::import::to_timestamp;
 
 const SETID_BITS: u32 = 0o6000;
@@ -99,7 +100,7 @@ fn list_xattrs(path: &Path, prefix: &[u8]) -> Result<Vec<Vec<u8>>> {
     let length = rustix::fs::llistxattr(path, &mut buffer[..])?;
     let names = buffer[..length].split(|byte| *byte == 0);
     Ok(names
-        .filter(|name| name.starts_with(prefix) && !name.is_empty())
+        .filter(|name| name.starts_with(prefix) && is_portable_xattr(name))
         .map(<[u8]>::to_vec)
         .collect())
 }

@@ -1,18 +1,17 @@
 //! The supervisor process, its children, and the signals that they get.
 
-use std::cell::Cell;
-use std::io::Write;
+use std::cell::{Cell, OnceCell};
+use std::io::{PipeReader, Read, Write};
+use std::os::unix::net::UnixStream;
 use std::os::unix::process::CommandExt;
 use std::process::Command;
 
 use anyhow::{Context, Result};
-use nix::errno::Errno;
-use nix::libc;
 use nix::sys::prctl;
 use nix::sys::signal::Signal::{self, *};
 use nix::sys::signal::{SigHandler, SigSet, SigmaskHow, kill};
 use nix::sys::signalfd::{SfdFlags, SignalFd};
-use nix::unistd::{ForkResult, Pid, getpgrp, setpgid, setsid};
+use nix::unistd::{ForkResult, Pid, getpgid, getpgrp, setpgid, setsid};
 use rustix::event::{PollFd, PollFlags, Timespec};
 use rustix::process::{WaitId, WaitIdOptions, WaitOptions};
 
@@ -28,11 +27,46 @@ pub struct Supervisor {
     caller: Pid,
     /// `None` for a group in an outer PID namespace, which has no id by which to return to it.
     caller_group: Option<Pid>,
-    /// The only child in the caller's process group.
-    job: Cell<Option<Pid>>,
+    group_observer: OnceCell<GroupObserver>,
     has_signaled_child: Cell<bool>,
     caller_mask: SigSet,
     signals: SignalFd,
+    /// The numbers of the signals that the caller's process has got.
+    relayed_signals: PipeReader,
+}
+
+/// A process beside the job in the caller's process group. Only such a second receiver can tell a
+/// signal for the group from one for the caller's process.
+struct GroupObserver {
+    job: Pid,
+    process: Pid,
+    socket: UnixStream,
+}
+
+impl GroupObserver {
+    /// Answers each signal number with whether that signal is pending, and then discards it.
+    fn answer_queries(mut socket: UnixStream) -> Result<i32> {
+        let mut number = [0];
+        while socket.read(&mut number)? > 0 {
+            let mask = SigSet::from(Signal::try_from(i32::from(number[0]))?);
+            let signal = SignalFd::with_flags(&mask, SfdFlags::SFD_NONBLOCK)?.read_signal()?;
+            socket.write_all(&[signal.is_some().into()])?;
+        }
+        Ok(0)
+    }
+
+    /// Linux signals the newest member of a group first, so this process before the caller's.
+    fn has_child_received(&self, child: Pid, signal: Signal) -> bool {
+        let ask_process = || {
+            let (mut socket, mut answer) = (&self.socket, [0]);
+            socket.write_all(&[signal as u8])?;
+            // It stops with its group.
+            kill(self.process, SIGCONT)?;
+            socket.read_exact(&mut answer)?;
+            anyhow::Ok(answer == [1] && getpgid(Some(child))? == getpgid(Some(self.process))?)
+        };
+        child == self.job && ask_process().unwrap_or(false)
+    }
 }
 
 /// Unlike `eprintln!`, it does not panic after the caller has closed standard error.
@@ -90,6 +124,8 @@ fn forward_signals(action: impl FnOnce(&Supervisor) -> Result<i32>) -> Result<i3
     // The job's processes must not outlive a killed supervisor. Inherited children are not the job's.
     let is_subreaper = !has_children();
     prctl::set_child_subreaper(is_subreaper)?;
+    let (relayed_signals, mut relay) = std::io::pipe()?;
+    rustix::io::ioctl_fionbio(&relayed_signals, true)?;
     let supervisor = fork_process(|| {
         if caller_group.is_some() {
             setpgid(Pid::this(), Pid::this())?;
@@ -101,9 +137,10 @@ fn forward_signals(action: impl FnOnce(&Supervisor) -> Result<i32>) -> Result<i3
             caller,
             has_signaled_child: Cell::default(),
             caller_group,
-            job: Cell::new(None),
+            group_observer: OnceCell::new(),
             caller_mask,
             signals,
+            relayed_signals: relayed_signals.try_clone()?,
         })
     })?;
     let signals = SignalFd::new(&mask)?;
@@ -115,17 +152,8 @@ fn forward_signals(action: impl FnOnce(&Supervisor) -> Result<i32>) -> Result<i3
             return Ok(status);
         }
         let Some(info) = signals.read_signal()? else { continue };
-        match (Signal::try_from(info.ssi_signo as i32)?, info.ssi_code) {
-            (SIGCHLD, _) => {}
-            // The terminal has sent it to the whole group, which `SI_QUEUE` tells the supervisor.
-            (signal @ (SIGINT | SIGQUIT), libc::SI_KERNEL) => {
-                let value = libc::sigval { sival_ptr: std::ptr::null_mut() };
-                // SAFETY: the pointer is never dereferenced.
-                Errno::result(unsafe {
-                    libc::sigqueue(supervisor.as_raw(), signal as i32, value)
-                })?;
-            }
-            (signal, _) => kill(supervisor, signal)?,
+        if info.ssi_signo != SIGCHLD as u32 {
+            relay.write_all(&[info.ssi_signo as u8])?;
         }
     }
 }
@@ -140,8 +168,13 @@ impl Supervisor {
             setpgid(Pid::this(), group).context("the caller has exited")?;
         }
         let job = self.start_child(self.caller_mask, action)?;
+        let (socket, observer_socket) = UnixStream::pair()?;
+        let process = fork_process(|| {
+            prctl::set_pdeathsig(SIGKILL)?;
+            GroupObserver::answer_queries(observer_socket)
+        })?;
+        self.group_observer.get_or_init(|| GroupObserver { job, process, socket });
         setsid().context("cannot leave the caller's session")?;
-        self.job.set(Some(job));
         Ok(job)
     }
 
@@ -175,6 +208,7 @@ impl Supervisor {
         check_child: impl Fn() -> Result<()>,
     ) -> Result<i32> {
         events.push(PollFd::new(&self.signals, PollFlags::IN));
+        events.push(PollFd::new(&self.relayed_signals, PollFlags::IN));
         let mut wait_for_status = || loop {
             self.forward_pending_signals(child)?;
             if let Some(status) = reap_children(child)? {
@@ -189,14 +223,21 @@ impl Supervisor {
 
     /// `kill` fails if the child has become another user's, and then there is nothing to do but wait.
     fn forward_pending_signals(&self, child: Pid) -> Result<()> {
-        let receives_terminal_signals = self.job.get() == Some(child);
+        let mut signals = SigSet::empty();
         while let Some(info) = self.signals.read_signal()? {
-            let signal = Signal::try_from(info.ssi_signo as i32)?;
-            if signal != SIGCHLD && (!receives_terminal_signals || info.ssi_code != libc::SI_QUEUE)
-            {
-                self.has_signaled_child.set(true);
-                kill(child, signal).ok();
+            signals.add(Signal::try_from(info.ssi_signo as i32)?);
+        }
+        let mut number = [0];
+        while matches!((&self.relayed_signals).read(&mut number), Ok(1)) {
+            let (signal, observer) =
+                (Signal::try_from(i32::from(number[0]))?, &self.group_observer);
+            if !observer.get().is_some_and(|observer| observer.has_child_received(child, signal)) {
+                signals.add(signal);
             }
+        }
+        for signal in signals.iter().filter(|signal| *signal != SIGCHLD) {
+            self.has_signaled_child.set(true);
+            kill(child, signal).ok();
         }
         if Pid::parent() != self.caller {
             self.has_signaled_child.set(true);

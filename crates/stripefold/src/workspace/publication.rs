@@ -6,16 +6,16 @@ use std::fs::{File, FileTimes};
 use std::io::{Read, Write};
 use std::os::fd::OwnedFd;
 use std::os::unix::ffi::OsStrExt;
-use std::os::unix::fs::{MetadataExt, fchown};
+use std::os::unix::fs::MetadataExt;
 use std::path::{Component, Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
 use rustix::fs::{
-    Access, AtFlags, CWD, Mode, OFlags, RenameFlags, SeekFrom, StatxAttributes, StatxFlags,
-    XattrFlags,
+    Access, AtFlags, CWD, Gid, Mode, OFlags, RenameFlags, SeekFrom, StatxAttributes, StatxFlags,
+    Uid, XattrFlags,
 };
 use rustix::io::Errno;
-use rustix::process::{Resource, Rlimit, geteuid};
+use rustix::process::{Resource, Rlimit, getegid, geteuid};
 use stripefold_client::MIN_SHARED_LENGTH;
 use stripefold_fuse::commands::{CommandChannel, Refusal, RenameOwnDirectory};
 use stripefold_protocol::{Name, SecurityXattr};
@@ -25,6 +25,7 @@ use super::processes::print_message;
 use super::target_resolver::{ResolvedTarget, TargetResolver};
 use super::temporary_tree::TemporaryTree;
 use super::{get_descriptor_path, resolve_parent};
+use crate::copy::reading::read_xattrs;
 use crate::import::import_tree;
 use crate::refusals::is_protected_by_sticky_bit;
 use crate::tree::clone_tree;
@@ -41,6 +42,8 @@ const STAGED_NAME: &str = "output";
 pub struct Publication {
     source: PathBuf,
     target: PathBuf,
+    /// The argument ends in a slash.
+    requires_directory: bool,
 }
 
 type PublicationPlan<'a> = (&'a Publication, ResolvedTarget);
@@ -89,7 +92,7 @@ pub fn publish_outputs(
     }
     let mut outputs = plans.iter().zip(outputs);
     outputs.try_for_each(|((item, target), output)| {
-        let resolved = Publication { source: item.source.clone(), target: target.path.clone() };
+        let resolved = Publication { target: target.path.clone(), ..(*item).clone() };
         item.add_context(resolved.name_output(output))
     })
 }
@@ -182,7 +185,8 @@ impl Publication {
             target.file_name().is_some() && !target.as_os_str().as_bytes().ends_with(b"/."),
             "TARGET must end in a name"
         );
-        Ok(Self { source, target: target.components().collect() })
+        let requires_directory = target.as_os_str().as_bytes().ends_with(b"/");
+        Ok(Self { source, target: target.components().collect(), requires_directory })
     }
 
     fn add_context<T>(&self, result: Result<T>) -> Result<T> {
@@ -224,6 +228,7 @@ impl Publication {
             return Ok(StagedOutput::Directory(staging));
         }
         ensure!(metadata.is_file(), "it is neither a regular file nor a directory");
+        ensure!(!self.requires_directory, "TARGET ends in a slash; append the name of the file");
         let copy = create_unnamed_file(&staging_sibling.with_file_name("."))?;
         // A program that is still open for writing could not be executed.
         let reopen_copy = |flags| {
@@ -377,28 +382,30 @@ pub fn copy_attributes(source: &File, target: &File) -> Result<()> {
     let (metadata, flags) = (source.metadata()?, AtFlags::EMPTY_PATH | AtFlags::STATX_DONT_SYNC);
     let initial = rustix::fs::statx(target, "", flags, StatxFlags::UID | StatxFlags::GID)?;
     let (uid, gid, mut mode) = (metadata.uid(), metadata.gid(), Mode::from(metadata.mode()));
-    let has_same_owners = (uid, gid) == (initial.stx_uid, initial.stx_gid)
-        || geteuid().is_root() && fchown(target, Some(uid), Some(gid)).is_ok();
-    if !has_same_owners && metadata.is_file() {
-        mode -= Mode::SUID | Mode::SGID;
-    }
-    let [mut names, mut value] = [(); 2].map(|()| vec![0; XATTR_BUFFER_LENGTH]);
-    let length = match rustix::fs::flistxattr(source, &mut names[..]) {
-        Err(Errno::NOTSUP) => 0,
-        length => length?,
+    let set_owners = |uid, gid| match rustix::fs::fchown(target, uid, Some(Gid::from_raw(gid))) {
+        Err(Errno::PERM | Errno::INVAL) => Ok(false),
+        result => result.map(|()| true),
     };
-    let mut names = Vec::from_iter(names[..length].split(|byte| *byte == 0));
+    let setid_bits = Mode::SUID | Mode::SGID;
+    // A plain file of the primary group takes the group of a setgid directory.
+    let needs_group = gid != getegid().as_raw() || mode.intersects(setid_bits);
+    let has_same_owners = (uid, gid) == (initial.stx_uid, initial.stx_gid)
+        || geteuid().is_root() && set_owners(Some(Uid::from_raw(uid)), gid)?
+        || needs_group && set_owners(None, gid)? && uid == initial.stx_uid;
+    if !has_same_owners && metadata.is_file() {
+        mode -= setid_bits;
+    }
+    let mut xattrs = read_xattrs(source)?;
     // An ACL can end the permission to set the others.
-    names.sort_by_key(|name| name.starts_with(b"system."));
+    xattrs.sort_by_key(|(name, _)| name.starts_with(b"system."));
     for acl in [SecurityXattr::AccessAcl, SecurityXattr::DefaultAcl].map(SecurityXattr::get_name) {
         // `target` has inherited it from its directory.
         if rustix::fs::fgetxattr(target, acl, &mut [0; 0]).is_ok() {
             rustix::fs::fremovexattr(target, acl)?;
         }
     }
-    for name in names.into_iter().filter(|name| !name.is_empty()) {
-        let length = rustix::fs::fgetxattr(source, name, &mut value[..])?;
-        match rustix::fs::fsetxattr(target, name, &value[..length], XattrFlags::empty()) {
+    for (name, value) in xattrs {
+        match rustix::fs::fsetxattr(target, &name[..], &value, XattrFlags::empty()) {
             Err(Errno::PERM | Errno::ACCESS | Errno::NOTSUP) if name.starts_with(b"security.") => {}
             result => result.with_context(|| format!("cannot set {}", name.escape_ascii()))?,
         }

@@ -283,8 +283,12 @@ impl TreeImport {
             }
         }
         user.check_owners_known(inode.uid, inode.gid)?;
+        // The primary group is only a default, which a setgid directory overrides.
+        let keeps_group = user.is_in_group(inode.gid) == Some(true)
+            && (inode.gid != user.gid
+                || inode.kind != FileKind::Directory && inode.mode & SETGID_BIT != 0);
         inode.restrict_to(user, None);
-        if !user.has_capability(Capability::Chown) {
+        if !user.has_capability(Capability::Chown) && !keeps_group {
             let ImageInode { gid, mode, .. } = self.default_directory;
             match inode.kind {
                 FileKind::Directory => inode.mode |= mode & SETGID_BIT,

@@ -1,5 +1,7 @@
 //! `snapshot diff`, `snapshot export` and `tree import --update`.
 
+mod verification;
+
 use super::support::*;
 use super::tree_import::CREATE_SOURCE;
 use crate::harness::{TestCluster, create_directory};

@@ -133,7 +133,7 @@ fn watcher_and_waiter_see_only_what_their_user_can_needs_root() {
     let script = format!(
         r#"run_as_user="setpriv --reuid 1000 --regid 1000 --clear-groups env"
         mkdir -p tree/{{private,public}}; chmod 700 tree/private
-        ! $run_as_user stripefold wait-for tree/private/file 2>&1 | grep -o 'Permission denied'
+        ! $run_as_user stripefold wait-for tree/private/file --timeout 1s 2>&1 | grep -o 'Permission denied'
         coproc {{ exec $run_as_user stripefold watch tree 2>&1; }}
         trap "kill $COPROC_PID" EXIT; read -u ${{COPROC[0]}}
         touch {a:?}/tree/private/secret; sync {a:?}/tree/private; mkdir {a:?}/tree/public/new
@@ -141,4 +141,77 @@ fn watcher_and_waiter_see_only_what_their_user_can_needs_root() {
         read -u ${{COPROC[0]}}; echo $REPLY"#
     );
     assert_eq!(run_cli_script(&b, &script), "Permission denied\ncreated public/new/");
+}
+
+#[test]
+fn waiter_in_a_job_sees_the_workspace() {
+    let script = r#"mkdir base; touch base/old
+        stripefold workspace run $(stripefold snapshot create base main) job -- bash -c '
+            rm old; sync .; stripefold wait-for old --timeout 500ms; echo $?
+            (sleep 1; touch new) & timeout 60 stripefold wait-for new; echo $?'"#;
+    assert_eq!(run_cli_script(&TestCluster::start().get_mountpoint(0), script), "1\n0");
+}
+
+#[test]
+fn waiter_does_not_return_for_a_file_whose_removal_is_only_logged() {
+    let cluster = TestCluster::start();
+    let directory = cluster.get_mountpoint(0).join("tree");
+    run_cli_script(&cluster.get_mountpoint(0), "mkdir -p tree/inner; stripefold tree own tree");
+    let path = directory.join("inner/file");
+    for _ in 0..100 {
+        save_file(&path, "").unwrap();
+        fs::remove_file(&path).unwrap();
+        let mut command = Command::new(EXECUTABLE);
+        let output = command.arg("wait-for").arg(&path).args(["--timeout", "30ms"]).output();
+        assert_eq!(output.unwrap().status.code(), Some(1));
+    }
+}
+
+#[test]
+fn waiter_follows_a_local_symlink_to_a_replaced_or_absent_directory() {
+    let (cluster, local) = (TestCluster::start(), crate::harness::create_directory());
+    let [a, b] = cluster.get_mounts();
+    run_script(local.path(), &format!("mkdir {a:?}/replaced; ln -s {b:?}/{{replaced,absent}} ."));
+    let mut waiters = ["replaced", "absent"]
+        .map(|name| BackgroundCommand::start_waiter(local.path().join(name).join("file")));
+    run_script(&a, "sleep 1; mv replaced old; mkdir replaced absent; touch {replaced,absent}/file");
+    for waiter in &mut waiters {
+        wait_until("the waiter ends", || !waiter.is_running());
+        assert!(waiter.0.wait().unwrap().success());
+    }
+}
+
+#[test]
+fn waiter_that_starts_in_an_outage_outlasts_it() {
+    let cluster = TestCluster::configure()
+        .with_setting("request_timeout=3s")
+        .with_setting("lease_term=1s")
+        .start();
+    let [a, b] = cluster.get_mounts();
+    fs::create_dir(a.join("out")).unwrap();
+    let names = ["metadata-0", "metadata-1"];
+    names.iter().for_each(|name| cluster.kill_process(name));
+    wait_until("the mount fails", || b.join("out").metadata().is_err());
+    let error_path = cluster.get_state_directory().join("waiter.error");
+    let mut command = Command::new(EXECUTABLE);
+    command.arg("wait-for").arg(b.join("out/file")).stderr(File::create(&error_path).unwrap());
+    let mut waiter = BackgroundCommand(command.spawn().unwrap());
+    wait_until("the waiter meets the outage", || error_path.metadata().unwrap().len() > 0);
+    names.iter().for_each(|name| cluster.start_process(name));
+    wait_until("the outage ends", || save_file(a.join("out/file"), "").is_ok());
+    wait_until("the waiter ends", || !waiter.is_running());
+    assert!(waiter.0.wait().unwrap().success(), "{:?}", fs::read_to_string(error_path));
+}
+
+#[test]
+fn waiter_outlasts_a_directory_that_it_cannot_search_yet_needs_root() {
+    require_root();
+    let cluster = TestCluster::start();
+    let [a, b] = cluster.get_mounts();
+    let script = format!(
+        "mkdir -m 700 {a:?}/out; touch {a:?}/out/file
+        setpriv --reuid 1000 --regid 1000 --clear-groups timeout 60 stripefold wait-for out/file &
+        sleep 1; kill -0 $!; chmod 755 {a:?}/out; wait $!"
+    );
+    run_cli_script(&b, &script);
 }

@@ -342,6 +342,23 @@ fn job_is_a_member_of_the_process_group_of_its_caller() {
 }
 
 #[test]
+fn job_gets_each_signal_once() {
+    run_fixture(&TestCluster::start(), "signal_count", "");
+}
+
+#[test]
+fn trailing_slash_replaces_and_removes_no_file() {
+    run_fixture(&TestCluster::start(), "trailing_slash", "");
+}
+
+#[test]
+fn outputs_keep_their_supplementary_group_and_setid_bits_needs_root() {
+    require_root();
+    let launcher = "setpriv --reuid 1000 --regid 1000 --groups 2000,3000";
+    run_fixture(&TestCluster::start(), "output_groups", launcher);
+}
+
+#[test]
 fn guard_covers_exactly_the_path_of_its_job_needs_root() {
     require_root();
     run_fixture(&TestCluster::start(), "guarded_path", "");

@@ -81,10 +81,14 @@ impl DiskFile for UncachedFile {
 
 #[test]
 fn uncached_read_returns_any_range_within_the_file() {
-    let (file, content) =
+    let (path, content) =
         (tempfile::NamedTempFile::new().unwrap(), Vec::from_iter((0..=250).cycle().take(10_000)));
-    std::fs::write(&file, &content).unwrap();
-    let file = UncachedFile::open(file.path()).unwrap();
+    std::fs::write(&path, &content).unwrap();
+    let file = UncachedFile::open(path.path()).unwrap();
+    let supports_direct_io =
+        File::options().read(true).custom_flags(libc::O_DIRECT).open(&path).is_ok();
+    let flags = rustix::fs::fcntl_getfl(&file.file).unwrap();
+    assert_eq!(flags.contains(rustix::fs::OFlags::DIRECT), supports_direct_io);
     for range in [0..0, 0..10_000, 1..4096, 4095..4097, 8192..10_000, 9999..10_000] {
         assert_eq!(file.read_at(range.start as u64, range.len()).unwrap(), content[range]);
     }

@@ -262,6 +262,9 @@ impl Disk for ReadingDisk {
         }
         self.inner.open_file(name)
     }
+    fn open_uncached_file(&self, name: &str) -> io::Result<Arc<dyn DiskFile>> {
+        self.inner.open_uncached_file(name)
+    }
     fn list_files(&self) -> io::Result<Vec<String>> {
         self.inner.list_files()
     }

@@ -17,12 +17,7 @@ pub trait Disk: Send + Sync + 'static {
     /// Creates the file if it is absent.
     fn open_file(&self, name: &str) -> io::Result<Arc<dyn DiskFile>>;
     /// For reads of what the device holds, whatever the page cache has. Does not create the file.
-    fn open_uncached_file(&self, name: &str) -> io::Result<Arc<dyn DiskFile>> {
-        match self.list_files()?.iter().any(|other| other == name) {
-            true => self.open_file(name),
-            false => Err(io::ErrorKind::NotFound.into()),
-        }
-    }
+    fn open_uncached_file(&self, name: &str) -> io::Result<Arc<dyn DiskFile>>;
     /// In ascending order.
     fn list_files(&self) -> io::Result<Vec<String>>;
     fn rename_file(&self, source: &str, target: &str) -> io::Result<()>;

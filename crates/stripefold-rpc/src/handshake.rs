@@ -36,12 +36,12 @@ impl Greeting {
     }
 }
 
-/// Fails if the ends differ in cluster, share no protocol version, or if a certificate is revoked.
+/// Returns the peer's newest version. Fails if the ends differ in cluster, share no protocol version, or if a certificate is revoked.
 pub(crate) async fn exchange_greetings(
     connection: &mut Connection,
     Greeting { cluster_id, has_obsolete_map }: &Greeting,
     is_peer_revoked: bool,
-) -> io::Result<()> {
+) -> io::Result<u16> {
     let mut greeting = [0; GREETING_LENGTH];
     let mut fields = &mut greeting[..];
     fields.put_u32_le(MAGIC);
@@ -78,7 +78,7 @@ pub(crate) async fn exchange_greetings(
     } else if is_revoked {
         return Err(io::Error::other(OwnCertificateRevoked));
     } else {
-        return Ok(());
+        return Ok(versions.newest);
     };
     Err(create_protocol_error(reason))
 }

@@ -120,8 +120,14 @@ impl ClusterClient {
     /// Lets the routes that `router` has so far be called through other metadata nodes.
     pub fn add_relay_routes(&self, router: &mut Router) {
         let (routes, runtime) = (router.clone(), self.get_runtime().clone());
+        // The target does not learn the version of the original sender.
+        let rules = routes.clone();
+        router.require_version(move |relay: Relay| {
+            rules.get_min_version(relay.method, &relay.message)
+        });
         router.route(move |_, Delegate { peer, method, message }| {
-            let response = routes.start_request(&runtime, peer, method, &message, Bytes::new());
+            let response =
+                routes.start_request(&runtime, peer, u16::MAX, method, &message, Bytes::new());
             async move { Ok(response?.await.into_message()) }
         });
         let cluster = self.clone();

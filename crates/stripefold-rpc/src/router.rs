@@ -7,16 +7,18 @@ use futures::TryFutureExt;
 use futures::future::{BoxFuture, ready};
 use rustc_hash::FxHashMap;
 use stripefold_platform::Runtime;
-use stripefold_protocol::{Error, Peer, Request, Result, decode};
+use stripefold_protocol::{Error, Feature, Peer, Request, Result, decode};
 
-use crate::Authorizer;
 use crate::frame::OutgoingFrame;
 use crate::method_metrics::MethodMetrics;
 use crate::restricted_request::RestrictedRequest;
+use crate::{Authorizer, ClusterClient};
 
 type PendingResponse = BoxFuture<'static, OutgoingFrame>;
 type Handler =
     Arc<dyn Fn(&Router, &Runtime, Peer, &[u8], Bytes) -> Result<PendingResponse> + Send + Sync>;
+/// Returns the protocol version that the sender of a message needs.
+type VersionRule = Arc<dyn Fn(&[u8]) -> u16 + Send + Sync>;
 
 /// Handlers run on their connection's task and start in arrival order, so one that blocks or
 /// computes for long delays that connection. A started handler runs to completion even if the
@@ -24,6 +26,7 @@ type Handler =
 #[derive(Clone, Default)]
 pub struct Router {
     handlers: FxHashMap<u16, Handler>,
+    version_rules: FxHashMap<u16, VersionRule>,
     authorizer: Option<Arc<Authorizer>>,
 }
 
@@ -93,15 +96,55 @@ impl Router {
         assert!(previous.is_none(), "method {} ({}) has two handlers", R::METHOD, R::NAME);
     }
 
+    /// Refuses a request of a program whose newest protocol version is below `get_min_version`.
+    pub fn require_version<R: Request>(
+        &mut self,
+        get_min_version: impl Fn(R) -> u16 + Send + Sync + 'static,
+    ) {
+        // The handler refuses a malformed message.
+        let rule = move |message: &[u8]| decode(message).map_or(0, &get_min_version);
+        self.version_rules.insert(R::METHOD, Arc::new(rule));
+    }
+
+    /// For the requests of commands that interpret the stored records themselves. An earlier release
+    /// would misread those of the active version.
+    pub fn require_active_version<R: Request>(
+        &mut self,
+        cluster: &ClusterClient,
+        is_affected: fn(R) -> bool,
+    ) {
+        let cluster = cluster.clone();
+        self.require_version(move |request| {
+            is_affected(request)
+                .then(|| cluster.get_map().policy.active_version)
+                .flatten()
+                .unwrap_or(0)
+        });
+    }
+
+    pub(crate) fn get_min_version(&self, method: u16, message: &[u8]) -> u16 {
+        self.version_rules.get(&method).map_or(0, |rule| rule(message))
+    }
+
     /// Fails if `message` is malformed.
     pub(crate) fn start_request(
         &self,
         runtime: &Runtime,
         peer: Peer,
+        peer_version: u16,
         method: u16,
         message: &[u8],
         payload: Bytes,
     ) -> Result<PendingResponse> {
+        if peer_version < Feature::VERSION
+            && let min_version = self.get_min_version(method, message)
+            && peer_version < min_version
+        {
+            return Ok(refuse_request(Error::Invalid(format!(
+                "the cluster has activated protocol version {min_version}, but this program has \
+                 only {peer_version}; upgrade it to run this command"
+            ))));
+        }
         match self.handlers.get(&method) {
             Some(handler) => handler(self, runtime, peer, message, payload),
             None => Ok(refuse_request(Error::Invalid(format!("node has no method {method}")))),

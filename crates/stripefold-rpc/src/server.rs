@@ -168,15 +168,15 @@ async fn run_connection(
         let mut connection = handshake.await?;
         let certificate_id = connection.peer.certificate_id;
         let is_revoked = state.revoked_certificates.borrow().contains(&certificate_id);
-        exchange_greetings(&mut connection, &state.greeting, is_revoked).await?;
-        Ok(connection)
+        let peer_version = exchange_greetings(&mut connection, &state.greeting, is_revoked).await?;
+        Ok((connection, peer_version))
     };
     let result = state.runtime.run_with_timeout(HANDSHAKE_TIMEOUT, handshake).await;
     let error = match result.unwrap_or_else(|_| Err(create_timeout_error())) {
-        Ok(connection) => {
+        Ok((connection, peer_version)) => {
             let open_connections = gauge!("stripefold_rpc_server_connections");
             open_connections.increment(1);
-            let error = serve_connection(&state, connection).await;
+            let error = serve_connection(&state, connection, peer_version).await;
             open_connections.decrement(1);
             error
         }

@@ -142,7 +142,11 @@ async fn read_frame(
 }
 
 /// Returns the reason for which the connection ended.
-pub(crate) async fn serve_connection(state: &ServerState, connection: Connection) -> io::Error {
+pub(crate) async fn serve_connection(
+    state: &ServerState,
+    connection: Connection,
+    peer_version: u16,
+) -> io::Error {
     let certificate_id = connection.peer.certificate_id;
     let mut revoked_certificates = state.revoked_certificates.clone();
     let revocation = async {
@@ -157,7 +161,7 @@ pub(crate) async fn serve_connection(state: &ServerState, connection: Connection
             true => create_protocol_error(format!("certificate {certificate_id:016x} is revoked")),
             false => io::Error::other("server stopped"),
         },
-        Err(error) = serve_requests(state, connection, &mut running) => error,
+        Err(error) = serve_requests(state, connection, peer_version, &mut running) => error,
     };
     if !running.is_empty() {
         state.runtime.spawn(running.for_each(|_| ready(())));
@@ -172,6 +176,7 @@ fn create_pause_error() -> io::Error {
 async fn serve_requests(
     state: &ServerState,
     connection: Connection,
+    peer_version: u16,
     running: &mut FuturesUnordered<RunningRequest>,
 ) -> io::Result<Infallible> {
     let Connection { reader, mut writer, peer } = connection;
@@ -241,7 +246,7 @@ async fn serve_requests(
                     (FrameKind::Request, Some(admission)) => {
                         let response = state
                             .router
-                            .start_request(&state.runtime, peer, header.method, &message, payload)
+                            .start_request(&state.runtime, peer, peer_version, header.method, &message, payload)
                             .map_err(|error| create_protocol_error(error.to_string()))?;
                         running.push(join(response, ready((header, admission))));
                     }

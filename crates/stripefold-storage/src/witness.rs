@@ -125,7 +125,10 @@ impl Witness {
                 stored_map = map.clone();
             }
             // After a removal the operator discards the disk that the stored map can still need.
-            let removal = node.cluster.wait_for_map(|next| has_removal(&map, next));
+            // A restore must not miss a revocation either.
+            let removal = node.cluster.wait_for_map(|next| {
+                has_removal(&map, next) || next.revoked_certificates != map.revoked_certificates
+            });
             drop(platform.runtime.run_with_timeout(SYNC_INTERVAL, removal).await);
         }
     }

@@ -158,11 +158,11 @@ impl OpenFile {
         }
         let end = compute_end(offset, length)?;
         if !matches!(mode, AllocateMode::PunchHole) {
+            self.file.charge_quotas(Some(offset), length).await?.cancel_charge();
             // At least this much of the range has no data yet.
             let inode = self.file.state.lock().inode.clone();
             let present_bytes = inode.allocated_bytes.min(inode.size.saturating_sub(offset));
             self.file.context.space.check_allocation(length.saturating_sub(present_bytes)).await?;
-            self.file.charge_quotas(Some(offset), length).await?.cancel_charge();
         } else {
             self.file.context.quotas.record_usage_release();
         }

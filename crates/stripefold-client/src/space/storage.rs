@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::time::Duration;
 
 use futures::stream::FuturesUnordered;
 use futures::{Stream, StreamExt, future};
@@ -10,6 +11,8 @@ use stripefold_protocol::{ClusterMap, Errno, Error, Membership, Node, NodeKind, 
 use stripefold_rpc::ClusterClient;
 
 use crate::reclamation::compute_reclamation_deadline;
+
+const CAPACITY_TIMEOUT: Duration = Duration::from_secs(2);
 
 pub(super) fn list_storage_nodes(map: &ClusterMap) -> impl Iterator<Item = &Arc<Node>> {
     let nodes = map.nodes.values();
@@ -48,13 +51,26 @@ pub(crate) fn query_nodes(
     calls.collect::<FuturesUnordered<_>>().filter_map(future::ready)
 }
 
+/// No garbage makes room for such a length, so the nodes must not purge and compact for it.
+async fn exceeds_capacity(cluster: &ClusterClient, length: u64) -> bool {
+    let deadline = cluster.get_runtime().now() + CAPACITY_TIMEOUT;
+    cluster.measure_capacity(deadline).await.is_ok_and(|capacity| length > capacity.capacity_bytes)
+}
+
 /// Asks the nodes of one group, then all nodes, and then has all nodes reclaim space.
 pub(super) async fn check_allocation(cluster: &ClusterClient, length: u64) -> Result<()> {
     let (map, deadline) = (cluster.get_map(), compute_reclamation_deadline(cluster));
     let all_nodes = || list_storage_nodes(&map).cloned().collect();
     let first_rounds = [(list_sample_nodes(cluster, &map, 1).0, 0), (all_nodes(), 0)];
     let reclaiming_rounds = std::iter::repeat_with(|| (all_nodes(), u64::MAX));
+    let mut is_capacity_checked = false;
     for (nodes, required_bytes) in first_rounds.into_iter().chain(reclaiming_rounds) {
+        if required_bytes > 0
+            && !std::mem::replace(&mut is_capacity_checked, true)
+            && exceeds_capacity(cluster, length).await
+        {
+            break;
+        }
         let mut replies = std::pin::pin!(query_nodes(cluster, nodes, required_bytes));
         let (mut sizes, mut is_reclaiming) = (Vec::new(), required_bytes == 0);
         while let Some((node, space)) = replies.next().await {

@@ -22,6 +22,10 @@ pub(super) fn add_recovery_routes<S: StateMachine>(
     member: &Arc<MemberState<S>>,
     router: &mut Router,
 ) {
+    // A restore or a rollback would stop the shards before its first request to them is refused.
+    router.require_active_version(&member.cluster, |_: StartTimeline| true);
+    router.require_active_version(&member.cluster, |_: RecreateGroup| true);
+    router.require_active_version(&member.cluster, |_: AdoptMap| true);
     let state = member.clone();
     router.route(move |_, _: DescribeReplicas| ready(Ok(state.describe_replicas())));
     let state = member.clone();

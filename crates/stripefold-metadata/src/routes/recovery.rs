@@ -6,6 +6,7 @@ use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use parking_lot::Mutex;
+use stripefold_protocol::image::ScanReferences;
 use stripefold_protocol::metadata::{
     AbandonmentScope, FindAbandonedStripes, MAX_BATCH_LENGTH, Versioned,
 };
@@ -39,6 +40,15 @@ struct Captures {
 }
 
 pub fn add_recovery_routes(routes: &mut Routes<'_>) {
+    let cluster = routes.shards.member.get_cluster();
+    routes.router.require_active_version(cluster, |_: ScanReferences| true);
+    routes.router.require_active_version(cluster, |request: UpdateRecovery| {
+        use BackupChange::{Begin, BeginUnconfirmed};
+        matches!(
+            request.change,
+            Some(RecoveryChange::Rewrite(..) | RecoveryChange::Backup(_, Begin | BeginUnconfirmed))
+        )
+    });
     routes.add(
         |request: &UpdateRecovery| request.shard,
         |leader, _, request| update_recovery(leader, request.change),

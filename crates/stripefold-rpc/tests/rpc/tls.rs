@@ -218,21 +218,30 @@ async fn peer_with_further_protocol_versions_is_served() {
     assert_eq!(response, [greeting(&[5, 0, 1, 0]), pong_kind].concat());
 }
 
+fn create_cluster_client(
+    fixture: &Fixture,
+    network: Arc<dyn stripefold_platform::Network>,
+    active_version: Option<u16>,
+) -> ClusterClient {
+    let config = ClusterConfig {
+        cluster_id: CLUSTER_ID,
+        metadata_addresses: Vec::new(),
+        settings: Default::default(),
+    };
+    let cluster = ClusterClient::new(fixture.runtime.clone(), network, config);
+    let mut map = ClusterMap { version: 2, ..ClusterMap::default() };
+    map.policy.active_version = active_version;
+    cluster.install_map(map);
+    cluster
+}
+
 #[tokio::test]
 async fn previous_release_is_refused_until_its_version_is_active() {
     let fixture = Fixture::start(Role::Node).await;
     let create_network = || TlsNetwork::create(&fixture.issue_credentials(Role::Node)).unwrap();
     for (active_version, is_served) in [(None, false), (Some(4), false), (Some(5), true)] {
         let (network, address) = (create_network(), choose_address());
-        let config = ClusterConfig {
-            cluster_id: CLUSTER_ID,
-            metadata_addresses: Vec::new(),
-            settings: Default::default(),
-        };
-        let cluster = ClusterClient::new(fixture.runtime.clone(), network.clone(), config);
-        let mut map = ClusterMap { version: 2, ..ClusterMap::default() };
-        map.policy.active_version = active_version;
-        cluster.install_map(map);
+        let cluster = create_cluster_client(&fixture, network.clone(), active_version);
         assert_eq!(fixture.call_echo(cluster.get_rpc()).await, Ok(5));
 
         let router = create_router(&fixture.runtime);
@@ -244,6 +253,36 @@ async fn previous_release_is_refused_until_its_version_is_active() {
         connection.writer.flush().await.unwrap();
         let result = connection.reader.read_exact(&mut [0; 18]).await;
         assert_eq!(result.is_ok(), is_served, "active version {active_version:?}");
+    }
+}
+
+#[tokio::test]
+async fn request_that_requires_the_active_version_is_refused_to_the_previous_release() {
+    let fixture = Fixture::start(Role::Node).await;
+    let create_network = || TlsNetwork::create(&fixture.issue_credentials(Role::Node)).unwrap();
+    for (active_version, newest_version, value, is_refused) in
+        [(5, 5, 1, false), (6, 5, 1, true), (6, 5, 0, false), (6, 6, 1, false)]
+    {
+        let (network, address) = (create_network(), choose_address());
+        let cluster = create_cluster_client(&fixture, network.clone(), Some(active_version));
+        let mut router = create_router(&fixture.runtime);
+        router.require_active_version(&cluster, |Echo(value)| value == 1);
+        let server = Server::start_in_cluster(&cluster, &*network, &address, router, 0);
+        let _server = server.await.unwrap();
+        let mut connection = create_network().connect(&address).await.unwrap();
+        let versions = [5, 0, newest_version - 5, 0];
+        let greeting = [b"SFRP", &versions[..], &CLUSTER_ID.0.to_le_bytes(), &[0]].concat();
+        let request = [greeting, encode_header(1, Echo::METHOD, 1, 0), vec![value]].concat();
+        connection.writer.write_all(&request).await.unwrap();
+        connection.writer.flush().await.unwrap();
+        let mut response = vec![0; request.len()];
+        connection.reader.read_exact(&mut response).await.unwrap();
+        // The first byte of the message tells `Ok` from `Err`.
+        assert_eq!(
+            response.last(),
+            Some(&is_refused.into()),
+            "{active_version} {newest_version} {value}"
+        );
     }
 }
 

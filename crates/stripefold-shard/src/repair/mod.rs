@@ -10,6 +10,7 @@
 //! earlier passes have flushed, so its result does not depend on the order of the threads.
 
 mod accounts;
+mod contested_names;
 mod copies;
 mod directories;
 mod entries;

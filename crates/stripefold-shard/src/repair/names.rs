@@ -9,6 +9,7 @@ use xxhash_rust::xxh3::xxh3_64;
 
 use crate::namespace::inodes::InodeRecord;
 use crate::repair::Repair;
+use crate::repair::contested_names::ContestedNames;
 use crate::repair::findings::Subject;
 
 pub type Location = (InodeId, Name);
@@ -37,12 +38,19 @@ impl Repair {
 
     /// Also leaves each directory at most one name, and cuts each cycle.
     pub(super) fn remove_invalid_names(&self, names: &Names) -> Result<()> {
-        names.visit_parts(|rows| self.check_names(rows))?;
+        let contested_names = self.copies.create_sharded_map();
+        names.visit_parts(|rows| self.check_names(rows, &contested_names))?;
+        contested_names.flush()?;
         self.directory_locations.flush()?;
+        self.resolve_contested_names(&contested_names)?;
         self.cut_cycles()
     }
 
-    fn check_names(&self, rows: Rows<NameKey, NameRow>) -> Result<()> {
+    fn check_names(
+        &self,
+        rows: Rows<NameKey, NameRow>,
+        contested_names: &ContestedNames,
+    ) -> Result<()> {
         // A name in the directory's recorded parent is first.
         let mut directory_names = self.scratch.create_map();
         for row in rows {
@@ -79,18 +87,20 @@ impl Repair {
             self.add_finding(Subject::Entry, label, location, explanation)?;
         }
         directory_names.flush()?;
+        let mut rows = directory_names.iterate_keys().peekable();
         let mut previous_id = None;
-        for row in directory_names.iterate_rows() {
-            let ((id, _, location), ()) = row?;
-            match previous_id.replace(id) == Some(id) {
-                true => self.remove_directory_name(id, location)?,
+        while let Some(row) = rows.next() {
+            let (id, rank, location) = row?;
+            let has_next_name = matches!(rows.peek(), Some(Ok((next_id, ..))) if *next_id == id);
+            match previous_id.replace(id) == Some(id) || has_next_name {
+                true => contested_names.insert(&(id, rank, location), &())?,
                 false => self.directory_locations.insert(&id, &Some(location))?,
             }
         }
         Ok(())
     }
 
-    fn remove_directory_name(&self, id: InodeId, location: Location) -> Result<()> {
+    pub(super) fn remove_directory_name(&self, id: InodeId, location: Location) -> Result<()> {
         self.set_entry(&location, None)?;
         let explanation = "the directory has another name";
         self.add_finding(Subject::Directory(id), "removed", location, explanation)

@@ -1,12 +1,14 @@
-use stripefold_protocol::metadata::NewInode;
+use stripefold_protocol::metadata::{NewInode, Policy, PolicyRule, TemporaryTree};
 use stripefold_protocol::{
-    Codec, Entry, Extent, ExtentData, FileKind, Name, PlacementGroupId, SessionId, Stripe, StripeId,
+    Codec, Entry, Extent, ExtentData, FileKind, Name, PlacementGroupId, SessionId, Stripe,
+    StripeId, UserCredentials,
 };
 use stripefold_scratch::ScratchMap;
 
 use super::*;
 use crate::Header;
 use crate::namespace::directories::EntryRecord;
+use crate::namespace::policies::{PolicyClock, PolicyRecord};
 use crate::records::keys::{build_entry_key, build_inode_key};
 
 /// Two shards with inodes and entries, but without partitions and stripe counts.
@@ -58,6 +60,16 @@ impl Fixture {
         let key = build_entry_key(directory, &Name::new(name.as_bytes()).unwrap());
         let record = EntryRecord { entry: Some(Entry { inode, kind }), ..Default::default() };
         self.put_record(directory, key, &record);
+    }
+
+    fn list_findings(self) -> Vec<String> {
+        let mut findings = Vec::new();
+        let add_finding = |finding| {
+            findings.push(finding);
+            Ok(())
+        };
+        self.run_repair().report_findings(add_finding).unwrap();
+        findings
     }
 
     fn run_repair(self) -> Repair {
@@ -112,18 +124,52 @@ fn each_directory_keeps_one_name_and_each_cycle_is_cut_once() {
         fixture.add_entry(InodeId(parent), &id.to_string(), InodeId(id), FileKind::Directory);
     }
     fixture.add_entry(InodeId::ROOT, "old", InodeId(9), FileKind::Directory);
-    let mut findings = Vec::new();
-    let add_finding = |finding| {
-        findings.push(finding);
-        Ok(())
-    };
-    fixture.run_repair().report_findings(add_finding).unwrap();
+    let findings = fixture.list_findings();
     let expected = [
         "removed: \"/lost+found/0x4/3/5/4\" (the directory has another name)",
         "removed: \"/lost+found/0x6/7/6\" (the directory has another name)",
         "removed: \"/old\" (the directory has another name)",
+        "kept: \"/8/9\" (the directory had several names)",
         "found: \"/lost+found/0x4\" (its name is lost)",
         "found: \"/lost+found/0x6\" (its name is lost)",
     ];
     assert_eq!(findings, expected);
+}
+
+#[test]
+fn directory_with_two_names_keeps_none_that_only_exposes_it_to_a_removal() {
+    let [old_top, old_parent, new_parent, directory] = [2, 3, 4, 5].map(InodeId);
+    for (is_temporary, policy_ids, expected) in [
+        (false, vec![], "kept: \"/2/3/5\""),
+        (true, vec![], "kept: \"/4/new\""),
+        (false, vec![old_top], "kept: \"/4/new\""),
+        (false, vec![new_parent], "kept: \"/2/3/5\""),
+        (false, vec![InodeId::ROOT], "kept: \"/2/3/5\""),
+        (true, vec![InodeId::ROOT], "kept: \"/4/new\""),
+        (true, vec![new_parent], "found: \"/lost+found/0x5\""),
+    ] {
+        let mut fixture = Fixture::new();
+        let root = InodeId::ROOT;
+        for (id, parent) in
+            [(old_top, root), (old_parent, old_top), (new_parent, root), (directory, old_parent)]
+        {
+            fixture.add_inode(id, FileKind::Directory, parent);
+            fixture.add_entry(parent, &id.0.to_string(), id, FileKind::Directory);
+        }
+        fixture.add_entry(new_parent, "new", directory, FileKind::Directory);
+        if is_temporary {
+            let name = Name::new(b"2").unwrap();
+            let tree = TemporaryTree { directory: root, name, creator: UserCredentials::ROOT };
+            fixture.put_record(root, build_encoded_key(Prefix::TemporaryTrees, old_top), &tree);
+        }
+        for id in policy_ids {
+            let policy =
+                Policy { setter: UserCredentials::ROOT, rules: vec![PolicyRule::MaxBytes(1)] };
+            let clock = PolicyClock { time: Default::default(), pass_time: None };
+            let record = PolicyRecord { policy, top_directory: root, index: 1, clock };
+            fixture.put_record(id, build_encoded_key(Prefix::Policies, id), &record);
+        }
+        let findings = fixture.list_findings();
+        assert!(findings.iter().any(|text| text.starts_with(expected)), "{expected}: {findings:?}");
+    }
 }

@@ -89,11 +89,12 @@ fn convert_sync_outcome(is_successful: bool) -> io::Result<()> {
     if is_successful { Ok(()) } else { Err(create_device_error()) }
 }
 
-impl Disk for DiskHandle {
-    fn open_file(&self, name: &str) -> io::Result<Arc<dyn DiskFile>> {
+impl DiskHandle {
+    fn open_handle(&self, name: &str, is_uncached: bool) -> io::Result<Arc<dyn DiskFile>> {
         let existing_id = self.lock_state()?.image.directory.get(name).copied();
         let id = match existing_id {
             Some(id) => id,
+            None if is_uncached => return Err(ErrorKind::NotFound.into()),
             None => {
                 let mut state = self.begin_operation()?;
                 let id = state.operation_count;
@@ -103,7 +104,17 @@ impl Disk for DiskHandle {
             }
         };
         *self.lock_state()?.open_counts.entry(id).or_default() += 1;
-        Ok(Arc::new(FileHandle { disk: self.clone(), id }))
+        Ok(Arc::new(FileHandle { disk: self.clone(), id, is_uncached }))
+    }
+}
+
+impl Disk for DiskHandle {
+    fn open_file(&self, name: &str) -> io::Result<Arc<dyn DiskFile>> {
+        self.open_handle(name, false)
+    }
+
+    fn open_uncached_file(&self, name: &str) -> io::Result<Arc<dyn DiskFile>> {
+        self.open_handle(name, true)
     }
 
     fn list_files(&self) -> io::Result<Vec<String>> {
@@ -157,6 +168,8 @@ impl Disk for DiskHandle {
 }
 
 struct FileHandle {
+    /// Reads see only what is synced.
+    is_uncached: bool,
     disk: DiskHandle,
     id: u64,
 }
@@ -194,10 +207,11 @@ impl FileHandle {
 impl DiskFile for FileHandle {
     fn read_at(&self, offset: u64, length: usize) -> io::Result<Bytes> {
         let file = self.lock_file()?;
-        if offset.saturating_add(length as u64) > file.cached.length {
+        let content = if self.is_uncached { &file.durable } else { &file.cached };
+        if offset.saturating_add(length as u64) > content.length {
             return Err(ErrorKind::UnexpectedEof.into());
         }
-        let bytes = file.cached.read_range(offset, length);
+        let bytes = content.read_range(offset, length);
         drop(file);
         let mut state = self.disk.lock_state()?;
         state.counters.read_count += 1;

@@ -236,6 +236,13 @@ impl SimulatedDisk {
         file.durable.flip_bit(offset, bit_index);
     }
 
+    /// Leaves the page cache intact.
+    pub fn flip_device_bit(&self, file_name: &str, offset: u64) {
+        let image = &mut self.state.lock().image;
+        let file = image.files.get_mut(&image.directory[file_name]).expect("the file exists");
+        file.durable.flip_bit(offset, 0);
+    }
+
     /// Flips a bit in a written range of a file whose name passes `filter`. Ranges that contain
     /// only zeros are skipped. Returns the file name and the offset.
     pub fn flip_random_bit(&self, filter: impl Fn(&str) -> bool) -> Option<(String, u64)> {

@@ -201,6 +201,29 @@ fn fallocate_fails_if_the_range_cannot_fit() {
 }
 
 #[test]
+fn fallocate_beyond_the_capacity_purges_no_garbage() {
+    let configure = |settings: &mut Settings| {
+        limit_capacity(settings);
+        settings.garbage_retention = Duration::from_secs(3600);
+    };
+    run_test(1, configure, async |fixture| {
+        let location = create_location(InodeId::ROOT, "garbage");
+        let mount = fixture.cluster.add_mount("other").await;
+        mount.write_file(&location, &fixture.generate_data(MIB)).await.unwrap();
+        mount.unlink(&location).await.unwrap();
+        let get_stored_bytes = async || {
+            fixture.sleep_milliseconds(10_000).await;
+            fixture.cluster.get_status().await.unwrap().usage.stored_bytes
+        };
+        let (stored_bytes, (_, handle)) = (get_stored_bytes().await, fixture.create_file().await);
+        assert!(stored_bytes > MIB as u64);
+        let result = fixture.writer.allocate(handle, 0, 1 << 50, AllocateMode::KeepSize).await;
+        assert_eq!(result, Err(Errno::NoSpace.into()));
+        assert_eq!(get_stored_bytes().await, stored_bytes);
+    });
+}
+
+#[test]
 fn ordinary_writes_send_no_request_for_space() {
     run_test(
         1,

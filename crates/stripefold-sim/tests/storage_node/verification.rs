@@ -105,6 +105,53 @@ fn one_fragment_that_a_check_finds_corrupt_has_the_whole_disk_verified() {
     });
 }
 
+#[test]
+fn scrub_and_check_find_damage_below_the_page_cache() {
+    for scrub_seconds in [20, 1_000_000] {
+        let configure = |settings: &mut Settings| {
+            settings.scrub_interval = Duration::from_secs(scrub_seconds);
+        };
+        run_scenario(configure, async |fixture| {
+            write_large_files(fixture).await;
+            let node = &fixture.nodes[0];
+            node.machine.get_disk().flip_device_bit(&list_segments(node)[5], 100_000);
+            if scrub_seconds > 20 {
+                let checker = StripeChecker::new(fixture.cluster.get_admin(), false);
+                for stripe in list_stripes(fixture).await {
+                    checker.check_stripe(&stripe).await.unwrap();
+                }
+            }
+            fixture.sleep_seconds(20).await;
+            // This drops the page cache.
+            node.machine.cut_power();
+            node.start();
+            check_redundancy_once_healthy(fixture).await;
+        });
+    }
+}
+
+#[test]
+fn health_is_degraded_while_a_metadata_node_replaces_a_damaged_log() {
+    let configure = |settings: &mut Settings| settings.scrub_interval = Duration::from_secs(10);
+    run_scenario(configure, async |fixture| {
+        fixture.write_files(8).await;
+        let node = &fixture.cluster.get_nodes(NodeKind::Metadata)[0];
+        let (id, disk) = (fixture.cluster.find_node_id(node), node.machine.get_disk());
+        let name = disk.list_files().into_iter().find(|name| name.contains("raft-log-0")).unwrap();
+        disk.set_sync_latency(Duration::from_millis(300)..=Duration::from_millis(300));
+        disk.flip_device_bit(&name, 500);
+        let check_status = async || {
+            let problems = fixture.cluster.get_status().await?.problems;
+            anyhow::ensure!(problems.concat().contains("damaged metadata files"), "{problems:?}");
+            Ok(())
+        };
+        fixture.cluster.wait_until_ok("the report", TIMEOUT, check_status).await;
+        fixture.cluster.wait_until_healthy(TIMEOUT).await;
+        assert!(!disk.list_files().contains(&name));
+        assert_eq!(fixture.cluster.find_node_id(node), id);
+    });
+}
+
 /// The first node loses writes that the controller has not recorded, and starts before its peers.
 async fn start_rolled_back_node_first(fixture: &mut Fixture) {
     fixture.write_files(8).await;

@@ -77,14 +77,20 @@ impl IndexEntry {
     }
 }
 
+/// Omits empty lines. An absent file has none.
+pub(super) fn read_lines(path: &Path) -> Result<Vec<String>> {
+    let text = if path.exists() { fs::read_to_string(path) } else { Ok(String::new()) };
+    let text = text.with_context(|| format!("cannot read {}", path.display()))?;
+    let lines = text.trim_start_matches('\u{feff}').lines();
+    Ok(lines.filter(|line| !line.trim().is_empty()).map(String::from).collect())
+}
+
 /// In order of issue.
 pub fn read_index(config_directory: &Path) -> Result<Vec<IndexEntry>> {
     let path = config_directory.join(INDEX_FILE_NAME);
-    let text = if path.exists() { fs::read_to_string(&path) } else { Ok(String::new()) };
-    let text = text.with_context(|| format!("cannot read {}", path.display()))?;
     let (mut entries, mut indexes) = (Vec::new(), HashMap::new());
-    for line in text.trim_start_matches('\u{feff}').lines().filter(|line| !line.trim().is_empty()) {
-        let entry = IndexEntry::parse_line(line)
+    for line in read_lines(&path)? {
+        let entry = IndexEntry::parse_line(&line)
             .with_context(|| format!("{} has the invalid line {line:?}", path.display()))?;
         let index = *indexes.entry(entry.id).or_insert(entries.len());
         match entries.get_mut(index) {
@@ -105,8 +111,12 @@ pub fn append_to_index(config_directory: &Path, entries: &[IndexEntry]) -> Resul
             serde_json::to_string(terms)?
         );
     }
+    append_text(&path, text)
+}
+
+pub(super) fn append_text(path: &Path, text: String) -> Result<()> {
     let append = || {
-        let mut file = File::options().create(true).read(true).append(true).open(&path)?;
+        let mut file = File::options().create(true).read(true).append(true).open(path)?;
         // An editor can have removed the final newline.
         let mut last_byte = *b"\n";
         file.read_at(&mut last_byte, file.metadata()?.len().saturating_sub(1))?;

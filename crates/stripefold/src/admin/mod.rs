@@ -11,6 +11,7 @@ mod inspect;
 mod link_check;
 mod reader;
 mod request_pool;
+mod revocations;
 mod tree_walk;
 mod usage_check;
 
@@ -24,6 +25,7 @@ use certificate_index::read_index;
 use certificates::{CertificateCommand, find_certificate};
 use indicatif::{ProgressBar, ProgressStyle};
 use reader::ClusterReader;
+use revocations::{record_revocation, repeat_revocations};
 use stripefold_metadata::recovery::{accept_rollback, cancel_repair, repair_shards};
 use stripefold_protocol::controller::{Administer, GetClusterStatus, TrustReplica};
 use stripefold_protocol::{Membership, Node, NodeId, RaftGroupId, Request, Role};
@@ -208,7 +210,7 @@ impl AdminArguments {
                         print_line!("{survivor}");
                     }
                     print_line!("{REPAIR_INSTRUCTIONS}");
-                    Ok(())
+                    repeat_revocations(&cluster, &self.cluster.config_directory).await
                 })
             }
             AdminCommand::Backup(command) => self
@@ -219,6 +221,8 @@ impl AdminArguments {
                     if cancel {
                         return Ok(cancel_repair(&cluster).await?);
                     }
+                    // The shards serve no client before the repair has ended.
+                    repeat_revocations(&cluster, &self.cluster.config_directory).await?;
                     let mut finding_count = 0;
                     let print_finding = |finding| {
                         finding_count += 1;
@@ -276,6 +280,7 @@ impl OnlineCommand {
                 );
                 administer(Administer::RevokeCertificate(id)).await?;
                 print_line!("Revoked certificate {id:016x}");
+                record_revocation(&options.config_directory, id)?;
             }
             Self::Drain { node, wait } => {
                 let id = find_node(nodes, &node)?;

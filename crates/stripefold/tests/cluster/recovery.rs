@@ -229,3 +229,23 @@ fn lost_majority_is_repaired_from_an_outdated_replica() {
     run_script(&mount, "rm -rf *");
     run_stripefold(&cluster, &["admin", "fsck"]);
 }
+
+#[test]
+fn revocation_that_no_storage_node_has_seen_outlasts_a_restore() {
+    let cluster = TestCluster::configure().with_storage_nodes(3).with_mounts(0).start();
+    let [backup, credentials] = ["backup", "client.pem"]
+        .map(|name| cluster.get_state_directory().join(name).display().to_string());
+    let [storage_names, metadata_names] =
+        ["storage", "metadata"].map(|kind| [0, 1, 2].map(|index| format!("{kind}-{index}")));
+    run_stripefold(&cluster, &["admin", "issue-certificate", "leaked", "--output", &credentials]);
+    run_stripefold(&cluster, &["admin", "backup", "create", &backup]);
+    storage_names.iter().for_each(|name| cluster.kill_process(name));
+    run_stripefold(&cluster, &["admin", "revoke-certificate", "leaked"]);
+    metadata_names.iter().for_each(|name| cluster.kill_process(name));
+    metadata_names.iter().for_each(|name| cluster.destroy_disk(name));
+    metadata_names.iter().chain(&storage_names).for_each(|name| cluster.start_process(name));
+    run_stripefold(&cluster, &["admin", "backup", "restore", &backup, "--discard-later-changes"]);
+    run_stripefold(&cluster, &["admin", "repair"]);
+    let listing = run_stripefold(&cluster, &["admin", "list-certificates"]);
+    assert!(listing.contains("revoked  leaked"), "{listing}");
+}

@@ -41,11 +41,14 @@ fn builds_pass_through_a_node_failure_during_the_upgrade_from_the_previous_relea
     project.write_sources(&reference).unwrap();
     project.compile(&reference, 4, |_| Ok(())).unwrap();
     let expected_output = project.link_and_run(&reference).unwrap();
-    let run_previous_command = |arguments: &[&str]| {
+    let create_previous_command = |arguments: &[&str]| {
         let mut command = Command::new(&previous_binary);
         command.env("STRIPEFOLD_CONFIG_DIR", cluster.local.get_cluster_options().config_directory);
-        run_command(command.args(arguments).current_dir(&mounts[0]))
+        command.args(arguments).current_dir(&mounts[0]);
+        command
     };
+    let run_previous_command =
+        |arguments: &[&str]| run_command(&mut create_previous_command(arguments));
     run_previous_command(&["tree", "import", reference.to_str().unwrap(), "base"]);
     let snapshot = run_previous_command(&["snapshot", "create", "base", "built"]);
     run_previous_command(&["tree", "clone", snapshot.trim(), "old-clone"]);
@@ -101,6 +104,17 @@ fn builds_pass_through_a_node_failure_during_the_upgrade_from_the_previous_relea
     project.compare_files(&mounts[1].join("old-clone"), &reference).unwrap();
     cluster.wait_for_health(Health::Ok);
     run_stripefold(&cluster, &["admin", "fsck"]);
+    let [old_path, new_path] =
+        [&backup, &backup.with_extension("new")].map(|path| path.display().to_string());
+    for arguments in [
+        &["admin", "fsck"][..],
+        &["admin", "backup", "create", &new_path],
+        &["admin", "backup", "restore", &old_path, "--discard-later-changes"],
+    ] {
+        let output = run_failing_command(&mut create_previous_command(arguments));
+        assert!(output.contains("upgrade it to run this command"), "{arguments:?}: {output}");
+    }
+    run_previous_command(&["wait", "--timeout", "1min"]);
 
     ["mount-0", "mount-1"].iter().for_each(|name| terminate_process(&cluster, name));
     run_stripefold(

@@ -48,6 +48,7 @@ groups:
           increase(stripefold_storage_repaired_fragments_total[1h]) > 0
           or stripefold_storage_damaged_fragments > 0
           or time() - stripefold_storage_damaged_start_timestamp_seconds < 3600
+          or time() - stripefold_disk_damage_timestamp_seconds < 3600
           or increase(stripefold_controller_identity_replacements_total[1h]) > 0
           or increase(stripefold_raft_divergent_replicas_total[1h]) > 0
         labels: {severity: warning}

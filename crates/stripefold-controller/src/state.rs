@@ -205,6 +205,13 @@ impl ClusterState {
             .flat_map(|(run, cohort)| vec![cohort; run.len()]);
         let cohorts = self.cohorts.iter().copied().chain(new_cohorts).collect();
         let mut draft = Self { map, cohorts, ..self.clone() };
+        // The map does not show the drain of a node that is out.
+        for node in draft.map.nodes.values().filter(|node| node.membership != Membership::Out) {
+            let is_draining = node.membership == Membership::Draining;
+            if is_draining || draft.node_records.contains_key(&node.id) {
+                draft.node_records.entry(node.id).or_default().is_draining = is_draining;
+            }
+        }
         if draft.map.version <= self.map.version
             || crate::planning::nodes::admit_node(&mut draft, founder)?.is_some()
         {

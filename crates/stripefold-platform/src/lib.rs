@@ -7,6 +7,7 @@
 mod awaited_socket;
 mod backoff;
 mod blocking_task;
+mod damage_time;
 mod deferred;
 mod disk;
 mod executor;
@@ -23,6 +24,7 @@ use std::sync::Arc;
 
 pub use awaited_socket::AwaitedSocket;
 pub use backoff::Backoff;
+pub use damage_time::{record_damage_time, register_damage_time};
 pub use disk::*;
 pub use executor::ThreadingOptions;
 pub use futures::future::BoxFuture;

@@ -149,6 +149,12 @@ pub struct AnnounceStorage {
 }
 define_request!(3701, AnnounceStorage => (), Role::NODE);
 
+/// The revoked certificates of a storage node's stored map, for a metadata node that has lost its own.
+/// Needs [`crate::Feature::Verifications`] in that map.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct AnnounceRevocations(pub Vec<u64>);
+define_request!(7403, AnnounceRevocations => (), Role::NODE);
+
 /// Returns the last [`AnnounceStorage`] of each storage node, which can be outdated.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct ListAnnouncedStorage;

@@ -14,7 +14,7 @@ pub enum Feature {
     ChangeBarriers,
     /// A write set that exceeds a log entry is logged in parts.
     SplitWriteSets,
-    /// Heartbeats that report pending verifications, and `ReadStoredFragment`.
+    /// Heartbeats that report pending verifications, `ReadStoredFragment` and `AnnounceRevocations`.
     Verifications,
 }
 

@@ -51,6 +51,8 @@ pub(crate) struct ClusterState {
     map: watch::Sender<Arc<ClusterMap>>,
     /// Unlike `map`, it wakes its waiters in a deterministic order.
     map_change: Notify,
+    /// In ascending order. It only grows, because a restored map can lack a revocation.
+    revoked_certificates: watch::Sender<Vec<u64>>,
     required_map_version: watch::Sender<u64>,
     last_map_error: Mutex<Option<Error>>,
     /// The old and the new address of each node that `update_node_address` has corrected.
@@ -72,6 +74,7 @@ impl ClusterClient {
             config,
             map: watch::Sender::default(),
             map_change: Notify::new(),
+            revoked_certificates: watch::Sender::default(),
             required_map_version: watch::Sender::new(1),
             last_map_error: Mutex::default(),
             address_moves: Mutex::default(),
@@ -200,7 +203,31 @@ fn set_address(map: &mut Arc<ClusterMap>, id: NodeId, address: &Address) {
     }
 }
 
+impl ClusterClient {
+    /// This process refuses them from now on, whatever its later maps say.
+    pub fn add_revoked_certificates(&self, certificate_ids: &[u64]) {
+        self.state.add_revoked_certificates(certificate_ids);
+    }
+
+    pub(crate) fn get_revoked_certificates(&self) -> &watch::Sender<Vec<u64>> {
+        &self.state.revoked_certificates
+    }
+}
+
 impl ClusterState {
+    fn add_revoked_certificates(&self, certificate_ids: &[u64]) {
+        self.revoked_certificates.send_if_modified(|known_ids| {
+            if certificate_ids.iter().all(|id| known_ids.binary_search(id).is_ok()) {
+                return false;
+            }
+            known_ids.extend(certificate_ids);
+            known_ids.sort_unstable();
+            known_ids.dedup();
+            self.rpc.set_revoked_certificates(known_ids);
+            true
+        });
+    }
+
     fn install_map(&self, mut map: Arc<ClusterMap>) {
         let previous_map = self.map.borrow().clone();
         self.map.send_if_modified(|current| {
@@ -226,7 +253,7 @@ impl ClusterState {
                 is_pending
             });
             map.policy.settings.into_iter().for_each(|shared| self.settings.set_shared(shared));
-            self.rpc.set_revoked_certificates(&map.revoked_certificates);
+            self.add_revoked_certificates(&map.revoked_certificates);
             self.rpc.get_dialer().set_obsolete_map(map.has_obsolete_version());
             *current = map;
             true

@@ -71,12 +71,12 @@ impl Server {
         );
         let (cluster, revoked_certificates) = (cluster.clone(), sender.clone());
         let _accept_task = runtime.spawn_scoped(async move {
-            let mut map = cluster.wait_for_map(|map| map.version >= min_map_version).await;
+            cluster.wait_for_map(|map| map.version >= min_map_version).await;
+            let mut revoked_ids = cluster.get_revoked_certificates().subscribe();
             let follow_map = async {
                 loop {
-                    publish_revocations(&sender, &map.revoked_certificates);
-                    let known_version = map.version;
-                    map = cluster.wait_for_map(|map| map.version > known_version).await;
+                    publish_revocations(&sender, &revoked_ids.borrow_and_update());
+                    revoked_ids.changed().await.expect("`cluster` owns the sender");
                 }
             };
             tokio::select! {

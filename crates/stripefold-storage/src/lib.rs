@@ -94,7 +94,9 @@ impl Launcher {
             Ok::<_, Error>((id, store, Witness::load(disk, id), damage, unverified_start))
         });
         let (id, store, witness, damage, unverified_start) = recovery.await?;
+        self.cluster.add_revoked_certificates(witness.get_stored_revocations());
         let usage = store.index.lock_summary().total;
+        stripefold_platform::register_damage_time();
         let damage_time = metrics::gauge!("stripefold_storage_damaged_start_timestamp_seconds");
         if store.has_damage {
             damage_time.set(runtime.read_wall_clock().0 as f64 / 1e9);

@@ -9,16 +9,16 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
-use futures::future::{join, join_all};
+use futures::future::{join_all, join3};
 use parking_lot::Mutex;
 use stripefold_disk::{
     overwrite_record_file, read_record_file, remove_file_after_error, write_record_file,
 };
 use stripefold_platform::{Backoff, Disk, NodePlatform, Worker};
 use stripefold_protocol::history::{
-    AnnounceStorage, ExchangeProgress, GetWitnessedMap, Progress, get_timeline,
+    AnnounceRevocations, AnnounceStorage, ExchangeProgress, GetWitnessedMap, Progress, get_timeline,
 };
-use stripefold_protocol::{Address, ClusterMap, Membership, NodeId, NodeKind, Result};
+use stripefold_protocol::{Address, ClusterMap, Feature, Membership, NodeId, NodeKind, Result};
 use stripefold_rpc::{ClusterClient, Router};
 use tokio::sync::Notify;
 
@@ -50,6 +50,10 @@ impl Witness {
 
     fn build_message(&self) -> ExchangeProgress {
         ExchangeProgress { sender: self.node_id, progress: self.progress.lock().clone() }
+    }
+
+    pub fn get_stored_revocations(&self) -> &[u64] {
+        &self.stored_map.revoked_certificates
     }
 
     pub fn list_founding_ids(&self) -> BTreeSet<u64> {
@@ -92,7 +96,12 @@ impl Witness {
         let announcement = AnnounceStorage { node: self.node_id, address: own_address.clone() };
         let announcements =
             addresses.iter().map(|address| rpc.call(address, &announcement, REPORT_TIMEOUT));
-        join(join_all(reports), join_all(announcements)).await;
+        let revocations = AnnounceRevocations(self.stored_map.revoked_certificates.clone());
+        let has_revocations =
+            !revocations.0.is_empty() && self.stored_map.supports(Feature::Verifications);
+        let receivers = addresses.iter().filter(|_| has_revocations);
+        let revocations = receivers.map(|address| rpc.call(address, &revocations, REPORT_TIMEOUT));
+        join3(join_all(revocations), join_all(reports), join_all(announcements)).await;
     }
 
     /// Blocks on the disk.

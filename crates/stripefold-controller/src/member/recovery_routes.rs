@@ -7,7 +7,8 @@ use std::sync::atomic::Ordering;
 
 use parking_lot::Mutex;
 use stripefold_protocol::history::{
-    AdoptMap, AnnounceStorage, DescribeReplicas, ListAnnouncedStorage, RecreateGroup, StartTimeline,
+    AdoptMap, AnnounceRevocations, AnnounceStorage, DescribeReplicas, ListAnnouncedStorage,
+    RecreateGroup, StartTimeline,
 };
 use stripefold_protocol::{ClusterMap, Error, Result};
 use stripefold_raft::StateMachine;
@@ -42,6 +43,11 @@ pub(super) fn add_recovery_routes<S: StateMachine>(
     router.route(move |_, AdoptMap(map)| {
         let state = state.clone();
         async move { state.founding.offer_map(&state.cluster, map).await }
+    });
+    let cluster = member.cluster.clone();
+    router.route(move |_, AnnounceRevocations(certificate_ids)| {
+        cluster.add_revoked_certificates(&certificate_ids);
+        ready(Ok(()))
     });
     let addresses = Arc::new(Mutex::new(BTreeMap::new()));
     let listed_addresses = addresses.clone();

@@ -11,7 +11,7 @@ use std::time::Duration;
 
 use futures::FutureExt;
 use futures::future::try_join_all;
-use stripefold_platform::Disk;
+use stripefold_platform::{Disk, record_damage_time};
 use stripefold_protocol::{Error, RaftGroupId, Result};
 use stripefold_raft::{StateMachine, is_damage};
 use stripefold_rpc::{Router, Server};
@@ -139,6 +139,7 @@ impl<S: StateMachine> Supervisor<S> {
         if !is_damage(&error) {
             return Err(error);
         }
+        record_damage_time(&state.platform.runtime);
         if state.damage.lock().replace(error.clone()).as_ref() != Some(&error) {
             tracing::error!(
                 node = %self.member.get_node_id(), %error,

@@ -7,7 +7,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use parking_lot::{Mutex, RwLock};
-use stripefold_platform::{Disk, DiskFile, Runtime};
+use stripefold_platform::{Disk, DiskFile, Runtime, record_damage_time};
 use stripefold_protocol::{Error, Result};
 
 use super::format::{RECORD_HEADER_LENGTH, RecordHeader, SegmentIdentity};
@@ -122,6 +122,7 @@ impl Segments {
         let last_number = &mut self.table.lock().last_damaged_number;
         if number > *last_number {
             *last_number = number;
+            record_damage_time(&self.spare.runtime);
             tracing::warn!(log = self.options.name, number, %error, "replacing a damaged segment");
         }
     }

@@ -18,7 +18,7 @@ static ZERO_CHUNK: [u8; 256 << 10] = [0; 256 << 10];
 
 #[derive(Clone)]
 pub(super) struct Spare {
-    runtime: Runtime,
+    pub runtime: Runtime,
     disk: Arc<dyn Disk>,
     options: LogOptions,
     state: Arc<Mutex<SpareState>>,

@@ -11,10 +11,10 @@ use bytes::Bytes;
 use lsm_tree::compaction::{Choice, CompactionStrategy};
 use lsm_tree::{AbstractTree, AnyTree};
 use parking_lot::{Condvar, Mutex, MutexGuard, RwLock};
-use stripefold_platform::{DiskSpace, WriteBatch};
+use stripefold_platform::{DiskSpace, WriteBatch, record_damage_time};
 use stripefold_protocol::{decode, is_disk_full};
 
-use super::journal::{Journal, run_operation};
+use super::journal::{Journal, get_runtime, run_operation};
 use super::tree::{self, GARBAGE_WATERMARK, POSITION_KEY, TREE_DIRECTORY, convert_error};
 use super::view::{StoreView, ViewPublisher};
 use crate::system_disk::measure_space;
@@ -269,6 +269,7 @@ impl Engine {
         // A concurrent change of the tables has written a new manifest.
         let is_damaged = self.tree.current_version().id() == version_id;
         if is_damaged {
+            record_damage_time(&get_runtime());
             tracing::warn!(path = %self.tree_path.display(), %error, "replacing a damaged manifest");
         }
         Ok(is_damaged)

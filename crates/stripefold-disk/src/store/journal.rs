@@ -17,11 +17,15 @@ use crate::{LogEvent, LogOptions, LogPosition, SegmentLog, Segments, SystemDisk}
 const OPTIONS: LogOptions = LogOptions { name: "journal", version: 2, segment_size: 1 << 30 };
 const TARGET_PART_BYTES: usize = 4 << 20;
 
-/// The log needs a runtime only for the random salts of its segments.
+/// The log needs a runtime only for the random salts of its segments, and for the wall clock.
 static TOKIO: LazyLock<tokio::runtime::Runtime> = LazyLock::new(|| {
     let runtime = tokio::runtime::Builder::new_current_thread().build();
     runtime.expect("a runtime without drivers needs no resources")
 });
+
+pub fn get_runtime() -> Runtime {
+    Runtime::from_tokio(TOKIO.handle().clone())
+}
 
 /// One record. A batch counts only if all its parts are present.
 #[derive(Serialize, Deserialize)]
@@ -61,8 +65,7 @@ impl Journal {
                 Err(Error::Corrupt(format!("the journal is damaged or missing at {position:?}")))
             }
         };
-        let (runtime, disk) =
-            (Runtime::from_tokio(TOKIO.handle().clone()), SystemDisk::lock(path)?);
+        let (runtime, disk) = (get_runtime(), SystemDisk::lock(path)?);
         let log =
             run_operation(SegmentLog::open(runtime, Arc::new(disk), OPTIONS, start, replay_event))?;
         log.get_segments().disable_spare();

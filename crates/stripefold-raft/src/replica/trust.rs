@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use metrics::{counter, gauge};
-use stripefold_platform::Instant;
+use stripefold_platform::{Instant, record_damage_time};
 use stripefold_protocol::{Error, NodeId, Result};
 
 use super::Replica;
@@ -202,6 +202,7 @@ impl Replica {
             Verdict::Divergent => {
                 tracing::error!(group = %self.group, start, "replacing a state that differs from the majority's");
                 counter!("stripefold_raft_divergent_replicas_total").increment(1);
+                record_damage_time(&node.runtime);
                 self.withdraw_trust(node, Standing::Divergent);
             }
             Verdict::Disputed => {

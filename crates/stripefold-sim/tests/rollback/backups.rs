@@ -9,6 +9,9 @@ use stripefold_metadata::recovery::{
     restore_backup,
 };
 
+use stripefold_protocol::controller::{Administer, ProbeNode};
+use stripefold_protocol::{Membership, Role};
+use stripefold_rpc::RpcClient;
 use stripefold_sim::erase_metadata_disks;
 
 use super::*;
@@ -508,5 +511,53 @@ fn restore_needs_no_node_that_was_removed_just_before_a_crash() {
         }
         fixture.check_clean_repair().await;
         fixture.check_recovery(0..10).await;
+    });
+}
+
+#[test]
+fn restarted_nodes_refuse_a_revoked_certificate_while_the_metadata_is_lost() {
+    run_scenario(async |fixture| {
+        let (cluster, file) = (&fixture.cluster, fixture.create_backup().await.1);
+        let machine = cluster.add_machine("revoked");
+        cluster
+            .administer(Administer::RevokeCertificate(machine.get_certificate_id()))
+            .await
+            .unwrap();
+        let map = cluster.get_admin().get_map();
+        fixture.world.sleep(3 * SECOND).await;
+        kill_nodes(&fixture.storage);
+        erase_metadata_disks(&fixture.metadata);
+        start_nodes(&fixture.storage);
+        fixture.world.sleep(3 * SECOND).await;
+        let platform = machine.start(Role::Node);
+        let cluster_id = cluster.get_admin().get_config().cluster_id;
+        let check_refusals = async {
+            for node in map.nodes.values() {
+                let rpc =
+                    RpcClient::new(platform.runtime.clone(), platform.network.clone(), cluster_id);
+                let result = rpc.call(&node.address, &ProbeNode, SECOND).await;
+                assert!(result.is_err(), "{} has answered a revoked certificate", node.name);
+            }
+        };
+        futures::join!(check_refusals, fixture.restore_backup(&file)).1.unwrap();
+    });
+}
+
+#[test]
+fn drain_outlasts_a_restore_on_empty_disks() {
+    run_scenario(async |fixture| {
+        let (cluster, node) = (&fixture.cluster, &fixture.storage[0]);
+        let id = cluster.find_node_id(node).unwrap();
+        cluster.administer(Administer::DrainNode(id)).await.unwrap();
+        fixture.world.sleep(REFUSAL_DURATION).await;
+        let file = fixture.create_backup().await.1;
+        erase_metadata_disks(&fixture.metadata);
+        fixture.restore_backup(&file).await.unwrap();
+        fixture.check_clean_repair().await;
+        node.start();
+        fixture.world.sleep(REFUSAL_DURATION).await;
+        let status = cluster.get_status().await.unwrap();
+        let entry = status.nodes.iter().find(|entry| entry.node.id == id).unwrap();
+        assert_eq!((entry.node.membership, entry.assignment_count), (Membership::Draining, 0));
     });
 }

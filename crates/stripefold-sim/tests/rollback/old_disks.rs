@@ -310,3 +310,21 @@ fn known_issue_mount_that_returns_late_notices_an_unwitnessed_rollback() {
         assert_ne!(result, Ok(false), "the mount has not noticed the rollback");
     });
 }
+
+#[test]
+#[should_panic(expected = "a file that has not changed since the copy is lost")]
+fn known_issue_accepted_rollback_keeps_files_that_were_repacked_since() {
+    let mut options = ClusterOptions::default();
+    options.settings.repack_age = 10 * SECOND;
+    run_scenario_with_options(options, async |fixture| {
+        let old_disks = copy_disks(&fixture.metadata);
+        fixture.world.sleep(RECOVERY_TIMEOUT).await;
+        fixture.writer.machine.kill();
+        restore_disks(&fixture.metadata, &old_disks);
+        start_nodes(&fixture.metadata);
+        fixture.accept_rollback(false).await.unwrap();
+        repair_shards(fixture.cluster.get_admin(), &Default::default(), |_| Ok(())).await.unwrap();
+        let result = fixture.read_file(&fixture.start_mount().await.unwrap(), 0).await;
+        assert_eq!(result, Ok(true), "a file that has not changed since the copy is lost");
+    });
+}

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use stripefold_protocol::controller::Health;
+use stripefold_protocol::controller::{ClusterStatus, Health};
 use stripefold_protocol::{NodeKind, Settings};
 use stripefold_sim::SimulatedNode;
 use stripefold_sim::checks::audit_fragments;
@@ -140,12 +140,16 @@ fn health_is_degraded_while_a_metadata_node_replaces_a_damaged_log() {
         let name = disk.list_files().into_iter().find(|name| name.contains("raft-log-0")).unwrap();
         disk.set_sync_latency(Duration::from_millis(300)..=Duration::from_millis(300));
         disk.flip_device_bit(&name, 500);
-        let check_status = async || {
-            let problems = fixture.cluster.get_status().await?.problems;
-            anyhow::ensure!(problems.concat().contains("damaged metadata files"), "{problems:?}");
-            Ok(())
+        let (world, deadline) =
+            (fixture.cluster.get_world(), fixture.cluster.get_world().now() + TIMEOUT);
+        let is_reported = |status: ClusterStatus| {
+            status.health != Health::Ok
+                && status.problems.concat().contains("damaged metadata files")
         };
-        fixture.cluster.wait_until_ok("the report", TIMEOUT, check_status).await;
+        while !fixture.cluster.get_status().await.is_ok_and(is_reported) {
+            assert!(world.now() < deadline, "the status has not named the damage");
+            world.sleep(Duration::from_millis(100)).await;
+        }
         fixture.cluster.wait_until_healthy(TIMEOUT).await;
         assert!(!disk.list_files().contains(&name));
         assert_eq!(fixture.cluster.find_node_id(node), id);

@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use stripefold_disk::{LogPosition, read_record_file, remove_file_if_present, write_record_file};
-use stripefold_platform::{Backoff, Disk, NodePlatform, Worker};
+use stripefold_platform::{Backoff, Disk, NodePlatform, Worker, record_damage_time};
 
 use super::scrub::{RETRY_DELAY, verify_fragments};
 use crate::node::Node;
@@ -22,6 +22,7 @@ impl Node {
         if !self.reports.get_verifications().is_disk_suspect {
             self.reports.update_verifications(|item| item.is_disk_suspect = true);
             self.disk_suspected.notify_one();
+            record_damage_time(&self.runtime);
         }
     }
 }

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use futures::future::{pending, select_all};
 use futures::{StreamExt, TryFutureExt, TryStreamExt, stream};
-use stripefold_platform::{Backoff, Instant, Task};
+use stripefold_platform::{Backoff, Instant, Task, record_damage_time};
 use stripefold_protocol::controller::ReportRebuildFailure;
 use stripefold_protocol::metadata::StripeState;
 use stripefold_protocol::{
@@ -126,6 +126,10 @@ fn update_jobs(node: &Node, map: &ClusterMap, jobs: &mut BTreeMap<SlotId, Job>) 
         let job = match previous_job {
             Some(job) => Job { group, damage, ..job },
             None => {
+                let assignment = &group.slots[usize::from(slot.index)];
+                if assignment.has_lost_fragments && assignment.previous_holders.is_empty() {
+                    record_damage_time(&node.runtime);
+                }
                 let state = JobState::WaitingUntil(node.runtime.now());
                 Job {
                     group,

@@ -6,8 +6,10 @@ use std::path::Path;
 use std::process::Command;
 
 use stripefold::monitoring::list_event_counters;
+use stripefold_protocol::controller::Health;
 
 use crate::harness::*;
+use crate::rollback::{back_up_nodes, restore_nodes, start_nodes};
 
 const REPOSITORY: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../..");
 
@@ -47,6 +49,26 @@ fn every_metric_in_the_alerts_the_dashboard_and_the_manual_is_exported() {
         let count_inodes = |name| cluster.read_metric(name, "stripefold_metadata_inodes");
         ["metadata-0", "metadata-1", "metadata-2"].map(count_inodes).iter().sum::<f64>() == 11.0
     });
+}
+
+#[test]
+fn lost_writes_and_damaged_metadata_set_the_damage_time() {
+    let cluster = TestCluster::configure().with_storage_nodes(3).with_mounts(1).start();
+    let names = ["storage-0", "metadata-0"];
+    let has_damage =
+        |name| cluster.read_metric(name, "stripefold_disk_damage_timestamp_seconds") > 0.0;
+    back_up_nodes(&cluster, &names[..1]);
+    start_nodes(&cluster, &names[..1]);
+    cluster.wait_for_health(Health::Ok);
+    fs::write(cluster.get_mountpoint(0).join("file"), [1; 100_000]).unwrap();
+    assert_eq!(names.map(has_damage), [false; 2]);
+    cluster.local.kill_processes(&names).unwrap();
+    restore_nodes(&cluster, &names[..1]);
+    let directory = cluster.get_process(names[1]).data_directory;
+    run_command(Command::new("find").arg(directory).args(["-name", "*raft-log*", "-delete"]));
+    start_nodes(&cluster, &names);
+    wait_until("both nodes report the damage", || names.map(has_damage) == [true; 2]);
+    assert!(!has_damage("storage-1"));
 }
 
 /// These counters are exported from the start, so the test above passes even after a rename.

@@ -24,5 +24,5 @@ which raises the size there. Dropping the page before the reply, even if the app
 run of changed bytes, until the last `close`. A mapped file that has grown by a notification keeps up to 2 MiB of recent write-backs.
 
 **Tests.** `append_into_a_dirty_mapped_page_keeps_the_append_of_another_mount`, `concurrent_appends_into_a_dirty_mapped_page_are_saved_once`,
-`write_back_of_the_last_page_keeps_the_cached_appends_of_two_mounts`, the unit tests in `overtaken_appends.rs`, and for what remains
-`known_issue_sometimes_read_returns_a_cached_append_only_at_its_offset`.
+`write_back_of_the_last_page_keeps_the_cached_appends_of_two_mounts`, the unit tests in `overtaken_appends.rs`, and for what remained
+`read_returns_a_cached_append_only_at_its_offset`, which passes since [the write-back rule](../write-back-rule.md).

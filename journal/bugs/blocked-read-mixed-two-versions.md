@@ -14,5 +14,6 @@ cached write the kernel takes no smaller size, so the alternatives are padding o
 
 **Cost.** An extending cached write beside a direct descriptor waits 1.5 s in such a cycle, instead of 100 ms.
 
-**Tests.** `read_that_blocks_a_direct_append_returns_one_version_of_a_rewritten_file`, and for what remains
-`known_issue_read_that_blocks_a_cached_write_returns_one_version_of_a_rewritten_file`.
+**Tests.** `read_that_blocks_a_direct_append_returns_one_version_of_a_rewritten_file`.
+
+**Later.** [The write-back rule](../write-back-rule.md) replaced these timeouts. `read_that_blocks_a_cached_write_mixes_no_versions_of_a_rewritten_file` covers what remained.

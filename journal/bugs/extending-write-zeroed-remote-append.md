@@ -20,7 +20,7 @@ The script then saved no zeros in 44 rounds.
 | Assume a gap below every cached write | Undone. A zero beside an overwrite was lost in 10 of 171 rounds |
 | Raise the size before the reply to `ZERO_RANGE` | Undone. The kernel then erased stores in 31 of 68 rounds |
 
-**What remains.** An extending `ftruncate` still saves the zeros (`known_issue_sometimes_extending_truncation_…`). The fix that caused this stays,
+**What remains.** An extending `ftruncate` still saves the zeros. The fix that caused this stays,
 because its bug lost stores without any race. For a write, the kernel still zeroes the page, and sends no request before that. So during such a call, a mapping can show zeros for the
 other mount's append, and a store to it can be lost. A load of concurrent stores lost some in 1 of 40 rounds. By reading, the zeros can still be
 saved if the call fails before its WRITE, or if a write-back overtakes the WRITE.
@@ -31,5 +31,6 @@ The undone options had prevented both. Neither case has a test.
 **Cost.** The first READ of a mappable file after its size has risen other than by a local write starts a helper, and waits 10 ms if the lock is busy.
 An extending `fallocate` of a file that is open for reading sends two notifications, and drops the last page.
 
-**Tests.** `*_beside_a_page_fault_keeps_a_remote_append`, and
-`known_issue_sometimes_store_to_a_remote_append_beside_an_extending_write_is_saved`.
+**Tests.** `*_beside_a_page_fault_keeps_a_remote_append`.
+
+**Later.** [The write-back rule](../write-back-rule.md) ended the saved zeros, also for an extending `ftruncate`, and has the state of the stores.

@@ -19,8 +19,8 @@ independent test of that fix, run by a model, got `ESTALE` from 15 of 15 valid `
 refreshes the inode. No notification sets an owner. A helper's `stat` after each revocation would only shorten that time, since the
 revocation precedes the commit, and an idle descriptor has no lease to revoke. The finder's script therefore still fails for the
 new owner's calls. A call that overlaps the `chown` can be checked against the former owner. So is each call on an id-mapped mount
-and of a thread that `/proc` does not show, whose capabilities the mount cannot know
-(`known_issue_former_owner_in_another_pid_namespace_loses_its_rights_needs_root`).
+and of a thread that `/proc` does not show, whose capabilities the mount cannot know.
+The last case has since been fixed (`former_owner_loses_its_rights_as_a_hidden_caller_needs_root`).
 
 **Tests.** `former_owner_loses_its_rights_*`, `root_of_a_user_namespace_can_change_*`,
 `chmod_after_a_remote_chgrp_sets_no_setgid_bit_of_another_group_needs_root` and the expected failure

@@ -1,4 +1,4 @@
-# `fstat` shows the size of a running write before the kernel has it (open)
+# `fstat` shows the size of a running write before the kernel has it
 
 **Found by** an independent test of the mount, run by a model.
 
@@ -9,4 +9,6 @@ failed in 13 of 164 rounds. Beside a `ZERO_RANGE`, the store was erased in 1 of 
 
 **Fix.** None was attempted; no time remained to test one.
 
-**Test.** `known_issue_sometimes_mapping_reaches_the_size_that_fstat_shows_during_a_write`. The erased store has none.
+**Test.** `mapping_reaches_the_size_that_fstat_shows_during_a_write`. The erased store has none.
+
+**Later.** Since [the write-back rule](../write-back-rule.md), that test passes.

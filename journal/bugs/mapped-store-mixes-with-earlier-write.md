@@ -18,7 +18,7 @@ acknowledges the revocation only after the kernel has written its pages back and
 that was silent for `lease_term`. If both changed the same bytes, the result can take some from each.
 The kernel reports no store (`fuse_page_mkwrite` sends no request), so a stored old value equals an untouched byte. Letting
 the other mount win such bytes only moves the mixture to the old values that it wrote. The shard's extents would show which bytes it
-wrote, but not whether they are a whole page from a mapping. The test is `known_issue_sometimes_store_and_write_of_two_mounts_*`.
+wrote, but not whether they are a whole page from a mapping. [The write-back rule](../write-back-rule.md) has the present state and its tests.
 
 **Cost.** The first page fault in such a file waits for a log entry and a query. Another mount's commit waits for the
 invalidation, or up to `lease_term` for a dead mount. It needs protocol version 4.

@@ -20,8 +20,7 @@ has used its one repetition proceeds, and the moved directory then gets an [alia
 **What remains.** A descriptor or working directory of the moved directory stays dead if the removal was not repeatable, was written
 back, or ran before protocol version 4 was active. Refusing it would give `ESTALE` to a valid call.
 
-**Tests.** `directory_that_is_moved_during_the_removal_of_its_name_keeps_its_entries`, and the expected failure
-`known_issue_sometimes_open_directory_outlasts_the_removal_of_its_former_name`.
+**Tests.** `directory_that_is_moved_during_the_removal_of_its_name_keeps_its_entries`.
 
 ## A lookup that overtakes the removal
 
@@ -41,10 +40,13 @@ mount's thread records per `rmdir` and rename; not measured.
 **Test.** `moved_directory_keeps_its_entries_beside_lookups` failed in 6 of 7 runs without the fix, and in 0 of 100 with it.
 
 **What remains.** With hidden callers it still fails: in 3 of 7 runs from another PID namespace, whose requests have no thread id, and in 1 of 10 without
-`CAP_SYS_PTRACE` (`known_issue_sometimes_moved_directory_outlasts_a_removal_by_a_hidden_caller_needs_root`). By reading, the
+`CAP_SYS_PTRACE`. By reading, the
 second is due to the aliases of `check_sources`, which record no displacement. That was not tried.
 
 A test of the fix exchanged directories between two parents. One then stayed empty by path for visible callers too, in 2 of 983 rounds (before: 1 of 579).
 That is not traced, and has no test of its own.
 
 **Later.** [names-and-owners.md](../names-and-owners.md) has the rule for the remaining cases.
+
+**Later.** [names-and-owners.md](../names-and-owners.md) has the rule that ended the empty descriptors, also for hidden callers
+(`moved_directory_outlasts_a_removal_by_a_hidden_caller_needs_root`).

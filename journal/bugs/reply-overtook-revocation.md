@@ -30,10 +30,10 @@ link has broken, they can take up to `lease_term`, once. Not measured.
 **What remains.** Each case ends before the other mount's rename returns.
 
 - A lookup or a listing can miss the source, and the next call still find the previous state of the target
-  (`known_issue_target_is_visible_after_*`). The finder saw that in 1 of 600 rounds without a fault.
+  (since fixed, `target_is_visible_after_*`). The finder saw that in 1 of 600 rounds without a fault.
 - Between shards, a mount can find the target and then still the cached source
-  (`known_issue_source_is_absent_once_the_target_is_visible_in_another_shard`). The source's shard would have to wait for its revocations
-  before the first remote step, with the name locked. That was not tried.
+  (since fixed, `source_is_absent_once_the_target_is_visible_in_another_shard`). The source's shard would have to wait for its revocations
+  before the first remote step, with the name locked. [It does now](../names-and-owners.md).
 - By reading: after a change with an unknown outcome, a lease that the mount acquires again can belong to no cache id. A step from
   another shard does not wait for its revocation.
 

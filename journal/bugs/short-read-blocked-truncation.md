@@ -19,5 +19,5 @@ The finder's script with `write`, `cat` and a remote `O_TRUNC` still stalled wit
 **Cost.** Each such cycle takes 100 ms. The truncation of a file with readers and such a `read` after a commit take one more query if its extents do not fit into the inode.
 
 **Tests.** `truncation_does_not_wait_for_a_read_that_another_mount_has_made_short` in the kernel model,
-`truncation_does_not_wait_for_a_page_fault_that_another_mount_has_made_short`, and for what remains
-`known_issue_write_at_the_end_does_not_wait_for_a_first_read_that_another_mount_has_made_short`.
+`truncation_does_not_wait_for_a_page_fault_that_another_mount_has_made_short`, and for what remained
+`write_at_the_end_does_not_wait_for_a_first_read_that_another_mount_has_made_short`, which passes since [the write-back rule](../write-back-rule.md).

@@ -6,7 +6,7 @@ use std::time::Duration;
 use stripefold_erasure::FragmentBlocks;
 use stripefold_protocol::storage::ReadFragment;
 use stripefold_protocol::*;
-use stripefold_stripes::audit_references;
+use stripefold_stripes::{ReferenceAudit, audit_references};
 
 use super::{list_extents, scan_inodes};
 use crate::SimulatedCluster;
@@ -22,16 +22,21 @@ pub struct FragmentAudit {
     pub unverified_count: usize,
 }
 
+/// The stripes of linked files, and those that images hold for their records and files.
 async fn list_stripes(cluster: &SimulatedCluster) -> Result<BTreeMap<StripeId, Stripe>> {
     let mut stripes = BTreeMap::new();
+    let mut add_stripe = |stripe: Stripe| {
+        let previous = stripes.insert(stripe.id, stripe).unwrap_or(stripe);
+        assert!(previous == stripe, "[unique ids] {previous:?} and {stripe:?} share an id");
+        stripe.validate().unwrap_or_else(|error| panic!("[redundancy] {error}"));
+    };
     for inode in scan_inodes(cluster).await?.into_iter().filter(|inode| inode.link_count > 0) {
-        for extent in list_extents(cluster, &inode).await? {
-            if let ExtentData::Stripe { stripe, .. } = extent.data {
-                let previous = stripes.insert(stripe.id, stripe).unwrap_or(stripe);
-                assert!(previous == stripe, "[unique ids] {previous:?} and {stripe:?} share an id");
-                stripe.validate().unwrap_or_else(|error| panic!("[redundancy] {error}"));
-            }
-        }
+        let extents = list_extents(cluster, &inode).await?;
+        extents.iter().filter_map(Extent::find_stripe).for_each(&mut add_stripe);
+    }
+    let images = ReferenceAudit::read_images(cluster.get_admin(), &Default::default()).await?;
+    for row in images.holds.iterate_rows() {
+        add_stripe(row?.1);
     }
     Ok(stripes)
 }
@@ -81,7 +86,7 @@ async fn verify_fragment(
     FragmentBlocks::parse_whole(stripe, fragment_index, payload)?.verify()
 }
 
-/// Reads every fragment of every linked file from its holder. It is safe under load and faults,
+/// Reads every fragment of every linked file and image from its holder. It is safe under load and faults,
 /// and fails if the cluster map changed meanwhile.
 pub async fn audit_fragments(cluster: &SimulatedCluster) -> anyhow::Result<FragmentAudit> {
     let stripes = list_stripes(cluster).await?;

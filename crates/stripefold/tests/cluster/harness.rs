@@ -289,6 +289,15 @@ pub fn list_leftovers(directory: &Path) -> Vec<String> {
     lines.filter(|line| line.contains(directory.to_str().unwrap())).collect()
 }
 
+/// Repeats the trigger of an open bug that needs a race, for a test with `#[should_panic]`.
+pub fn repeat_until_panic(mut trigger: impl FnMut()) {
+    let start = Instant::now();
+    for attempt_count in (1..).take_while(|_| start.elapsed() < 2 * WAIT_TIMEOUT) {
+        println!("attempt {attempt_count} starts after {:.1?}", start.elapsed());
+        trigger();
+    }
+}
+
 /// Runs the test of an open bug that shows only sometimes. It passes if `test` succeeds or panics with
 /// a message that contains `symptom`. An open bug that always shows uses `#[should_panic]`.
 pub fn run_known_issue(symptom: &str, test: impl FnOnce()) {

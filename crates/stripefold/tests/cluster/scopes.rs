@@ -680,7 +680,8 @@ for _ in range(10):
 }
 
 #[test]
-fn known_issue_sometimes_replaced_open_file_with_an_outer_link_stays_usable() {
+#[should_panic(expected = "the write has failed: Os { code: 116")]
+fn known_issue_replaced_open_file_with_an_outer_link_stays_usable() {
     let cluster = start_cluster();
     let root = cluster.get_mountpoint(0);
     fs::hard_link(root.join("tenant/packed"), root.join("secret/link")).unwrap();
@@ -689,12 +690,11 @@ fn known_issue_sometimes_replaced_open_file_with_an_outer_link_stays_usable() {
     let file = crate::posix::support::open_read_write(mount.mountpoint.join("packed"));
     fs::rename(mount.mountpoint.join("striped"), mount.mountpoint.join("packed")).unwrap();
     // The refusal begins once the file's shard has learned that the name is gone.
-    run_known_issue("Stale file handle", || {
-        let deadline = std::time::Instant::now() + WAIT_TIMEOUT / 8;
-        while std::time::Instant::now() < deadline {
-            std::io::Write::write_all(&mut &file, b"text").and_then(|()| file.sync_all()).unwrap();
-        }
-    });
+    let deadline = std::time::Instant::now() + WAIT_TIMEOUT;
+    while std::time::Instant::now() < deadline {
+        let result = std::io::Write::write_all(&mut &file, b"text").and_then(|()| file.sync_all());
+        result.expect("the write has failed");
+    }
 }
 
 #[test]

@@ -99,7 +99,12 @@ fn exits_during_outage(cluster: &TestCluster, child: &mut Child) -> bool {
 }
 
 #[test]
-fn known_issue_sometimes_fatal_signal_ends_a_create_that_starts_together_with_another() {
+#[should_panic(expected = "the killed process waits for the directory lock")]
+fn known_issue_fatal_signal_ends_a_create_that_starts_together_with_another() {
+    repeat_until_panic(kill_one_of_two_simultaneous_creates);
+}
+
+fn kill_one_of_two_simultaneous_creates() {
     let cluster = TestCluster::configure()
         .with_setting("request_timeout=10min")
         .with_setting("lease_term=60s")
@@ -120,8 +125,7 @@ fn known_issue_sometimes_fatal_signal_ends_a_create_that_starts_together_with_an
     }
     let has_exited = exits_during_outage(&cluster, &mut queued);
     assert!(lock_holder.wait().unwrap().success());
-    let symptom = "the killed process waits for the directory lock";
-    run_known_issue(symptom, || assert!(has_exited, "{symptom}"));
+    assert!(has_exited, "the killed process waits for the directory lock");
 }
 
 #[test]
@@ -145,8 +149,12 @@ fn known_issue_fatal_signal_ends_a_call_from_another_pid_namespace_needs_root() 
 }
 
 #[test]
-fn known_issue_sometimes_lazy_unmount_of_a_paused_mount_returns_needs_root_needs_host_needs_linux_6_18()
- {
+#[should_panic(expected = "the lazy unmount waits for the paused mount")]
+fn known_issue_lazy_unmount_of_a_paused_mount_returns_needs_root_needs_host_needs_linux_6_18() {
+    repeat_until_panic(unmount_paused_mount_lazily);
+}
+
+fn unmount_paused_mount_lazily() {
     require_root();
     let cluster = TestCluster::start();
     let mountpoint = cluster.get_mountpoint(0);
@@ -160,6 +168,5 @@ fn known_issue_sometimes_lazy_unmount_of_a_paused_mount_returns_needs_root_needs
     cluster.resume_process("mount-0");
     assert!(unmount.wait().unwrap().success());
     // It does not wait if another mount namespace has a copy of the mount.
-    let symptom = "the lazy unmount waits for the paused mount";
-    run_known_issue(symptom, || assert!(has_returned, "{symptom}"));
+    assert!(has_returned, "the lazy unmount waits for the paused mount");
 }

@@ -32,7 +32,7 @@ pub struct SimulatedMount {
     cache: LeaseCache,
     /// Its caches miss the changes that the helpers make, so use it on other files.
     kernel: Option<Arc<Kernel>>,
-    should_sync_names: bool,
+    pub(crate) should_sync_names: bool,
 }
 
 /// An open file. Dropping it releases the handle in the background, as a process's exit does.
@@ -98,12 +98,7 @@ impl SimulatedMount {
     }
 
     async fn sync_name(&self, (directory, _): &Location) -> Result<()> {
-        self.sync_change(*directory).await
-    }
-
-    /// Makes a change of `directory` as durable as a new name.
-    pub(crate) async fn sync_change(&self, directory: InodeId) -> Result<()> {
-        if self.should_sync_names { self.client.sync_directory(directory).await } else { Ok(()) }
+        if self.should_sync_names { self.client.sync_directory(*directory).await } else { Ok(()) }
     }
 
     /// # Panics

@@ -80,6 +80,11 @@ fn rolling_upgrades_keep_the_promises_of_owned_trees() {
     run_seeds_with(0..2, &Overrides { procedure, workloads, ..Overrides::default() });
 }
 
+#[test]
+fn rolling_upgrades_keep_the_promises_of_all_workloads_in_owned_trees() {
+    run_write_back_seeds(0..2, Some(Procedure::Upgrade));
+}
+
 /// `scripts/check-mutants` builds each mutant, which takes too long for every change.
 #[test]
 fn every_mutant_applies_to_the_sources() {

@@ -1,6 +1,8 @@
 //! Walks of a tree, which read ahead, while other mounts replace its files and change its owners.
 
+use std::collections::BTreeMap;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::time::Duration;
 
 use parking_lot::Mutex;
 use stripefold_platform::BoxFuture;
@@ -16,6 +18,8 @@ const DIRECTORY_COUNT: usize = 10;
 const SUBDIRECTORY_COUNT: usize = 2;
 const FILE_COUNT: usize = 5;
 const MAX_LENGTH_EXPONENT: u32 = 14;
+/// Longer than a logged change waits for its request, so that no sync hides a missing recall.
+const SYNC_DELAY: Duration = Duration::from_millis(10);
 
 /// The parent of directory `i` is directory `(i - 1) / SUBDIRECTORY_COUNT`.
 pub(super) struct Trees(Vec<Directory>);
@@ -26,6 +30,8 @@ struct Directory {
     is_busy: AtomicBool,
     /// The default is the initial owner.
     uid: Mutex<Register<u32>>,
+    /// The start of the latest read that has returned each uid.
+    uid_read_times: Mutex<BTreeMap<u32, Duration>>,
     files: Vec<(Location, Mutex<TargetHistory>)>,
 }
 
@@ -39,11 +45,24 @@ impl Directory {
     async fn change_owner(&self, mount: &SimulatedMount) -> Result<()> {
         let uid = self.uid.lock().get_latest() + 1;
         let changes = AttributeChanges { uid: Some(uid), ..AttributeChanges::default() };
-        let _change = mount.begin_attribute_change(self.id);
+        let (change, replay_count) =
+            (mount.begin_attribute_change(self.id), mount.client.count_replays());
         self.uid.lock().begin_write(uid);
         mount.client.set_attributes(self.id, None, changes).await?;
-        mount.sync_change(self.id).await?;
-        self.uid.lock().acknowledge_write(mount.world.now());
+        drop(change);
+        let mut visible_time = mount.world.now();
+        // An owner can lose a logged change. One that it saves under its lease was visible on return.
+        if mount.should_sync_names {
+            mount.world.sleep(SYNC_DELAY).await;
+            mount.client.sync_directory(self.id).await?;
+            if mount.client.count_replays() != replay_count {
+                visible_time = mount.world.now();
+            }
+        }
+        self.uid.lock().acknowledge_write(visible_time);
+        let is_current =
+            self.uid_read_times.lock().range(..uid).all(|read| *read.1 <= visible_time);
+        assert!(is_current, "[close-to-open] a read of directory {} has missed uid {uid}", self.id);
         Ok(())
     }
 
@@ -53,6 +72,9 @@ impl Directory {
         let uid = mount.get_attributes(self.id).await?.uid;
         let is_permitted = self.uid.lock().list_permitted_values(start).contains(&&uid);
         assert!(is_permitted, "[close-to-open] directory {} has the outdated uid {uid}", self.id);
+        (self.uid_read_times.lock().entry(uid))
+            .and_modify(|time| *time = start.max(*time))
+            .or_insert(start);
         for (location, history) in &self.files {
             let entry = entries.iter().find(|entry| entry.name == location.1);
             let inode = entry.map(|entry| entry.entry.inode);
@@ -80,6 +102,7 @@ impl Trees {
                 id,
                 is_busy: AtomicBool::new(false),
                 uid: Mutex::default(),
+                uid_read_times: Mutex::default(),
                 files: files.collect(),
             };
             // The last file appears later.

@@ -54,8 +54,11 @@ fn close_fails_if_another_mount_has_created_the_name() {
         let Scenario { cluster, a, b } = scenario;
         let (_, location, file) = defer_create(scenario, "directory").await;
         cluster.get_world().get_network().isolate_machine(&a.machine);
-        b.client.change_ownership(location.0, OwnershipChange::TakeOver).await.unwrap();
-        let (result, delay) = scenario.measure_duration(b.write_file(&location, b"b")).await;
+        let take_over_and_write = async {
+            b.client.change_ownership(location.0, OwnershipChange::TakeOver).await.unwrap();
+            b.write_file(&location, b"b").await
+        };
+        let (result, delay) = scenario.measure_duration(take_over_and_write).await;
         assert!(result.is_ok() && delay < LEASE_TERM * 11 / 10, "{result:?} after {delay:?}");
         cluster.get_world().get_network().heal_partitions();
         assert_eq!(file.close().await.unwrap_err().to_errno(), Errno::Io);
@@ -107,16 +110,47 @@ fn logged_create_of_an_open_file_is_saved_within_200_milliseconds() {
     });
 }
 
+/// Kills `a`, which has created `file`, after `idle_duration`.
+async fn check_listing_after_kill(
+    scenario: &Scenario,
+    directory: InodeId,
+    file: &OpenHandle,
+    idle_duration: Duration,
+) {
+    scenario.sleep(idle_duration).await;
+    scenario.a.machine.kill();
+    let (entries, delay) = scenario.measure_duration(scenario.b.list_directory(directory)).await;
+    assert_eq!(entries.unwrap()[0].entry.inode, file.inode);
+    assert!(delay < PROPAGATION_DELAY, "the listing took {delay:?}");
+}
+
+fn check_idle_owner(idle_duration: Duration) {
+    run_exclusive_scenario(async |scenario| {
+        let (_, (directory, _), file) = defer_create(scenario, "directory").await;
+        check_listing_after_kill(scenario, directory, &file, idle_duration).await;
+    });
+}
+
 #[test]
 fn open_file_is_saved_and_the_idle_lease_is_released() {
-    run_exclusive_scenario(async |scenario| {
-        let Scenario { a, b, .. } = scenario;
-        let (_, location, file) = defer_create(scenario, "directory").await;
-        scenario.sleep(crate::automatic_trees::IDLE_DURATION).await;
-        a.machine.kill();
-        let (entries, delay) = scenario.measure_duration(b.list_directory(location.0)).await;
-        assert_eq!(entries.unwrap()[0].entry.inode, file.inode);
-        assert!(delay < PROPAGATION_DELAY, "the listing took {delay:?}");
+    check_idle_owner(crate::automatic_trees::IDLE_DURATION);
+}
+
+#[test]
+#[should_panic(expected = "the listing took")]
+fn known_issue_idle_lease_of_an_owner_is_released_within_one_second() {
+    check_idle_owner(Duration::from_secs(1));
+}
+
+#[test]
+fn mount_without_a_tree_delays_no_listing_one_second_after_its_create() {
+    run_default_scenario(async |scenario @ Scenario { a, .. }| {
+        let directory = a.make_directory(ROOT, "directory").await.unwrap();
+        for location in create_files(a, directory, "first", 2).await {
+            a.unlink(&location).await.unwrap();
+        }
+        let file = a.create_file(&create_location(directory, "file")).await.unwrap();
+        check_listing_after_kill(scenario, directory, &file, Duration::from_secs(1)).await;
     });
 }
 

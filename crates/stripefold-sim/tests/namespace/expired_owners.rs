@@ -104,3 +104,18 @@ fn job_fails_and_leaves_a_prefix_if_other_mounts_have_split_its_directory() {
         });
     }
 }
+
+#[test]
+#[should_panic(expected = "the split has fenced the mount")]
+fn known_issue_log_is_replayed_after_a_split_of_its_directory() {
+    run_owner_scenario(async |scenario @ Scenario { a, b, .. }| {
+        let job = run_job_until_expiry(scenario, 8, false).await;
+        let other_files = create_files(b, job.directory, "other", 2 * SPLIT_ENTRY_COUNT).await;
+        let result = finish_job(scenario, &job).await;
+        assert_eq!(a.client.find_fence(), None, "the split has fenced the mount");
+        result.unwrap();
+        let mut names = list_names(b, job.directory).await;
+        assert!(other_files.iter().all(|file| names.remove(&file.1)), "a saved file is lost");
+        assert_eq!(Some(&names), job.states.last());
+    });
+}

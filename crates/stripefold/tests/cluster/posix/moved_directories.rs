@@ -218,7 +218,6 @@ const RACE_COUNT: usize = 60;
 /// directory on `a` has to keep its entries.
 fn race_removal_with_move(flags: RenameFlags, remove: fn(&Path) -> std::io::Result<()>) {
     let cluster = TestCluster::start();
-    let mut stale_count = 0;
     for index in 0..RACE_COUNT {
         let [a, b] = cluster.get_mounts().map(|mount| mount.join(index.to_string()));
         for name in ["current", "new", "old"] {
@@ -231,10 +230,7 @@ fn race_removal_with_move(flags: RenameFlags, remove: fn(&Path) -> std::io::Resu
         };
         run_concurrently(rename, || {
             while let Err(error) = remove(&a) {
-                match error.raw_os_error() {
-                    Some(libc::ESTALE) => stale_count += 1,
-                    errno => assert_eq!(errno, Some(libc::ENOTEMPTY), "round {index}"),
-                }
+                assert_eq!(error.raw_os_error(), Some(libc::ENOTEMPTY), "round {index}");
             }
         });
         assert_eq!(list_names(a.join("old")), ["file"], "round {index}");
@@ -243,8 +239,6 @@ fn race_removal_with_move(flags: RenameFlags, remove: fn(&Path) -> std::io::Resu
             panic!("the descriptor finds no entry in round {index}: {error}")
         });
     }
-    eprintln!("{stale_count} calls got ESTALE in {RACE_COUNT} rounds");
-    assert!(stale_count < RACE_COUNT / 3, "{stale_count} calls got ESTALE");
 }
 
 fn remove_current(parent: &Path) -> std::io::Result<()> {
@@ -290,15 +284,25 @@ fn refused_move_into_a_former_child_changes_nothing_and_succeeds_after_a_path_wa
 
 #[test]
 fn moved_directory_keeps_its_entries_beside_lookups() {
+    check_exchanges_beside_lookups(&["old", "other/old"], "current");
+}
+
+#[test]
+fn moved_directory_with_an_open_file_keeps_its_entries_beside_lookups() {
+    check_exchanges_beside_lookups(&["old"], "current/file");
+}
+
+/// The rounds exchange `current` with each of `old_paths` in turn, while `open_path` is open.
+fn check_exchanges_beside_lookups(old_paths: &[&str], open_path: &str) {
     let cluster = TestCluster::start();
     let deadline = std::time::Instant::now() + Duration::from_secs(20);
     for index in (0..).take_while(|_| std::time::Instant::now() < deadline) {
         let [a, b] = cluster.get_mounts().map(|mount| mount.join(u64::to_string(&index)));
         fs::create_dir_all(a.join("current")).unwrap();
         save_file(a.join("current/file"), "data").unwrap();
-        let old_path = if index % 2 == 0 { "old" } else { "other/old" };
+        let old_path = old_paths[index as usize % old_paths.len()];
         fs::create_dir_all(b.join(old_path)).unwrap();
-        let directory = File::open(a.join("current")).unwrap();
+        let file = File::open(a.join(open_path)).unwrap();
         let exchange = || {
             thread::sleep(Duration::from_micros(index * 700 % 10_000));
             let [current, old] = ["current", old_path].map(|name| b.join(name));
@@ -310,7 +314,9 @@ fn moved_directory_keeps_its_entries_beside_lookups() {
             run_concurrently(exchange, || while remove_current(&a).is_err() {});
         });
         assert_eq!(list_names(a.join(old_path)), ["file"], "wrong listing in round {index}");
-        let listing = rustix::fs::Dir::read_from(&directory).unwrap();
-        assert_eq!(listing.count(), 3, "wrong listing of the descriptor in round {index}");
+        if open_path == "current" {
+            let listing = rustix::fs::Dir::read_from(&file).unwrap();
+            assert_eq!(listing.count(), 3, "wrong listing of the descriptor in round {index}");
+        }
     }
 }

@@ -42,3 +42,25 @@ The target is still missed. A shard's executor takes about 29 us per file, by th
 no file is removed. A `policy run` over a single file takes 2.5 s, because the pass first asks all mounts for their open files.
 
 `policy set` starts a scheduled pass, so a `policy run` that followed could wait for one that pauses for half of its time. A pass now has the short pauses whenever a request waits for its directory.
+
+## Evidence of use
+
+**Problem.** Independent tests by a model showed seven ways in which a pass removed a file that was new or in use. All had one cause: the atime was
+a hint that any site could drop or copy, and a pass treated it as proof. The rule is now that a file goes only on evidence that each reader and
+each new name maintains. The rejected options were judged from the code, and not built.
+
+| Question | Chosen | Rejected |
+|---|---|---|
+| The arrival of a file | Its ctime, which every create, link, rename and `utimensat` already sets | Omitting the atime at each site that copies: there were four, and `cp -a` is none of ours. The price is that `chmod -R` renews a tree, and that `touch -d` cannot age a file |
+| The arrival of a directory | A record that the change of its parent writes, which the walk passes down | Its ctime: each removal in it would renew the other files |
+| The ctime after the expiry of one hard link | Ignored, by a record with the inode's version | Counting it: a file with 100 names would need 100 ages to go |
+| Reads that must keep the atime | A record beside the inode, sent as an access whose previous atime matches none. That reuses the grouping and forwarding of accesses | Changing the atime on read-only mounts, against POSIX. A field in the inode, which changes two formats |
+| A read that has not reached the cluster | The client commits its accesses before it fulfils an urgent pin request | Committing before the read returns: a log entry for each first read of a build. Only that would survive the death of the mount |
+| The reads of a dead mount | Lost, except for its pinned files | Distrusting all uses before an expired session: among 2,000 mounts one dies daily, so no age would ever pass |
+| A read of a file that is only in an image | Counts for the whole clone, until a pass has stored the file | Storing the file: one busy cache policy would make the shards store all that any workspace reads |
+| An open between the pin request and the removal | A mark in the inode, which makes the open pin first | Locking the names during the request: a dead mount would block listings for 30 s. A shorter interval between requests only narrows the race |
+| Clients of 0.5.0 | The rules that need reads are suspended | Trusting them: their read-only mounts record nothing, and those read the most popular files |
+| A late clock | Suspends the ages; `set` keeps the clock, and `remove` ends it | A flag that accepts the clock: `remove` and `set` do the same |
+| The groups of a setter | Stay those of the time of `set` | The cluster has no database of users. Passes without supplementary groups could not clean shared directories |
+
+**Cost.** A removal writes its inode twice, and a round waits for all sessions instead of asking them beside the batches. A purge reads one more key.

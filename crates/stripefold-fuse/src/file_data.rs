@@ -167,6 +167,9 @@ impl Adapter {
         reply: OpenReply,
         open_flags: OpenFlags,
     ) -> Result<OpenedFile> {
+        if open_flags.get_access_mode() == AccessMode::ReadWrite {
+            self.client.record_use(reply.handle)?;
+        }
         let can_keep_pages = open_flags.get_access_mode() != AccessMode::ReadWrite
             || self.client.get_open_files().allow_mapping(reply.handle)?;
         if open_flags.get_access_mode() == AccessMode::ReadWrite && caller.is_visible() {

@@ -160,6 +160,7 @@ pub fn list_accesses(request: &impl Request) -> Option<Vec<Access>> {
             let reads = request.accesses.iter().map(|item| Inode(item.inode, Read));
             reads.chain([Access::Change]).collect()
         },
+        RecordUses => request.inodes.iter().map(|inode| Inode(*inode, Read)).collect(),
         RenewTemporaryTree => vec![Inode(request.root, Own)],
         ForgetTemporaryTree => vec![Inode(request.0.root, Own)],
         LookupCommitted => list_accesses(&request.0)?,

@@ -73,6 +73,7 @@ pub struct Inode {
     pub allocated_bytes: u64,
     pub extent_count: u64,
     /// For a directory, its [`DirectoryFlag`]s, since protocol version 4 has no other field for them.
+    /// For a regular file, see [`Self::is_expiring`].
     pub device: u32,
     pub atime: Timestamp,
     pub mtime: Timestamp,
@@ -128,7 +129,16 @@ impl Inode {
     }
 
     pub fn get_device_number(&self) -> u32 {
-        if self.kind == FileKind::Directory { 0 } else { self.device }
+        if matches!(self.kind, FileKind::Directory | FileKind::Regular) { 0 } else { self.device }
+    }
+
+    /// An expiry pass is about to remove the file, so an open has to pin it first.
+    pub fn is_expiring(&self) -> bool {
+        self.kind == FileKind::Regular && self.device != 0
+    }
+
+    pub fn is_expired(&self) -> bool {
+        self.is_expiring() && self.link_count == 0
     }
 
     /// True for an inode that a client has read from an image, and that its shard may not store.

@@ -79,6 +79,15 @@ pub struct Peer {
     /// The certificate's serial number.
     pub certificate_id: u64,
     pub scope: Scope,
+    /// Its greeting lacks [`crate::Feature::VERSION`].
+    #[serde(skip)]
+    pub is_previous_release: bool,
+}
+
+impl Peer {
+    pub fn new(role: Role, certificate_id: u64, scope: Scope) -> Self {
+        Self { role, certificate_id, scope, is_previous_release: false }
+    }
 }
 
 /// `status` warns of a certificate that expires within this time.

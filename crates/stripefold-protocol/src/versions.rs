@@ -12,6 +12,8 @@ pub enum Feature {
     FormatMarkers,
     /// The barriers that stop the changes of a lock's former holder, and their requests.
     ChangeBarriers,
+    /// Uses of files beside their atimes, the marks of expiring files, and the certificates of policies.
+    FileUses,
     /// A write set that exceeds a log entry is logged in parts.
     SplitWriteSets,
     /// Heartbeats that report pending verifications, `ReadStoredFragment` and `AnnounceRevocations`.

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use bytes::{Buf, BufMut};
 use stripefold_platform::Connection;
-use stripefold_protocol::{ClusterId, ProtocolVersions};
+use stripefold_protocol::{ClusterId, Feature, ProtocolVersions};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 
 use crate::frame::create_protocol_error;
@@ -78,6 +78,7 @@ pub(crate) async fn exchange_greetings(
     } else if is_revoked {
         return Err(io::Error::other(OwnCertificateRevoked));
     } else {
+        connection.peer.is_previous_release = versions.newest < Feature::VERSION;
         return Ok(versions.newest);
     };
     Err(create_protocol_error(reason))

@@ -140,7 +140,7 @@ impl CertificateAuthority {
     /// An unrestricted certificate that does not expire.
     pub fn issue(&self, role: Role, name: &str) -> io::Result<Credentials> {
         let certificate_id = generate_certificate_id();
-        self.sign_identity(Peer { role, certificate_id, scope: Scope::UNRESTRICTED }, name, None)
+        self.sign_identity(Peer::new(role, certificate_id, Scope::UNRESTRICTED), name, None)
     }
 
     /// Generates a key. A renewal keeps `identity`, and with it the sessions and any revocation.
@@ -150,7 +150,7 @@ impl CertificateAuthority {
         name: &str,
         expiry_time: Option<SystemTime>,
     ) -> io::Result<Credentials> {
-        let Peer { role, certificate_id, scope } = identity;
+        let Peer { role, certificate_id, scope, .. } = identity;
         let mut parameters = CertificateParams::new([get_role_dns_name(role).to_owned()])
             .map_err(io::Error::other)?;
         let restrictions = [
@@ -265,6 +265,7 @@ pub(crate) fn parse_identity(certificate: &[u8]) -> io::Result<(Peer, SystemTime
             role: Role::ANY.iter().copied().find(has_role)?,
             certificate_id: u64::from_be_bytes(certificate.raw_serial().try_into().ok()?),
             scope: parse_scope(restrictions)?,
+            is_previous_release: false,
         };
         let expiry_seconds = certificate.validity().not_after.timestamp().try_into().ok()?;
         Some((identity, UNIX_EPOCH + Duration::from_secs(expiry_seconds)))

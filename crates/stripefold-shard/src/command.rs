@@ -156,8 +156,9 @@ pub enum Command {
     DropLazyLinks(stripefold_protocol::image::PinId),
     PrepareEviction(stripefold_protocol::ClientId),
     MoveExtents(ExtentMove),
-    /// With the policy's [`PolicyRecord::top_directory`].
-    ChangePolicy(Box<stripefold_protocol::metadata::ChangePolicy>, InodeId),
+    /// With the root and the id of the setter's certificate.
+    ChangePolicy(Box<stripefold_protocol::metadata::ChangePolicy>, InodeId, u64),
+    ChangeUses(crate::UseChange),
     /// Each with the policy's directory, and the log index at which it was set.
     RecordPolicyClocks(Vec<(InodeId, u64, PolicyClock)>),
     RecordCloneTimes(Vec<stripefold_protocol::image::PinId>),

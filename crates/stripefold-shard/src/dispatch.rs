@@ -9,7 +9,7 @@ use crate::namespace::leases::{read_leases, write_leases};
 use crate::namespace::usage::{
     backfill, propagation, retention, snapshot_charges, snapshot_extents,
 };
-use crate::namespace::{access_times, hard_links, inodes, policies, splits};
+use crate::namespace::{access_times, file_uses, hard_links, inodes, policies, splits};
 use crate::operations::reserved_files;
 use crate::sessions::{barriers, evictions, replay};
 use crate::trees::{images, materialization, unreadable_images};
@@ -78,7 +78,10 @@ pub(crate) fn dispatch_command(applier: &mut Applier, command: Command) -> Resul
         Command::ChargeHolds(charge) => retention::charge_holds(applier, charge)?,
         Command::ClearVolatile(inodes) => commits::clear_volatile(applier, inodes)?,
         Command::ForgetTemporaryTree(root) => temporary_trees::forget_temporary_tree(applier, root),
-        Command::ChangePolicy(request, top) => policies::change_policy(applier, *request, top)?,
+        Command::ChangePolicy(request, top, certificate_id) => {
+            policies::change_policy(applier, *request, top, certificate_id)?
+        }
+        Command::ChangeUses(change) => file_uses::change_uses(applier, change)?,
         Command::RecordPolicyClocks(clocks) => policies::record_policy_clocks(applier, clocks)?,
         Command::RecordCloneTimes(pins) => policies::record_clone_times(applier, pins)?,
         Command::ExpireFiles(batch) => expiry::start_expiry(applier, batch)?,

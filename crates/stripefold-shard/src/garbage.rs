@@ -6,6 +6,7 @@ use stripefold_protocol::{Error, FileKind, Inode, InodeId, Result, SessionId, St
 use crate::applier::Applier;
 use crate::data::stripes::ReferenceChanges;
 use crate::data::{extent_generations, stripes};
+use crate::namespace::file_uses;
 use crate::namespace::leases::tree_leases;
 use crate::namespace::usage::snapshot_extents;
 use crate::namespace::{copies, usage};
@@ -55,12 +56,12 @@ pub(crate) fn set_pinned(
 pub(crate) fn unpin_inode(applier: &mut Applier, inode: InodeId, session: SessionId) -> Result<()> {
     if applier.state.pins.remove_pin(applier.store, inode, session)
         && !applier.get_reader().is_pinned(inode)
-        && applier
-            .get_reader()
-            .find_inode(inode)?
-            .is_some_and(|record| record.inode.link_count == 0)
+        && let Some(record) = applier.get_reader().find_inode(inode)?
     {
-        garbage_queues::enqueue_unlinked_inode(applier, inode);
+        match record.inode.link_count {
+            0 => garbage_queues::enqueue_unlinked_inode(applier, inode),
+            _ => file_uses::record_unpin(applier, record)?,
+        }
     }
     Ok(())
 }
@@ -102,6 +103,7 @@ fn purge_inode(
     copies::end_copies(applier, &mut record);
     applier.state.header.inode_count -= 1;
     applier.store.delete(build_inode_key(id));
+    file_uses::delete_use_record(applier, id)?;
     applier.state.locks.remove_inode_locks(applier.store, id);
     attachments::release_attachment(applier, &record)?;
     if record.inode.has_xattrs {

@@ -49,6 +49,7 @@ use self::data::stripes::Stripes;
 use self::locks::Locks;
 pub use self::locks::{LockChange, LockConflict};
 pub use self::namespace::cycle_checks::MAX_DIRECTORY_DEPTH;
+pub use self::namespace::file_uses::{UseChange, UseTracking};
 use self::namespace::leases::ownership::Ownership;
 use self::namespace::leases::read_leases::Leases;
 use self::namespace::leases::tree_leases;

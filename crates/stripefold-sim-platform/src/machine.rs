@@ -85,7 +85,7 @@ impl Machine {
             machine: Arc::downgrade(state),
             machine_name: state.name.clone(),
             clock: state.clock.clone(),
-            identity: Peer { role, certificate_id: state.certificate_id, scope },
+            identity: Peer::new(role, state.certificate_id, scope),
             alive: true.into(),
             paused: false.into(),
         });

@@ -5,14 +5,19 @@ use std::time::{Duration, SystemTime};
 
 use anyhow::{Context, Result, ensure};
 use bytesize::ByteSize;
+use futures::future::join_all;
 use humantime::{format_duration, format_rfc3339_seconds};
 use serde_json::{Value, json};
 use stripefold_fuse::commands::{
     CommandChannel, MountCommand, RunPolicy, SetPolicy, ShowPolicy, SimulatePolicy,
 };
-use stripefold_protocol::Timestamp;
-use stripefold_protocol::metadata::{ExpiryReport, Policy, PolicyRule, PolicyStatus};
+use stripefold_protocol::metadata::{
+    ExpiryReport, ListSuspendedPolicies, Policy, PolicyRule, PolicyStatus,
+};
+use stripefold_protocol::{Feature, ShardId, Timestamp};
+use stripefold_rpc::ClusterClient;
 
+use crate::snapshot::{MAX_WARNING_COUNT, WARNING_TIMEOUT};
 use crate::tree::create_progress_reporter;
 
 #[derive(clap::Subcommand)]
@@ -27,7 +32,7 @@ pub enum PolicyCommand {
         /// Remove the files that were last modified longer ago, such as 30d
         #[arg(long, value_name = "AGE", group = "rule", value_parser = parse_age)]
         expire_after: Option<Duration>,
-        /// Remove the files that were last read or modified longer ago
+        /// Remove the files that were last read, changed or moved longer ago
         #[arg(long, value_name = "AGE", group = "rule", value_parser = parse_age)]
         expire_unused: Option<Duration>,
         /// Remove the least recently used files beyond this total size, such as 500GB
@@ -88,7 +93,10 @@ impl PolicyCommand {
                 if dry_run {
                     return simulate_policy(&directory, rules);
                 }
-                print_policy(&send_command(&directory, "set", &SetPolicy(rules))?)?
+                print_policy(&send_command(&directory, "set", &SetPolicy(rules))?)?;
+                if let Some(status) = send_command(&directory, "show", &ShowPolicy)? {
+                    print_clock_lag(status.clock_lag)?;
+                }
             }
             Self::Show { directory, json } => {
                 match send_command(&directory, "show", &ShowPolicy)? {
@@ -108,6 +116,18 @@ impl PolicyCommand {
         }
         Ok(())
     }
+}
+
+/// Omits the shards that do not answer.
+pub(crate) async fn list_policy_warnings(cluster: &ClusterClient) -> Vec<String> {
+    let (map, deadline) = (cluster.get_map(), cluster.get_runtime().now() + WARNING_TIMEOUT);
+    let list_policies =
+        async |shard| cluster.call_leader(shard, &ListSuspendedPolicies { shard }, deadline).await;
+    let shards = (0..map.shard_count).map(ShardId).filter(|_| map.supports(Feature::FileUses));
+    let policies = join_all(shards.map(list_policies)).await.into_iter().flatten().flatten();
+    let describe_policy =
+        |(id, reason)| format!("policy of the directory with inode {id}: {reason}");
+    policies.take(MAX_WARNING_COUNT).map(describe_policy).collect()
 }
 
 fn send_command<C: MountCommand>(directory: &Path, verb: &str, command: &C) -> Result<C::Reply> {
@@ -170,10 +190,14 @@ fn print_status(PolicyStatus { policy, clock_lag, last_pass }: PolicyStatus) -> 
         };
         print_line!("Last pass:     {}, {text}", format_time(time));
     }
+    print_clock_lag(clock_lag)
+}
+
+fn print_clock_lag(clock_lag: Duration) -> Result<()> {
     if let seconds @ 1.. = clock_lag.as_secs() {
         print_line!(
-            "Expiry is late by {}, after an outage or a jump of the cluster's clocks. If they are \
-             right, set the policy again.",
+            "Expiry by age is suspended: its clock is late by {}, after an outage or a jump of the \
+             cluster's clocks. If they are right, remove the policy and set it again.",
             format_duration(Duration::from_secs(seconds))
         );
     }

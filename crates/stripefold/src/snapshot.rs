@@ -24,8 +24,8 @@ use crate::copy::{export_snapshot, print_diff};
 use crate::refusals::add_refused_path;
 use crate::tree::create_progress_reporter;
 
-const WARNING_TIMEOUT: Duration = Duration::from_secs(1);
-const MAX_WARNING_COUNT: usize = 10;
+pub(crate) const WARNING_TIMEOUT: Duration = Duration::from_secs(1);
+pub(crate) const MAX_WARNING_COUNT: usize = 10;
 const MAX_RESOLUTION_COUNT: usize = 16;
 
 #[derive(clap::Subcommand)]

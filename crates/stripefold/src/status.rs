@@ -67,6 +67,7 @@ impl StatusArguments {
                     .extend(find_expiry_warning(&self.cluster.config_directory, revoked_ids));
                 if report.health != Health::Unavailable {
                     report.file_bytes = fetch_file_bytes(&cluster).await;
+                    report.warnings.extend(crate::policy::list_policy_warnings(&cluster).await);
                     // Fails for a restricted certificate, and before all nodes are upgraded.
                     let inspector = stripefold_client::Inspector::new(&cluster, WATCH_INTERVAL);
                     report

@@ -98,11 +98,16 @@ impl Client {
         changes: AttributeChanges,
     ) -> Result<AttributeReply> {
         let attempt = || self.try_set_attributes(inode, size, changes);
-        match size {
+        let reply = match size {
             Some(_) => Box::pin(self.0.metadata.context.wait_for_silent_owner(attempt)).await,
             None if changes.has_permissions() => self.set_permissions(inode, changes, None).await,
             None => attempt().await,
+        }?;
+        // The change would have kept the file. The caller had its name from before the removal.
+        if reply.inode.is_expired() && self.0.open_files.find_inode(inode).is_none() {
+            return Err(Errno::NotFound.into());
         }
+        Ok(reply)
     }
 
     /// Changes the mode, the owners or the ACL. Fails with `Stale` if `inode` has other `owners` then.

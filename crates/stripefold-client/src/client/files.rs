@@ -3,7 +3,7 @@
 use std::sync::atomic::Ordering;
 
 use bytes::Bytes;
-use stripefold_protocol::metadata::AttributeChanges;
+use stripefold_protocol::metadata::{AttributeChanges, MIN_USE_AGE};
 use stripefold_protocol::{Errno, Error, FileKind, InodeId, Permission, Result};
 
 use super::Client;
@@ -13,6 +13,7 @@ use crate::{AllocateMode, FileHandle, OpenOptions, OpenReply, SeekTarget};
 
 impl Client {
     pub async fn open(&self, inode: InodeId, options: OpenOptions) -> Result<OpenReply> {
+        self.0.metadata.access_times.wait_for_capacity().await?;
         // The shard asks only sessions for their pins.
         let _session = self.0.metadata.sessions.get_session(inode.get_shard()).await?;
         let link_time = self.0.metadata.mutations.get_link_time();
@@ -23,7 +24,7 @@ impl Client {
         {
             inode = Box::pin(self.0.metadata.fetch_inode(inode.id)).await?;
         }
-        let link_time = (inode.link_count > 0).then_some(link_time);
+        let link_time = (inode.link_count > 0 && !inode.is_expiring()).then_some(link_time);
         match inode.kind {
             FileKind::Regular => {}
             FileKind::Directory => return Err(Errno::IsDirectory.into()),
@@ -43,7 +44,16 @@ impl Client {
             };
             Box::pin(self.0.metadata.context.wait_for_silent_owner(truncate)).await?;
         }
-        self.0.open_files.verify_open(self.0.open_files.add_handle(file, options), link_time).await
+        let reply = self.0.open_files.add_handle(file, options);
+        match self.0.open_files.verify_open(reply, link_time).await {
+            Ok(reply) if !options.is_writable => self.record_use(reply.handle).map(|()| reply),
+            // The caller repeats its lookup, and with `O_CREAT` creates another file.
+            Err(Error::Posix(Errno::NotFound)) => {
+                self.0.metadata.cache.evict_all_scopes();
+                Err(Errno::Stale.into())
+            }
+            result => result,
+        }
     }
 
     /// From now on, an outage or a full cluster drops the stores to closed mappings instead of delaying them.
@@ -71,6 +81,15 @@ impl Client {
         let (inode, _) =
             self.0.open_files.get_unconfirmed_handle(handle)?.file.get_overlaid_inode();
         self.0.metadata.access_times.record_access(&inode);
+        Ok(())
+    }
+
+    /// Makes the file count as used for expiry, from now until the release of `handle`. [`Self::open`]
+    /// does that for each read-only handle.
+    pub fn record_use(&self, handle: FileHandle) -> Result<()> {
+        let handle = self.0.open_files.get_unconfirmed_handle(handle)?;
+        handle.inode.pin.has_reader.store(true, Ordering::Relaxed);
+        self.0.metadata.access_times.record_use(&handle.file.get_overlaid_inode().0, true);
         Ok(())
     }
 
@@ -182,6 +201,13 @@ impl Client {
 
     /// Releases the remaining locks that were taken through the handle, commits, and frees it.
     pub async fn release(&self, id: FileHandle) -> Result<()> {
+        // Reads from the kernel's cache send no request, so the last one can have been just now.
+        if let Ok(handle) = self.0.open_files.get_unconfirmed_handle(id)
+            && handle.inode.pin.has_reader.load(Ordering::Relaxed)
+            && self.get_runtime().now() - handle.inode.pin.open_time > MIN_USE_AGE
+        {
+            self.0.metadata.access_times.record_use(&handle.file.get_overlaid_inode().0, false);
+        }
         self.0.open_files.release_handle(id).await
     }
 }

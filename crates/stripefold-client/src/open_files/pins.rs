@@ -10,7 +10,7 @@ use stripefold_platform::Instant;
 use stripefold_protocol::access::Access;
 use stripefold_protocol::metadata::{MAX_BATCH_LENGTH, Operation, is_pin_request_urgent};
 use stripefold_protocol::timing::{Tunable, compute_pin_age, compute_pin_check_interval};
-use stripefold_protocol::{InodeId, Permission, Result, ShardId};
+use stripefold_protocol::{Errno, Inode, InodeId, Permission, Result, ShardId};
 use tokio::sync::{Mutex, SetOnce};
 
 use super::{OpenInode, OpenInodes};
@@ -32,6 +32,8 @@ pub(crate) struct Pin {
     session: Option<Arc<Session>>,
     pub open_time: Instant,
     pub is_required: AtomicBool,
+    /// A handle of the inode can read it.
+    pub has_reader: AtomicBool,
     /// Set once the shard has logged the pin.
     logged: Arc<SetOnce<()>>,
     /// Set once no pin request can have missed the inode.
@@ -45,6 +47,7 @@ impl Pin {
             session: metadata.sessions.find_shard_session(inode.get_shard()),
             open_time: metadata.get_runtime().now(),
             is_required: AtomicBool::new(false),
+            has_reader: AtomicBool::new(false),
             logged: Arc::default(),
             is_verified: AtomicBool::new(false),
         }
@@ -52,18 +55,25 @@ impl Pin {
 
     /// Completes an open. No unlink of the inode precedes `link_time`, which is `None` if the inode is
     /// unlinked. If a pin request may have missed it, this pins it at once, or fails with `Stale`.
+    /// It fails with `NotFound` if an expiry pass has removed the inode before that pin.
     pub async fn verify_open(&self, inode: InodeId, link_time: Option<Instant>) -> Result<()> {
         let is_covered =
             |session: &Arc<Session>| link_time > session.pin_requests.lock().listed_arrival_time;
         if !self.is_verified.load(Ordering::Relaxed) && !self.session.iter().any(is_covered) {
-            Box::pin(self.metadata.context.run_with_deadline(|_| self.pin_immediately(inode)))
-                .await?;
+            let pin = self.metadata.context.run_with_deadline(|_| self.pin_and_fetch(inode));
+            if Box::pin(pin).await?.is_expired() {
+                return Err(Errno::NotFound.into());
+            }
         }
         self.is_verified.store(true, Ordering::Relaxed);
         Ok(())
     }
 
     pub async fn pin_immediately(&self, inode: InodeId) -> Result<()> {
+        self.pin_and_fetch(inode).await.map(drop)
+    }
+
+    async fn pin_and_fetch(&self, inode: InodeId) -> Result<Arc<Inode>> {
         let (metadata, runtime) = (&self.metadata, self.metadata.get_runtime());
         self.is_required.store(true, Ordering::SeqCst);
         let wait_until_logged = async {
@@ -78,7 +88,7 @@ impl Pin {
         };
         runtime.run_until(metadata.context.create_deadline(), wait_until_logged).await?;
         // The shard ignores the pin of a purged inode.
-        metadata.fetch_inode(inode).await.map(drop)
+        metadata.fetch_inode(inode).await
     }
 }
 
@@ -178,7 +188,15 @@ pub(super) async fn maintain_pins(metadata: Arc<Metadata>, open_inodes: Arc<Open
             };
             let (task_metadata, request) = (metadata.clone(), requests.remove(&shard));
             metadata.context.spawn_background(async move {
-                match pins.reconcile_pins(&task_metadata, shard, inodes).await {
+                let mut result = pins.reconcile_pins(&task_metadata, shard, inodes).await;
+                // An expiry pass needs the accesses of the files that are closed already.
+                if (request.iter())
+                    .any(|(_, request)| is_pin_request_urgent(request.latest_request))
+                {
+                    result =
+                        result.and(task_metadata.access_times.commit_shard_accesses(shard).await);
+                }
+                match result {
                     Ok(()) => request.into_iter().for_each(|(session, request)| {
                         session.pin_requests.lock().fulfilled_request = request.latest_request;
                     }),

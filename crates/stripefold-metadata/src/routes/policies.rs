@@ -12,7 +12,7 @@ pub fn add_policy_routes(routes: &mut Routes<'_>) {
     );
     routes.add(
         |request: &ChangePolicy| request.directory.get_shard(),
-        |leader, peer, request| async move { leader.change_policy(peer.scope, request).await },
+        |leader, peer, request| async move { leader.change_policy(peer, request).await },
     );
     routes.add(
         |request: &RunPolicy| request.directory.get_shard(),
@@ -40,6 +40,28 @@ pub fn add_policy_routes(routes: &mut Routes<'_>) {
             };
             Ok(leader.query_in_background(find_roots).await?.value)
         },
+    );
+    routes.add(
+        |request: &RecordUses| request.shard,
+        |leader, _, request| async move {
+            check_length("inodes", request.inodes.len(), MAX_BATCH_LENGTH)?;
+            leader.record_uses(request).await
+        },
+    );
+    routes.add(
+        |request: &MarkExpiringFiles| request.shard,
+        |leader, _, MarkExpiringFiles { inodes, .. }| async move {
+            check_length("inodes", inodes.len(), MAX_BATCH_LENGTH)?;
+            leader.mark_expiring_files(inodes).await
+        },
+    );
+    routes.add(
+        |request: &GetUseGap| request.shard,
+        |leader, _, _| async move { leader.get_use_gap().await },
+    );
+    routes.add(
+        |request: &ListSuspendedPolicies| request.shard,
+        |leader, _, _| async move { Ok(leader.list_suspended_policies()) },
     );
     routes.add(
         |request: &PinOpenFiles| request.shard,

@@ -30,6 +30,7 @@ async fn renew_sessions(
     check_length("sessions", request.sessions.len(), MAX_BATCH_LENGTH)?;
     let renew_session = async |renewal: RenewalRequest| {
         let leader = shards.wait_for_election(renewal.session.shard).await?;
+        leader.observe_client(peer);
         leader.renew_session(renewal, peer.certificate_id, request.traffic).await
     };
     let mut renewals = Vec::new();

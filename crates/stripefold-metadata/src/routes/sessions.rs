@@ -14,6 +14,7 @@ pub fn add_session_routes(routes: &mut Routes<'_>) {
     routes.add(
         |request: &OpenSession| request.shard,
         |leader, peer, request| async move {
+            leader.observe_client(peer);
             leader.open_session(peer.certificate_id, request.client).await
         },
     );

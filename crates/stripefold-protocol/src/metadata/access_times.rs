@@ -10,6 +10,11 @@ use crate::{FileKind, Inode, InodeId, Role, ShardId, Timestamp, define_request};
 
 /// As for Linux's `relatime`.
 pub(super) const MAX_ATIME_AGE: Duration = Duration::from_hours(24);
+/// After a [`FileAccess::from_use`] is committed, its client omits those of the file for this long. A
+/// shard ignores them for as long, so a record of use hides the reads of up to `MAX_ATIME_AGE`.
+pub const USE_REPORT_INTERVAL: Duration = Duration::from_hours(12);
+/// A client reports no use this soon after a change of the file, and no close this soon after the open.
+pub const MIN_USE_AGE: Duration = Duration::from_secs(1);
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct FileAccess {
@@ -18,6 +23,29 @@ pub struct FileAccess {
     pub previous_atime: Timestamp,
     pub time: Timestamp,
 }
+
+impl FileAccess {
+    const NO_ATIME: Timestamp = Timestamp(i128::MIN);
+
+    /// An access that keeps the atime, and counts only for expiry. Needs [`crate::Feature::FileUses`].
+    pub fn from_use(inode: InodeId, time: Timestamp) -> Self {
+        Self { inode, previous_atime: Self::NO_ATIME, time }
+    }
+
+    pub fn can_change_atime(&self) -> bool {
+        self.previous_atime != Self::NO_ATIME
+    }
+}
+
+/// Like [`RecordAccesses`], but changes no atime, and so suits a read-only certificate.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct RecordUses {
+    pub shard: ShardId,
+    pub inodes: Vec<InodeId>,
+    /// If false, the use of a file that is only in an image counts for its whole clone.
+    pub should_store_files: bool,
+}
+define_request!(7100, RecordUses => (), Role::ANY);
 
 /// Returns once the accesses are committed. Idempotent.
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -7,7 +7,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use super::Versioned;
-use super::access_times::MAX_ATIME_AGE;
+use super::access_times::{MAX_ATIME_AGE, MIN_USE_AGE};
 use crate::{
     AccessRules, Capability, Errno, Error, Inode, InodeId, Result, Role, ShardId, Timestamp,
     UserCredentials, define_request,
@@ -58,6 +58,24 @@ impl Policy {
             return Err(Error::Invalid(format!(
                 "a policy needs distinct rules with limits above 0, but has {:?}",
                 self.rules
+            )));
+        }
+        Ok(())
+    }
+
+    /// Refuses to make `uid` the setter if that would run an expiry rule of another user as `uid`.
+    /// `is_inherited` is true for a rule that stays although the command does not name it.
+    pub fn check_setter_change(
+        &self,
+        uid: u32,
+        is_inherited: impl Fn(&PolicyRule) -> bool,
+    ) -> Result<()> {
+        let is_adopted = |rule: &_| *rule != PolicyRule::OwnChildren && is_inherited(rule);
+        if uid != self.setter.uid && self.rules.iter().any(is_adopted) {
+            return Err(Error::Invalid(format!(
+                "the expiry rules of uid {} would run as uid {uid}; name each of them again, or \
+                 remove the policy first",
+                self.setter.uid
             )));
         }
         Ok(())
@@ -143,6 +161,12 @@ pub enum InodeDescription {
         rules: AccessRules,
         is_read_only: bool,
     },
+    /// A writable directory that has moved to `parent` at `arrival_time`.
+    MovedDirectory {
+        parent: InodeId,
+        rules: AccessRules,
+        arrival_time: Timestamp,
+    },
 }
 
 /// Returns those of `roots` that `shard` has recorded as temporary trees.
@@ -153,7 +177,30 @@ pub struct FindTemporaryTrees {
 }
 define_request!(5805, FindTemporaryTrees => Vec<InodeId>, Role::NODE);
 
-/// Returns once each session of `shard` has closed or pinned the files that it had open.
+/// Makes [`Inode::is_expiring`] true for those of `inodes` that no write lease keeps.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct MarkExpiringFiles {
+    pub shard: ShardId,
+    pub inodes: Vec<InodeId>,
+}
+define_request!(7101, MarkExpiringFiles => (), Role::NODE);
+
+/// Returns the time up to which `shard` can lack uses of its files.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct GetUseGap {
+    pub shard: ShardId,
+}
+define_request!(7102, GetUseGap => Timestamp, Role::NODE);
+
+/// Returns some directories whose policy has suspended rules, each with the reason.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ListSuspendedPolicies {
+    pub shard: ShardId,
+}
+define_request!(7103, ListSuspendedPolicies => Vec<(InodeId, String)>, Role::ANY);
+
+/// Returns once each session of `shard` has closed or pinned the files that it had open, and has
+/// committed its accesses.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct PinOpenFiles {
     pub shard: ShardId,
@@ -163,29 +210,33 @@ define_request!(5806, PinOpenFiles => (), Role::NODE);
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct FileTimes {
     pub mtime: Timestamp,
-    /// The last recorded write or read.
+    /// The last recorded read, change or arrival.
     pub use_time: Timestamp,
     /// The end of the period in which a read would not have been recorded.
     pub max_use_time: Timestamp,
 }
 
 impl FileTimes {
-    /// A file of a clone or an import has the times of its source, but counts as unused only from
-    /// `clone_time` on.
-    pub fn from_inode(inode: &Inode, clone_time: Option<Timestamp>) -> Self {
+    /// The ctime counts as a use, because it follows each new name and each change of the other times.
+    /// With `should_ignore_ctime`, the caller knows the uses up to it.
+    pub fn from_inode(inode: &Inode, should_ignore_ctime: bool) -> Self {
         let &Inode { atime, mtime, ctime, .. } = inode;
-        let max_use_time = match atime.saturating_add(MAX_ATIME_AGE) {
-            _ if atime <= mtime => mtime,
-            // The first read after a change is recorded.
-            end if atime <= ctime => end.min(ctime),
-            end => end,
-        };
-        let raise_time = |time: Timestamp| clone_time.map_or(time, |minimum| time.max(minimum));
-        Self {
-            mtime,
-            use_time: raise_time(atime.max(mtime)),
-            max_use_time: raise_time(max_use_time),
-        }
+        let change_time = if should_ignore_ctime { mtime } else { mtime.max(ctime) };
+        let max_use_time = change_time.saturating_add(2 * MIN_USE_AGE);
+        let times = Self { mtime, use_time: change_time, max_use_time };
+        // The first read after a change is recorded.
+        if atime > ctime { times.with_read(atime) } else { times }
+    }
+
+    pub fn with_use(self, time: Timestamp) -> Self {
+        let (use_time, max_use_time) = (self.use_time.max(time), self.max_use_time.max(time));
+        Self { use_time, max_use_time, ..self }
+    }
+
+    /// Adds a read that can hide later ones.
+    pub fn with_read(self, time: Timestamp) -> Self {
+        let max_use_time = self.max_use_time.max(time.saturating_add(MAX_ATIME_AGE));
+        Self { max_use_time, ..self.with_use(time) }
     }
 }
 

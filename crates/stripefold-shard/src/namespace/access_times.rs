@@ -3,12 +3,13 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
-use stripefold_protocol::image::is_image_id;
-use stripefold_protocol::metadata::{AccessTime, FileAccess, LeaseKey};
-use stripefold_protocol::{Result, SessionId, Timestamp, encode};
+use stripefold_protocol::image::{PinId, is_image_id};
+use stripefold_protocol::metadata::{AccessTime, FileAccess, FileTimes, LeaseKey};
+use stripefold_protocol::{Inode, InodeId, Result, SessionId, Timestamp, encode};
 
 use crate::ShardState;
 use crate::applier::Applier;
+use crate::namespace::file_uses;
 use crate::namespace::inodes::InodeRecord;
 use crate::records::keys::{Prefix, build_inode_key, build_key};
 use crate::records::reader::Reader;
@@ -28,6 +29,10 @@ fn build_batch_key(number: u64) -> Vec<u8> {
     build_key(Prefix::AccessBatches, &[number % RING_BATCH_COUNT], &[])
 }
 
+fn is_atime_changed(inode: &Inode, access: &FileAccess) -> bool {
+    inode.atime == access.previous_atime && inode.is_atime_outdated(access.time)
+}
+
 impl ShardState {
     /// The log index of the last change of an access time.
     pub fn get_access_index(&self) -> u64 {
@@ -36,17 +41,24 @@ impl ShardState {
 }
 
 impl Reader<'_> {
-    /// The record of the accessed file, if `access` changes its atime.
     fn find_accessed_inode(&self, access: &FileAccess) -> Result<Option<InodeRecord>> {
-        Ok(self.find_inode(access.inode)?.filter(|InodeRecord { inode, .. }| {
-            inode.atime == access.previous_atime
-                && inode.link_count > 0
-                && inode.is_atime_outdated(access.time)
-        }))
+        Ok(self.find_inode(access.inode)?.filter(|record| record.inode.link_count > 0))
     }
 
     pub fn is_access_effective(&self, access: &FileAccess) -> Result<bool> {
-        Ok(self.find_accessed_inode(access)?.is_some())
+        let Some(InodeRecord { inode, .. }) = self.find_accessed_inode(access)? else {
+            return Ok(false);
+        };
+        Ok(is_atime_changed(&inode, access) || self.is_use_effective(&inode, access)?)
+    }
+
+    /// The attachment of `id`, if that inode is only in its image.
+    pub fn find_unstored_attachment(&self, id: InodeId) -> Result<Option<PinId>> {
+        if !is_image_id(id) || self.find_inode(id)?.is_some() {
+            return Ok(None);
+        }
+        let source = self.find_run_by_id(id)?.map(|run| self.find_image_source(run.directory));
+        Ok(source.transpose()?.flatten().map(|source| source.attachment))
     }
 
     pub fn list_access_times(
@@ -81,6 +93,12 @@ pub(crate) fn record_accesses(applier: &mut Applier, accesses: Vec<FileAccess>) 
         let Some(mut record) = applier.get_reader().find_accessed_inode(&access)? else {
             continue;
         };
+        if !is_atime_changed(&record.inode, &access) {
+            if applier.get_reader().is_use_effective(&record.inode, &access)? {
+                file_uses::record_use(applier, access.inode, FileTimes::with_read)?;
+            }
+            continue;
+        }
         record.inode.atime = access.time;
         applier.store.put(build_inode_key(access.inode), encode(&record));
         if let Some(key) = record.inode.get_lease_key() {

@@ -4,7 +4,7 @@
 //! Of the moves that would form a cycle, the last one to lock therefore meets each other one's lock
 //! or result. Moves that meet no lock run in parallel (journal/directory-moves.md).
 
-use stripefold_protocol::{Errno, Error, InodeId, Result, encode};
+use stripefold_protocol::{Errno, Error, FileKind, Inode, InodeId, Result, encode};
 
 use crate::applier::Applier;
 use crate::records::keys::{Prefix, build_key};
@@ -18,8 +18,20 @@ fn build_lock_key(directory: InodeId) -> Vec<u8> {
     build_key(Prefix::ParentLocks, id.as_slice(), &[])
 }
 
+pub(crate) fn is_parent_locked(applier: &Applier, directory: InodeId) -> Result<bool> {
+    Ok(applier.store.get(&build_lock_key(directory))?.is_some())
+}
+
 fn check_parent_unlocked(applier: &Applier, directory: InodeId) -> Result<()> {
-    applier.store.get(&build_lock_key(directory))?.map_or(Ok(()), |_| Err(Error::Conflict))
+    if is_parent_locked(applier, directory)? { Err(Error::Conflict) } else { Ok(()) }
+}
+
+/// An expiry batch reads the mode, the owners and the ACL of a directory when it takes the lock.
+pub(crate) fn check_permissions_unlocked(applier: &Applier, inode: &Inode) -> Result<()> {
+    match inode.kind {
+        FileKind::Directory if !applier.is_format_1 => check_parent_unlocked(applier, inode.id),
+        _ => Ok(()),
+    }
 }
 
 pub(crate) fn lock_parent(applier: &mut Applier, directory: InodeId) -> Result<()> {

@@ -5,7 +5,7 @@ use serde::{Deserialize, Serialize};
 use stripefold_protocol::history::get_timeline;
 use stripefold_protocol::image::is_image_id;
 use stripefold_protocol::metadata::{
-    AttributeChanges, ExpectedState, LeaseKey, NewInode, WatchKey, XattrCondition,
+    AttributeChanges, ExpectedState, FileTimes, LeaseKey, NewInode, WatchKey, XattrCondition,
 };
 use stripefold_protocol::{
     DirectoryFlag, Entry, Errno, FileKind, Inode, InodeId, MAX_LINK_COUNT, MAX_NAME_LENGTH,
@@ -17,7 +17,7 @@ use crate::namespace::copies::Copies;
 use crate::namespace::leases::{ownership, read_leases, write_leases};
 use crate::namespace::splits::PartitionSummary;
 use crate::namespace::usage::Account;
-use crate::namespace::{cycle_checks, directories, hard_links, splits, usage};
+use crate::namespace::{cycle_checks, directories, file_uses, hard_links, splits, usage};
 use crate::records::extent_generations::ExtentGenerations;
 use crate::records::garbage_queues;
 use crate::records::keys::{build_inode_key, build_xattrs_key};
@@ -334,6 +334,7 @@ pub(crate) fn touch_inode(
         if let Some(parent) = new_parent {
             previous_root = applier.get_reader().find_tree_root(id)?;
             record.inode.parent = parent;
+            file_uses::record_use(applier, id, FileTimes::with_use)?;
             record.inode.set_flag(DirectoryFlag::AutomaticTree, false);
         }
         record.inode.is_relinked = !applier.is_format_1;
@@ -359,6 +360,7 @@ pub(crate) fn set_xattr(
         owners.check_inode(&record.inode)?;
     }
     if let Some(xattr) = SecurityXattr::from_name(&name) {
+        cycle_checks::check_permissions_unlocked(applier, &record.inode)?;
         let Inode { security, kind, mode, .. } = &mut record.inode;
         // Linux ignores the condition for ACLs.
         if xattr == SecurityXattr::Capability {

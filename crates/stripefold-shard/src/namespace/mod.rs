@@ -4,6 +4,7 @@ pub(crate) mod access_times;
 pub(crate) mod copies;
 pub(crate) mod cycle_checks;
 pub(crate) mod directories;
+pub(crate) mod file_uses;
 pub(crate) mod hard_links;
 pub(crate) mod inodes;
 pub(crate) mod leases;

@@ -9,11 +9,13 @@ use stripefold_protocol::metadata::{
     ChangePolicy, FileTimes, InodeDescription, Policy, PolicyRule,
 };
 use stripefold_protocol::{
-    DirectoryFlag, EXECUTE_ACCESS, Errno, Error, FileKind, InodeId, READ_ACCESS, Result, Timestamp,
-    encode,
+    DirectoryFlag, EXECUTE_ACCESS, Errno, Error, FileKind, Inode, InodeId, READ_ACCESS, Result,
+    Timestamp, encode,
 };
+use stripefold_raft::GroupStore;
 
 use crate::applier::Applier;
+use crate::namespace::file_uses::UseTracking;
 use crate::namespace::inodes::{self, InodeRecord};
 use crate::namespace::leases::write_leases;
 use crate::records::keys::{Prefix, build_encoded_key};
@@ -27,14 +29,15 @@ const MAX_USER_POLICY_COUNT: usize = 256;
 #[derive(Clone, Serialize, Deserialize)]
 pub struct PolicyRecord {
     pub policy: Policy,
-    /// The highest directory from which the setter could reach the policy's directory. A pass needs that path.
+    /// The root of the setter's certificate. A pass needs the path from it. Release 0.5.0 has stored the
+    /// highest directory up to that root from which the setter could reach the policy's.
     pub top_directory: InodeId,
     /// The log index at which the policy was set.
     pub index: u64,
     pub clock: PolicyClock,
 }
 
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub struct PolicyClock {
     /// Follows the cluster's time, but does not jump forward with it.
     pub time: Timestamp,
@@ -47,6 +50,9 @@ define_tables! {
         records: Table<InodeId, PolicyRecord> = Policies,
         /// One row with the log index at which a policy was last removed.
         removal_index: Table<(), u64> = PolicyRemovalIndex,
+        /// The id of the certificate with which each policy was set, unless that preceded `use_tracking`.
+        certificate_ids: Table<InodeId, u64> = PolicyCertificates,
+        use_tracking: Table<(), UseTracking> = UseTracking,
     }
 }
 
@@ -55,13 +61,25 @@ impl Policies {
         &self.records
     }
 
+    pub fn find_certificate_id(&self, directory: InodeId) -> Option<u64> {
+        self.certificate_ids.get(&directory).copied()
+    }
+
+    pub fn find_use_tracking(&self) -> Option<UseTracking> {
+        self.use_tracking.get(&()).copied()
+    }
+
+    pub(crate) fn set_use_tracking(&mut self, store: &mut GroupStore, tracking: UseTracking) {
+        self.use_tracking.insert(store, (), tracking);
+    }
+
     /// `None` if the policy that was set at `index` has been replaced or removed.
     pub fn find_record(&self, directory: InodeId, index: u64) -> Option<&PolicyRecord> {
         self.records.get(&directory).filter(|record| record.index == index)
     }
 }
 
-/// Its value is a time by which the attachment existed. Its inodes have the times of the image, and can
+/// Its value is the time from which all files of the attachment count as unused. Its inodes have the times of the image, and can
 /// outlive its root, so the key lasts as long as the attachment.
 fn build_clone_time_key(attachment: PinId) -> Vec<u8> {
     build_encoded_key(Prefix::CloneTimes, attachment)
@@ -78,16 +96,15 @@ impl CloneTimes {
         reader: &Reader<'_>,
         record: &InodeRecord,
     ) -> Result<FileTimes> {
-        let Some(InodeBatch { attachment, .. }) = record.batch else {
-            return Ok(FileTimes::from_inode(&record.inode, None));
-        };
+        let times = reader.read_use_times(&record.inode)?;
+        let Some(InodeBatch { attachment, .. }) = record.batch else { return Ok(times) };
         let time = match self.0.entry(attachment) {
             Entry::Occupied(entry) => *entry.get(),
             Entry::Vacant(entry) => {
                 *entry.insert(reader.store.get_record(&build_clone_time_key(attachment))?)
             }
         };
-        Ok(FileTimes::from_inode(&record.inode, time.or(Some(Timestamp(i128::MAX)))))
+        Ok(times.with_use(time.unwrap_or(Timestamp(i128::MAX))))
     }
 }
 
@@ -125,11 +142,16 @@ impl Reader<'_> {
                 times,
                 is_open: self.state.pins.is_pinned(id),
             },
-            FileKind::Directory => InodeDescription::Directory {
-                parent: inode.parent,
-                rules: inode.get_access_rules(),
-                is_read_only: inode.is_read_only,
-            },
+            FileKind::Directory => {
+                let &Inode { parent, is_read_only, .. } = inode;
+                let rules = inode.get_access_rules();
+                match self.find_arrival_time(id)?.filter(|_| !is_read_only) {
+                    Some(arrival_time) => {
+                        InodeDescription::MovedDirectory { parent, rules, arrival_time }
+                    }
+                    None => InodeDescription::Directory { parent, rules, is_read_only },
+                }
+            }
             _ => InodeDescription::Ignored,
         })
     }
@@ -139,13 +161,14 @@ pub(crate) fn change_policy(
     applier: &mut Applier,
     ChangePolicy { directory, policy, read_index }: ChangePolicy,
     top_directory: InodeId,
+    certificate_id: u64,
 ) -> Result<()> {
     let inode = applier.get_reader().get_inode(directory)?.inode;
     if inode.kind != FileKind::Directory || inode.link_count == 0 {
         return Err(Errno::NotDirectory.into());
     }
     inode.check_writable()?;
-    let (Policies { records, removal_index }, setter) =
+    let (Policies { records, removal_index, .. }, setter) =
         (&mut applier.state.policies, &policy.setter);
     let previous = records.get(&directory);
     if !setter.is_owner(inode.uid) {
@@ -170,8 +193,13 @@ pub(crate) fn change_policy(
     {
         return Err(Errno::QuotaExceeded.into());
     }
+    // The cluster's time can have jumped since the policy was first set.
+    let time = previous.map_or(applier.time, |record| record.clock.time);
     update_policy_flag(applier, directory, &policy)?;
-    let clock = PolicyClock { time: applier.time, pass_time: None };
+    if applier.state.policies.find_use_tracking().is_some() {
+        applier.state.policies.certificate_ids.insert(applier.store, directory, certificate_id);
+    }
+    let clock = PolicyClock { time, pass_time: None };
     let record = PolicyRecord { policy, top_directory, index: applier.index, clock };
     applier.state.policies.records.insert(applier.store, directory, record);
     Ok(())
@@ -189,12 +217,15 @@ fn update_policy_flag(applier: &mut Applier, directory: InodeId, policy: &Policy
     Ok(())
 }
 
-/// Also drops the policies of removed directories.
+/// Also drops the policies of removed directories. Records only the first clocks if the entry fills.
 pub(crate) fn record_policy_clocks(
     applier: &mut Applier,
     clocks: Vec<(InodeId, u64, PolicyClock)>,
 ) -> Result<()> {
     for (directory, index, clock) in clocks {
+        if applier.is_entry_full() {
+            break;
+        }
         let Some(record) = applier.state.policies.find_record(directory, index).cloned() else {
             continue;
         };
@@ -210,6 +241,10 @@ pub(crate) fn record_policy_clocks(
 
 pub(crate) fn write_clone_time(applier: &mut Applier, attachment: PinId) {
     applier.store.put_new(build_clone_time_key(attachment), encode(&applier.time));
+}
+
+pub(crate) fn renew_clone_time(applier: &mut Applier, attachment: PinId) {
+    applier.store.put(build_clone_time_key(attachment), encode(&applier.time));
 }
 
 /// For attachments from before the cluster supported policies.
@@ -233,5 +268,6 @@ pub(crate) fn delete_clone_time(applier: &mut Applier, attachment: PinId) -> Res
 
 fn remove_policy(applier: &mut Applier, directory: InodeId) {
     applier.state.policies.records.remove(applier.store, directory);
+    applier.state.policies.certificate_ids.remove(applier.store, directory);
     applier.state.policies.removal_index.insert(applier.store, (), applier.index);
 }

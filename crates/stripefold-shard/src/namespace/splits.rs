@@ -15,7 +15,7 @@ use crate::namespace::directories::{EntryRecord, Partition, PartitionStatus, is_
 use crate::namespace::inodes::InodeRecord;
 use crate::namespace::leases::{read_leases, write_leases};
 use crate::namespace::usage::backfill;
-use crate::namespace::{directories, inodes};
+use crate::namespace::{cycle_checks, directories, inodes};
 use crate::records::keys::{Prefix, build_entry_key, build_key};
 use crate::records::reader::Reader;
 use crate::records::store::define_tables;
@@ -288,6 +288,9 @@ pub(crate) fn set_directory_attributes(
     attributes: AttributeChanges,
 ) -> Result<()> {
     let mut record = applier.get_reader().get_inode(directory)?;
+    if attributes.has_permissions() {
+        cycle_checks::check_permissions_unlocked(applier, &record.inode)?;
+    }
     for summary in summaries {
         merge_summary(&mut record, *summary);
     }

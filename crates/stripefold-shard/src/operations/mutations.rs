@@ -13,7 +13,7 @@ use crate::command::{Outcome, Progress};
 use crate::data::commits;
 use crate::garbage;
 use crate::namespace::leases::{ownership, write_leases};
-use crate::namespace::{directories, inodes, placement, usage};
+use crate::namespace::{cycle_checks, directories, inodes, placement, usage};
 use crate::operations::{reserved_files, whole_files};
 use crate::workflows::image_changes;
 use crate::workflows::{
@@ -126,6 +126,9 @@ fn dispatch_operation(
         Operation::Commit { inode, mut changes, attributes } => {
             let record = applier.get_reader().get_inode(inode)?;
             write_leases::check_no_other_writer(applier, &record.inode)?;
+            if attributes.has_permissions() {
+                cycle_checks::check_permissions_unlocked(applier, &record.inode)?;
+            }
             if let Some(&FileChange::RequireOwners(owners)) = changes.last() {
                 owners.check_inode(&record.inode)?;
                 changes.pop();

@@ -70,6 +70,8 @@ const DISCARDED_PREFIXES: &[Prefix] = &[
     Prefix::UnlinkedInodes,
     Prefix::ReleasedHolds,
     Prefix::MiscountedStripeCount,
+    // The latest uses of files are lost, so their tracking starts again.
+    Prefix::UseTracking,
 ];
 
 /// Followed by a key, whose value is the key's next value, or `None` for a deletion.

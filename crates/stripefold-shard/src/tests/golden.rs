@@ -59,5 +59,7 @@ stripefold_golden::define_golden_tests!(
     automatic_lease: (InodeId, ownership::AutomaticLease),
     recent_change: (u64, crate::data::changed_ranges::RecentChange),
     policy: (InodeId, PolicyRecord),
+    file_use: crate::namespace::file_uses::UseRecord,
+    use_tracking: crate::UseTracking,
     temporary_tree: (InodeId, stripefold_protocol::metadata::TemporaryTree),
 );

@@ -1,23 +1,23 @@
 //! The workflow that removes a batch of expired files. See docs/design/expiry.md.
 //!
-//! It locks the parent field of each directory between the policy's and the files, so none can leave
-//! the tree. The log entry that drops a file's link checks the file. No step fails as a whole.
+//! It locks the parent field of each directory from the policy's to the files, so none can leave the
+//! tree or change its permissions. The log entry that drops a file's link checks the file. No step fails as a whole.
 
 use std::collections::BTreeMap;
 use std::mem::take;
 
 use serde::{Deserialize, Serialize};
-use stripefold_protocol::metadata::{ExpiryCutoffs, LeaseKey};
+use stripefold_protocol::metadata::{ExpiryCutoffs, FileTimes, LeaseKey};
 use stripefold_protocol::{
-    AccessRules, EXECUTE_ACCESS, Entry, Errno, Error, FileKind, InodeId, Name, READ_ACCESS, Result,
-    ShardId, UserCredentials,
+    AccessRules, EXECUTE_ACCESS, Entry, Errno, Error, FileKind, InodeId, Name, PERMISSION_BITS,
+    READ_ACCESS, Result, STICKY_BIT, ShardId, UserCredentials, WRITE_ACCESS,
 };
 
 use crate::ShardState;
 use crate::applier::Applier;
 use crate::namespace::leases::write_leases;
 use crate::namespace::policies::CloneTimes;
-use crate::namespace::{cycle_checks, directories, inodes};
+use crate::namespace::{cycle_checks, directories, file_uses, inodes};
 use crate::records::reader::Prefetch;
 use crate::workflows::steps::{Step, StepValue};
 use crate::workflows::transactions::{Execution, WorkflowResult};
@@ -35,7 +35,8 @@ pub struct ExpiryBatch {
     pub policy_index: u64,
     pub cutoffs: ExpiryCutoffs,
     pub user: UserCredentials,
-    /// The expected parent of each directory on the paths from `root` to `files`.
+    /// The expected parent of each directory on the paths from `root` to `files`. `root` is locked only
+    /// if it has one, which needs [`stripefold_protocol::Feature::FileUses`].
     pub parents: BTreeMap<InodeId, InodeId>,
     pub files: Vec<ExpiredFile>,
 }
@@ -65,7 +66,7 @@ pub struct ExpiryChecks {
 /// Files are paired with their index in the batch.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum ExpiryStep {
-    /// Each directory with its expected parent. The policy's directory has none, and is only read.
+    /// Each directory with its expected parent. One without a parent is only read.
     LockDirectories(Vec<(InodeId, Option<InodeId>)>),
     /// Only locks the name of a file whose inode is in another shard.
     RemoveNames(ExpiryChecks, Vec<(usize, ExpiredFile)>),
@@ -133,6 +134,14 @@ impl ExpiryBatch {
         Err(Errno::Stale.into())
     }
 
+    /// Returns rules without an ACL that give [`Self::user`] the same result of `check_removal`,
+    /// whatever its groups are. So the size of a step depends on neither.
+    fn reduce_rules(&self, rules: &AccessRules) -> AccessRules {
+        let is_writable = self.user.check_access(rules, WRITE_ACCESS | EXECUTE_ACCESS).is_ok();
+        let mode = rules.mode & STICKY_BIT | if is_writable { PERMISSION_BITS } else { 0 };
+        AccessRules { mode, acl: None, ..*rules }
+    }
+
     /// Groups the files with `indexes` by `get_shard`.
     fn build_file_steps(
         &self,
@@ -142,6 +151,11 @@ impl ExpiryBatch {
         build_step: fn(ExpiryChecks, Vec<(usize, ExpiredFile)>) -> ExpiryStep,
     ) -> Vec<(ShardId, ExpiryStep)> {
         let (mut groups, mut steps) = (BTreeMap::<_, Vec<_>>::new(), Vec::new());
+        let reduced_rules = BTreeMap::from_iter(
+            (directories.iter())
+                .filter_map(|(id, rules)| Some((*id, self.reduce_rules(rules.as_ref().ok()?)))),
+        );
+        let user = UserCredentials { groups: None, ..self.user };
         for &index in indexes {
             groups.entry(get_shard(&self.files[index])).or_default().push(index);
         }
@@ -149,11 +163,11 @@ impl ExpiryBatch {
             for chunk in indexes.chunks(STEP_FILE_COUNT) {
                 let files = Vec::from_iter(chunk.iter().map(|&at| (at, self.files[at].clone())));
                 let find_rules = |(_, ExpiredFile { directory, .. }): &(_, _)| {
-                    Some((*directory, directories.get(directory)?.clone().ok()?))
+                    Some((*directory, reduced_rules.get(directory)?.clone()))
                 };
                 let directories = files.iter().filter_map(find_rules).collect();
                 let checks =
-                    ExpiryChecks { cutoffs: self.cutoffs, user: self.user.clone(), directories };
+                    ExpiryChecks { cutoffs: self.cutoffs, user: user.clone(), directories };
                 steps.push((shard, build_step(checks, files)));
             }
         }
@@ -167,8 +181,7 @@ impl Execution<'_, '_> {
     pub(crate) fn expire_files(&mut self, batch: &ExpiryBatch) -> WorkflowResult<Vec<Result<()>>> {
         let mut finishes = BTreeMap::<ShardId, ExpiryFinish>::new();
         let directories = self.lock_directories(batch)?;
-        for (id, _) in directories.iter().filter(|(id, rules)| **id != batch.root && rules.is_ok())
-        {
+        for id in batch.parents.keys().filter(|id| directories.get(id).is_some_and(Result::is_ok)) {
             finishes.entry(id.get_shard()).or_default().locked_directories.push(*id);
         }
         let mut path_results = BTreeMap::new();
@@ -209,7 +222,8 @@ impl Execution<'_, '_> {
     }
 
     fn lock_directories(&mut self, batch: &ExpiryBatch) -> WorkflowResult<DirectoryResults> {
-        let mut groups = BTreeMap::from([(batch.root.get_shard(), vec![(batch.root, None)])]);
+        let root = (batch.root, batch.parents.get(&batch.root).copied());
+        let mut groups = BTreeMap::from([(batch.root.get_shard(), vec![root])]);
         for (&directory, &parent) in batch.parents.iter().filter(|(id, _)| **id != batch.root) {
             groups.entry(directory.get_shard()).or_default().push((directory, Some(parent)));
         }
@@ -342,9 +356,9 @@ fn remove_expired_name(
     if file.inode.get_shard() != applier.state.id {
         return directories::write_name(applier, state, Some(file.get_entry()), true);
     }
-    check_expired_file(applier, checks, clone_times, file)?;
+    let preserved_times = check_expired_file(applier, checks, clone_times, file)?;
     directories::write_name(applier, state, None, false)?;
-    inodes::drop_link(applier, file.inode)
+    drop_checked_link(applier, file.inode, preserved_times)
 }
 
 fn drop_expired_link(
@@ -353,26 +367,34 @@ fn drop_expired_link(
     clone_times: &mut CloneTimes,
     file: &ExpiredFile,
 ) -> Result<()> {
-    check_expired_file(applier, checks, clone_times, file)?;
-    inodes::drop_link(applier, file.inode)
+    let preserved_times = check_expired_file(applier, checks, clone_times, file)?;
+    drop_checked_link(applier, file.inode, preserved_times)
 }
 
+fn drop_checked_link(applier: &mut Applier, id: InodeId, times: Option<FileTimes>) -> Result<()> {
+    times.inspect(|times| file_uses::preserve_use_times(applier, id, *times));
+    inodes::drop_link(applier, id)
+}
+
+/// Returns the times of the file if it has other links.
 fn check_expired_file(
     applier: &mut Applier,
     checks: &ExpiryChecks,
     clone_times: &mut CloneTimes,
     file: &ExpiredFile,
-) -> Result<()> {
+) -> Result<Option<FileTimes>> {
     let record = applier.get_reader().get_inode(file.inode)?;
-    if !checks.cutoffs.is_due(&clone_times.read_file_times(&applier.get_reader(), &record)?) {
+    let times = clone_times.read_file_times(&applier.get_reader(), &record)?;
+    if !checks.cutoffs.is_due(&times) {
         return Err(Errno::Stale.into());
     }
     let inode = record.inode;
-    if applier.state.pins.is_pinned(inode.id) {
+    if applier.state.pins.is_pinned(inode.id) || !applier.get_reader().is_mark_confirmed(&inode)? {
         return Err(Errno::Busy.into());
     }
     let rules = checks.directories.get(&file.directory).ok_or(Errno::Stale)?;
     checks.user.check_removal(rules, inode.uid)?;
     // The holder of a write lease can have logged new times.
-    write_leases::check_no_other_writer(applier, &inode)
+    write_leases::check_no_other_writer(applier, &inode)?;
+    Ok((inode.link_count > 1).then_some(times))
 }

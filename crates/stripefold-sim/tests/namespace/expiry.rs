@@ -10,19 +10,19 @@ use stripefold_sim::checks::{check_namespace, list_tree};
 
 use crate::*;
 
-const USER: &UserCredentials = &UserCredentials::ROOT;
-const RULES: &[PolicyRule] = &[PolicyRule::ExpireAfter(Duration::from_hours(24))];
+pub const USER: &UserCredentials = &UserCredentials::ROOT;
+pub const RULES: &[PolicyRule] = &[PolicyRule::ExpireAfter(Duration::from_hours(24))];
 const OLD_TIME: TimeChange = TimeChange::At(Timestamp(0));
-const YEAR_MILLISECONDS: i64 = 365 * 86_400_000;
+pub const YEAR_MILLISECONDS: i64 = 365 * 86_400_000;
 
-async fn set_mtime(mount: &SimulatedMount, file: InodeId, time: TimeChange) -> Result<u32> {
+pub async fn set_mtime(mount: &SimulatedMount, file: InodeId, time: TimeChange) -> Result<u32> {
     let _change = mount.begin_attribute_change(file);
     let changes = AttributeChanges { mtime: Some(time), ..Default::default() };
     let link_count = mount.client.set_attributes(file, None, changes).await?.inode.link_count;
     mount.client.sync_directory(ROOT).await.map(|()| link_count)
 }
 
-async fn create_old_files(
+pub async fn create_old_files(
     mount: &SimulatedMount,
     directory: InodeId,
     prefix: &str,
@@ -37,7 +37,7 @@ async fn create_old_files(
     join_all(set_times).await
 }
 
-async fn list_files(mount: &SimulatedMount, root: InodeId) -> BTreeSet<InodeId> {
+pub async fn list_files(mount: &SimulatedMount, root: InodeId) -> BTreeSet<InodeId> {
     let entries = list_tree(mount, root).await.unwrap().into_iter().map(|(_, entry)| entry);
     entries.filter(|entry| entry.kind == FileKind::Regular).map(|entry| entry.inode).collect()
 }

@@ -12,6 +12,8 @@ mod evictions;
 mod exclusive;
 mod expired_owners;
 mod expiry;
+mod expiry_setters;
+mod expiry_uses;
 mod failover;
 mod file_leases;
 mod former_holders;

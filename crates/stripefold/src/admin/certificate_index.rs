@@ -38,7 +38,7 @@ pub struct Terms {
 
 impl IndexEntry {
     pub fn get_identity(&self) -> Peer {
-        Peer { role: self.role, certificate_id: self.id, scope: self.terms.scope }
+        Peer::new(self.role, self.id, self.terms.scope)
     }
 
     pub fn expires_before(&self, time: SystemTime) -> bool {

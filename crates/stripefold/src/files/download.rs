@@ -124,7 +124,7 @@ impl Member {
         let (seconds, nanoseconds) = (time / 1_000_000_000, time % 1_000_000_000);
         header.mtime(u32::try_from(seconds).unwrap_or_default().into())?;
         header.add_pax("mtime", format!("{sign}{seconds}.{nanoseconds:09}"));
-        let device = inode.device.into();
+        let device = inode.get_device_number().into();
         header.device(rustix::fs::major(device), rustix::fs::minor(device))?;
         for (name, value) in &self.xattrs {
             let name = str::from_utf8(name)

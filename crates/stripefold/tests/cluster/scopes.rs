@@ -372,6 +372,22 @@ fn a_subtree_mount_works_with_two_storage_nodes_down() {
 }
 
 #[test]
+fn status_warns_of_a_policy_whose_certificate_is_revoked() {
+    let cluster = TestCluster::start();
+    let run = |arguments: &[&str]| run_command(&mut cluster.create_command(arguments));
+    let caller = Caller::connect(&cluster, "setter", &[]);
+    let mount = caller.start_mount(&cluster);
+    let script = "mkdir logs; stripefold policy set logs --expire-after 10s";
+    run_cli_script(&mount.mountpoint, script);
+    drop(mount);
+    assert!(!run(&["status"]).contains("policy"));
+    run(&["admin", "revoke-certificate", "setter"]);
+    wait_until("status warns", || {
+        run(&["status"]).contains("was set with the revoked certificate")
+    });
+}
+
+#[test]
 fn a_read_only_certificate_changes_nothing() {
     let cluster = start_cluster();
     let caller = Caller::connect(&cluster, "reader", &["--read-only"]);

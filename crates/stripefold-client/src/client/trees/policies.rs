@@ -1,5 +1,6 @@
 //! Policies of directories, which the leader of the directory's shard enforces.
 
+use std::mem::discriminant;
 use std::sync::Arc;
 
 use stripefold_platform::Backoff;
@@ -35,6 +36,14 @@ impl Trees<'_> {
     ) -> Result<Versioned<Policy>> {
         let Versioned { index, value } =
             self.query_policy(directory, &GetPolicy { directory }).await?;
+        if let Some(PolicyStatus { policy, .. }) = value.as_ref().filter(|_| !rules.is_empty()) {
+            // The shard refuses such a change with a better reason.
+            let can_replace = policy.check_replaceable(setter).is_ok();
+            let is_named = |rule| rules.iter().any(|named| discriminant(named) == rule);
+            policy.check_setter_change(setter.uid, |rule| {
+                can_replace && !is_named(discriminant(rule))
+            })?;
+        }
         let previous_rules = value.map(|status| status.policy.rules).unwrap_or_default();
         let mut policy = Policy { setter: setter.clone(), rules: previous_rules };
         rules.iter().for_each(|rule| policy.insert_rule(*rule));

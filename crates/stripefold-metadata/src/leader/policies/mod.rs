@@ -3,12 +3,15 @@
 
 mod batches;
 mod eviction;
+mod evidence;
 mod pass;
 mod requests;
+mod rounds;
 mod schedule;
 mod walk;
 
 use std::collections::BTreeMap;
+use std::sync::atomic::AtomicBool;
 
 use futures::channel::oneshot;
 use parking_lot::Mutex;
@@ -26,6 +29,8 @@ pub struct Policies {
     requested_passes: Mutex<BTreeMap<u64, RequestedPass>>,
     /// By the id of the batch.
     outcome_senders: Mutex<BTreeMap<u64, oneshot::Sender<Vec<Result<()>>>>>,
+    /// A client of the previous release has used a session since the last gap was recorded.
+    has_previous_client: AtomicBool,
 }
 
 impl Policies {

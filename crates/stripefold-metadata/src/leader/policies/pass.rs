@@ -3,16 +3,16 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use futures::future::join;
+use futures::future::{join, try_join_all};
 use parking_lot::Mutex;
 use stripefold_protocol::metadata::{
-    ExpiryCutoffs, ExpiryReport, MAX_REPORTED_PATH_COUNT, Policy, PolicyRule,
+    ExpiryCutoffs, ExpiryReport, MAX_REPORTED_PATH_COUNT, PinOpenFiles, Policy, PolicyRule,
 };
-use stripefold_protocol::timing::{FILE_LEASE_TERM, add_drift_margin};
-use stripefold_protocol::{Errno, InodeId, Result, Timestamp};
+use stripefold_protocol::timing::{FILE_LEASE_TERM, MAX_USAGE_DELAY, add_drift_margin};
+use stripefold_protocol::{Errno, Error, InodeId, Result, ShardId, Timestamp};
 
-use super::batches::Batcher;
 use super::eviction::{Eviction, UseHistogram};
+use super::rounds::Rounds;
 use super::walk::{Walk, WalkedFile};
 use crate::leader::Leader;
 
@@ -34,6 +34,8 @@ pub struct Pass<'a> {
     pub policy_index: Option<u64>,
     /// A user waits for it.
     pub is_requested: bool,
+    /// See [`stripefold_protocol::metadata::PolicyStatus::clock_lag`].
+    pub clock_lag: Duration,
     pub report: &'a SharedReport,
     /// The sum over its rounds of requests, each up to `MAX_ROUND_WORK_TIME`.
     pub work_time: Mutex<Duration>,
@@ -54,10 +56,13 @@ impl Pass<'_> {
             }
         }
         self.check_root_reachable().await?;
-        let mut batcher = Batcher::new(self);
-        if self.is_requested {
+        if self.is_requested && (max_bytes.is_some() || self.policy_index.is_none()) {
             // So that other files are evicted in place of the open ones.
-            batcher.pin_open_files().await?;
+            let shard_count = self.leader.cluster.get_map().shard_count;
+            let pins = self.pin_open_files((0..shard_count).map(ShardId).collect());
+            // The usage has to include what the user has written before the request.
+            let usage_delay = max_bytes.map_or(Duration::ZERO, |_| MAX_USAGE_DELAY);
+            join(pins, self.leader.runtime.sleep(usage_delay)).await.0?;
         }
         let mut eviction = match max_bytes {
             Some(max_bytes) => self.plan_eviction(&cutoffs, max_bytes).await?,
@@ -68,32 +73,50 @@ impl Pass<'_> {
         }
         self.report.lock().file_count = 0;
         let use_time = eviction.as_ref().map(Eviction::get_cutoff);
-        batcher.cutoffs = ExpiryCutoffs { use_time, ..cutoffs };
+        let mut rounds = Rounds::new(self, ExpiryCutoffs { use_time, ..cutoffs }, max_bytes);
         let mut walk = Walk::start_walk(self.leader, self.root, &self.policy.setter).await?;
         let mut next_files = self.read_next_files(&mut walk).await?;
         while let Some(files) = next_files {
-            let removal = self.remove_due_files(files, &cutoffs, &mut eviction, &mut batcher);
+            let removal = self.remove_due_files(files, &cutoffs, &mut eviction, &mut rounds);
             // A failure of the walk must not end the pass while its batch is running.
             let (removal_result, walk_result) =
                 join(removal, self.read_next_files(&mut walk)).await;
             next_files = removal_result.and(walk_result)?;
         }
-        batcher.remove_files().await?;
+        let result = rounds.finish_rounds().await;
         self.report.lock().denied_count += walk.denied_count;
         if self.is_requested {
             // The batches wait for no lease of a single file.
             self.leader.runtime.sleep(add_drift_margin(FILE_LEASE_TERM)).await;
         }
-        Ok(())
+        result
     }
 
-    /// The last of them can remain in `batcher`.
+    pub async fn pin_open_files(&self, shards: Vec<ShardId>) -> Result<()> {
+        let (cluster, settings) = (&self.leader.cluster, self.leader.cluster.get_settings());
+        // The session of a dead mount has to expire first.
+        let timeout = settings.get_mutation_timeout() + 2 * settings.session_timeout;
+        let deadline = self.leader.runtime.now() + timeout;
+        let pin_files = |shard| async move {
+            cluster.call_leader(shard, &PinOpenFiles { shard }, deadline).await
+        };
+        try_join_all(Vec::from_iter(shards.into_iter().map(pin_files))).await.map(drop)
+    }
+
+    /// The result lags by up to `MAX_USAGE_DELAY`.
+    pub async fn read_usage_bytes(&self) -> Result<u64> {
+        let root = self.root;
+        let usage = self.leader.query_in_background(move |reader| reader.read_usage(root)).await?;
+        Ok(usage.value.ok_or(Errno::NotFound)?.to_usage().bytes)
+    }
+
+    /// The last of them can remain in `rounds`.
     async fn remove_due_files(
         &self,
         files: Vec<WalkedFile>,
         cutoffs: &ExpiryCutoffs,
         eviction: &mut Option<Eviction>,
-        batcher: &mut Batcher<'_>,
+        rounds: &mut Rounds<'_>,
     ) -> Result<()> {
         for file in files {
             let is_evicted = |eviction: &mut Eviction| {
@@ -103,7 +126,7 @@ impl Pass<'_> {
                 continue;
             }
             match self.check_removable(&file) {
-                Ok(()) if self.policy_index.is_some() => batcher.add_file(file).await?,
+                Ok(()) if self.policy_index.is_some() => rounds.add_file(file).await?,
                 result => self.record_outcome(&file, &result),
             }
         }
@@ -116,26 +139,25 @@ impl Pass<'_> {
         cutoffs: &ExpiryCutoffs,
         max_bytes: u64,
     ) -> Result<Option<Eviction>> {
-        let root = self.root;
-        let usage = self.leader.query_in_background(move |reader| reader.read_usage(root)).await?;
-        // The usage lags, but saves the walk of most passes.
-        if !self.is_requested
-            && usage.value.is_some_and(|usage| usage.to_usage().bytes <= max_bytes)
-        {
+        if self.read_usage_bytes().await? <= max_bytes {
             return Ok(None);
         }
-        let (mut histogram, mut total_bytes) = (UseHistogram::default(), 0u64);
-        let mut walk = Walk::start_walk(self.leader, root, &self.policy.setter).await?;
+        let (mut histogram, mut total_bytes, mut due_bytes) = (UseHistogram::default(), 0u64, 0u64);
+        let mut walk = Walk::start_walk(self.leader, self.root, &self.policy.setter).await?;
         while let Some(files) = self.read_next_files(&mut walk).await? {
             for file in files {
                 let is_evictable = self.is_evictable(&file);
-                if !is_evictable || !cutoffs.is_due(&file.times) {
-                    total_bytes = total_bytes.saturating_add(file.bytes);
-                    is_evictable.then(|| histogram.add_file(file.times.use_time, file.bytes));
+                total_bytes = total_bytes.saturating_add(file.bytes);
+                if is_evictable && cutoffs.is_due(&file.times) {
+                    due_bytes = due_bytes.saturating_add(file.bytes);
+                } else if is_evictable {
+                    histogram.add_file(file.times.use_time, file.bytes);
                 }
             }
         }
-        Ok(histogram.plan_eviction(total_bytes.saturating_sub(max_bytes)))
+        // The walk can count a file that moves twice. The usage also has what the walk skips.
+        let bytes = total_bytes.min(self.read_usage_bytes().await?);
+        Ok(histogram.plan_eviction(bytes.saturating_sub(due_bytes).saturating_sub(max_bytes)))
     }
 
     async fn read_next_files(&self, walk: &mut Walk<'_>) -> Result<Option<Vec<WalkedFile>>> {
@@ -162,10 +184,19 @@ impl Pass<'_> {
         Ok(value)
     }
 
-    pub async fn check_root_reachable(&self) -> Result<()> {
-        let (top, user) = (self.top_directory, &self.policy.setter);
-        let is_reachable = self.leader.find_top_directory(self.root, top, user).await? == top;
-        is_reachable.then_some(()).ok_or(Errno::AccessDenied.into())
+    /// Returns the parent of the policy's directory.
+    pub async fn check_root_reachable(&self) -> Result<InodeId> {
+        let (leader, root) = (self.leader, self.root);
+        let certificate_id = leader.read(|reader| reader.state.policies.find_certificate_id(root));
+        if let Some(id) = self.policy_index.and(certificate_id)
+            && leader.cluster.get_map().revoked_certificates.contains(&id)
+        {
+            return Err(Error::Unavailable(format!(
+                "expiry is suspended, because the policy was set with the revoked certificate \
+                 {id:016x}; set it again"
+            )));
+        }
+        leader.check_path(root, self.top_directory, &self.policy.setter).await
     }
 
     /// The batch repeats these checks.

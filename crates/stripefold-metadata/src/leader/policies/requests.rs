@@ -11,7 +11,7 @@ use stripefold_protocol::metadata::{
     Versioned,
 };
 use stripefold_protocol::timing::Tunable;
-use stripefold_protocol::{CacheId, Error, InodeId, Result, Scope};
+use stripefold_protocol::{CacheId, Error, InodeId, Peer, Result, Scope};
 use stripefold_shard::{Command, Reader};
 
 use super::pass::{Pass, SharedReport};
@@ -45,12 +45,25 @@ impl Leader {
 
     pub async fn change_policy(
         self: &Arc<Self>,
-        scope: Scope,
+        peer: Peer,
         request: ChangePolicy,
     ) -> Result<Versioned<()>> {
-        let directory = request.directory;
-        let top = self.find_top_directory(directory, scope.root, &request.policy.setter).await?;
-        let index = self.propose(Command::ChangePolicy(Box::new(request), top)).await?.index;
+        let ChangePolicy { directory, ref policy, .. } = request;
+        if policy.has_expiry_rules() {
+            self.check_path(directory, peer.scope.root, &policy.setter).await?;
+        }
+        if let Some(record) = self.find_policy_record(directory) {
+            // That release adds the previous rules to those of the command without a check.
+            if peer.is_previous_release {
+                let is_inherited = |rule: &_| policy.rules.contains(rule);
+                record.policy.check_setter_change(policy.setter.uid, is_inherited)?;
+            }
+            // The new record continues this clock.
+            self.log_policy_clocks(vec![(directory, record)]).await?;
+        }
+        self.start_use_tracking().await?;
+        let command = Command::ChangePolicy(request.into(), peer.scope.root, peer.certificate_id);
+        let index = self.propose(command).await?.index;
         self.wait_for_revocations(&[LeaseKey::Attributes(directory)], CacheId::default()).await?;
         while self.read(|reader| reader.state.has_expiry_batch(directory, index)) {
             self.run_while_leading(self.runtime.sleep(RETRY_DELAY.get_value())).await?;
@@ -141,10 +154,11 @@ impl Leader {
         let pass = Pass {
             leader: self,
             root,
-            top_directory: self.find_top_directory(root, scope.root, &policy.setter).await?,
+            top_directory: scope.root,
             policy: &policy,
             policy_index: None,
             is_requested: true,
+            clock_lag: Duration::ZERO,
             report: &report,
             work_time: Default::default(),
         };
@@ -167,18 +181,5 @@ impl Leader {
             }
             self.propose(Command::RecordCloneTimes(attachments)).await?;
         }
-    }
-
-    /// See [`stripefold_protocol::metadata::PinOpenFiles`].
-    pub async fn pin_open_files(self: &Arc<Self>) -> Result<()> {
-        // An open adds no log entry, so only a new index proves that the evidence is new.
-        let index = self.propose(Command::ForgetRevocations(Vec::new())).await?.index;
-        let deadline = self.runtime.now() + self.cluster.get_settings().get_mutation_timeout();
-        while self.update_pinned_index() < index {
-            self.request_pins(index, true);
-            self.check_change_deadline(deadline)?;
-            self.run_while_leading(self.runtime.sleep(RETRY_DELAY.get_value())).await?;
-        }
-        Ok(())
     }
 }

@@ -1,13 +1,15 @@
-//! Advances the clock of each policy, and runs the passes that are due, one at a time.
+//! Advances the clock of each policy, and runs the passes that are due.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use futures::future::join;
-use stripefold_platform::Instant;
+use futures::FutureExt;
+use futures::future::join3;
+use stripefold_platform::{Instant, Task};
 use stripefold_protocol::metadata::{ExpiryReport, Policy, PolicyRule, PolicyStatus};
 use stripefold_protocol::timing::Tunable;
-use stripefold_protocol::{Errno, InodeId, Result, Timestamp};
+use stripefold_protocol::{Errno, Error, InodeId, Result, Timestamp, UserCredentials};
 use stripefold_shard::{Command, PolicyClock, PolicyRecord};
 
 use super::pass::{Pass, SharedReport};
@@ -25,6 +27,10 @@ const MAX_PASS_INTERVAL: Duration = Duration::from_hours(1);
 const SIZE_CHECK_INTERVAL: Duration = Duration::from_secs(10);
 /// After a pass, the next one waits this many times its `work_time`, up to `MAX_PASS_INTERVAL`.
 const IDLE_FACTOR: u32 = 8;
+/// The limits of the scheduled passes that run at once in a shard, in all and for one setter.
+const MAX_PASS_COUNT: usize = 32;
+const MAX_USER_PASS_COUNT: usize = 4;
+const MAX_LISTED_POLICY_COUNT: usize = 10;
 
 pub struct PolicyState {
     policy_index: u64,
@@ -46,8 +52,25 @@ fn compute_pass_interval(policy: &Policy) -> Option<Duration> {
     Some(intervals.min()?.clamp(MIN_PASS_INTERVAL, MAX_PASS_INTERVAL))
 }
 
+/// Returns the reason for the suspension of the rules with an age, unless `lag` is zero.
+pub(super) fn describe_clock_lag(lag: Duration) -> Option<String> {
+    (!lag.is_zero()).then(|| {
+        format!(
+            "--expire-after and --expire-unused are suspended, because the policy's clock is {} s \
+             late after an outage or a jump of the cluster's clocks; if those are right, remove the \
+             policy and set it again",
+            lag.as_secs()
+        )
+    })
+}
+
+/// How far `time` is behind `cluster_time`.
+fn compute_clock_lag(cluster_time: Timestamp, time: Timestamp) -> Duration {
+    Duration::from_nanos((cluster_time.0 - time.0).clamp(0, u64::MAX.into()) as u64)
+}
+
 impl Leader {
-    pub(super) fn read_cluster_time(&self) -> Timestamp {
+    pub fn read_cluster_time(&self) -> Timestamp {
         self.node.clock.choose_time_after(Timestamp::default())
     }
 
@@ -80,64 +103,138 @@ impl Leader {
         update(state, time)
     }
 
-    fn find_policy_record(&self, directory: InodeId) -> Option<PolicyRecord> {
+    /// Without the groups of the setters, which can take hundreds of KiB each.
+    fn list_policy_records(&self) -> BTreeMap<InodeId, PolicyRecord> {
+        let copy_record = |(id, record): (&InodeId, &PolicyRecord)| {
+            let setter = UserCredentials { groups: None, ..record.policy.setter };
+            let policy = Policy { setter, rules: record.policy.rules.clone() };
+            (*id, PolicyRecord { policy, ..*record })
+        };
+        self.read(|reader| reader.state.policies.get_records().iter().map(copy_record).collect())
+    }
+
+    pub fn list_suspended_policies(&self) -> Vec<(InodeId, String)> {
+        let find_reason = |(directory, record): (InodeId, PolicyRecord)| {
+            let PolicyStatus { policy, clock_lag, last_pass } =
+                self.describe_policy(directory, record);
+            let has_age = policy.rules.iter().any(|rule| {
+                matches!(rule, PolicyRule::ExpireAfter(_) | PolicyRule::ExpireUnused(_))
+            });
+            let reason = match last_pass {
+                Some((_, Err(Error::Unavailable(reason)))) => reason,
+                _ => describe_clock_lag(clock_lag).filter(|_| has_age)?,
+            };
+            Some((directory, reason))
+        };
+        let policies = self.list_policy_records().into_iter().filter_map(find_reason);
+        policies.take(MAX_LISTED_POLICY_COUNT).collect()
+    }
+
+    pub(super) fn find_policy_record(&self, directory: InodeId) -> Option<PolicyRecord> {
         self.read(|reader| reader.state.policies.get_records().get(&directory).cloned())
     }
 
     pub(super) fn describe_policy(&self, directory: InodeId, record: PolicyRecord) -> PolicyStatus {
         let cluster_time = self.read_cluster_time();
         self.update_policy_state(directory, &record, |state, time| {
-            let lag = (cluster_time.0 - time.0).clamp(0, u64::MAX.into()) as u64;
             let (policy, last_pass) = (record.policy.clone(), state.last_pass.clone());
-            PolicyStatus { policy, clock_lag: Duration::from_nanos(lag), last_pass }
+            PolicyStatus { policy, clock_lag: compute_clock_lag(cluster_time, time), last_pass }
         })
     }
 
     pub async fn enforce_policies(self: Arc<Self>) {
-        join(self.record_policy_clocks(), self.run_due_passes()).await;
+        join3(self.record_policy_clocks(), self.maintain_use_gap(), self.run_due_passes()).await;
+    }
+
+    async fn maintain_use_gap(self: &Arc<Self>) {
+        loop {
+            // A pass repeats it, and reports its error.
+            drop(self.update_use_gap().await);
+            self.runtime.sleep(CHECK_INTERVAL.get_value()).await;
+        }
     }
 
     async fn record_policy_clocks(self: &Arc<Self>) {
         let mut worker = self.create_worker("record the policies' clocks of shard");
         loop {
             self.runtime.sleep(CLOCK_RECORD_INTERVAL).await;
-            let records = self.read(|reader| reader.state.policies.get_records().clone());
-            let clocks = Vec::from_iter(records.iter().map(|(&id, record)| {
-                self.update_policy_state(id, record, |state, _| {
-                    (id, state.policy_index, state.clock)
+            let records = self.list_policy_records().into_iter().collect();
+            worker.record_result(self.log_policy_clocks(records).await);
+        }
+    }
+
+    pub(super) async fn log_policy_clocks(
+        self: &Arc<Self>,
+        records: Vec<(InodeId, PolicyRecord)>,
+    ) -> Result<()> {
+        let mut clocks = Vec::from_iter(records.iter().map(|(id, record)| {
+            self.update_policy_state(*id, record, |state, _| (*id, state.policy_index, state.clock))
+        }));
+        // Each entry takes at least one clock.
+        for _ in 0..clocks.len() {
+            self.propose(Command::RecordPolicyClocks(clocks.clone())).await?;
+            self.read(|reader| {
+                clocks.retain(|(id, index, clock)| {
+                    let record = reader.state.policies.find_record(*id, *index);
+                    record.is_some_and(|record| record.clock != *clock)
                 })
-            }));
-            if !clocks.is_empty() {
-                worker.record_result(self.propose(Command::RecordPolicyClocks(clocks)).await);
+            });
+            if clocks.is_empty() {
+                break;
+            }
+        }
+        Ok(())
+    }
+
+    async fn run_due_passes(self: &Arc<Self>) {
+        // Each with its setter's uid.
+        let mut passes = BTreeMap::<InodeId, (u32, Task<()>)>::new();
+        loop {
+            self.runtime.sleep(CHECK_INTERVAL.get_value()).await;
+            passes.retain(|_, (_, task)| task.now_or_never().is_none());
+            let mut due_policies = self.list_due_policies();
+            due_policies.retain(|(_, id, _)| !passes.contains_key(id));
+            while passes.len() < MAX_PASS_COUNT && self.check_repaired().is_ok() {
+                let count_passes = |uid| passes.values().filter(|(other, _)| *other == uid).count();
+                // The setter with the fewest running passes goes first, and then the longest wait.
+                let ranks = due_policies
+                    .iter()
+                    .enumerate()
+                    .map(|(index, (pass_time, _, uid))| (count_passes(*uid), *pass_time, index));
+                let Some((..MAX_USER_PASS_COUNT, _, index)) = ranks.min() else { break };
+                let (_, directory, uid) = due_policies.remove(index);
+                let task = self.runtime.spawn_scoped(self.clone().run_scheduled_pass(directory));
+                passes.insert(directory, (uid, task));
             }
         }
     }
 
-    async fn run_due_passes(self: &Arc<Self>) {
-        loop {
-            self.runtime.sleep(CHECK_INTERVAL.get_value()).await;
-            let records = self.read(|reader| reader.state.policies.get_records().clone());
-            self.policies.states.lock().retain(|id, state| {
-                records.contains_key(id) || Arc::strong_count(&state.pass_lock) > 1
-            });
-            for (directory, record) in records {
-                let is_due = |state: &mut PolicyState, _| {
-                    let PolicyClock { time, pass_time } = state.clock;
-                    compute_pass_interval(&record.policy).is_some_and(|interval| {
-                        pass_time.is_none_or(|last| last.saturating_add(interval) <= time)
-                    }) && state.earliest_pass_time <= self.runtime.now()
-                        && state.pass_lock.try_lock().is_ok()
-                };
-                if self.update_policy_state(directory, &record, is_due)
-                    && self.check_repaired().is_ok()
-                    && let Err(error) = self.run_policy(directory, Arc::default(), false).await
-                    // The policy or its directory is gone.
-                    && !matches!(error.to_errno(), Errno::NoData | Errno::Stale | Errno::NotFound)
-                {
-                    tracing::warn!(%directory, %error, "cannot enforce a policy");
-                    metrics::counter!("stripefold_metadata_expiry_failures_total").increment(1);
-                }
-            }
+    /// Each with the time of its last pass before it, and its setter's uid after it.
+    fn list_due_policies(&self) -> Vec<(Option<Timestamp>, InodeId, u32)> {
+        let records = self.list_policy_records();
+        self.policies.states.lock().retain(|id, state| {
+            records.contains_key(id) || Arc::strong_count(&state.pass_lock) > 1
+        });
+        let find_due_policy = |(&directory, record): (&InodeId, &PolicyRecord)| {
+            self.update_policy_state(directory, record, |state, _| {
+                let PolicyClock { time, pass_time } = state.clock;
+                let interval = compute_pass_interval(&record.policy)?;
+                let is_due = pass_time.is_none_or(|last| last.saturating_add(interval) <= time)
+                    && state.earliest_pass_time <= self.runtime.now()
+                    && state.pass_lock.try_lock().is_ok();
+                is_due.then_some((pass_time, directory, record.policy.setter.uid))
+            })
+        };
+        records.iter().filter_map(find_due_policy).collect()
+    }
+
+    async fn run_scheduled_pass(self: Arc<Self>, directory: InodeId) {
+        if let Err(error) = self.run_policy(directory, Arc::default(), false).await
+            // The policy or its directory is gone.
+            && !matches!(error.to_errno(), Errno::NoData | Errno::Stale | Errno::NotFound)
+        {
+            tracing::warn!(%directory, %error, "cannot enforce a policy");
+            metrics::counter!("stripefold_metadata_expiry_failures_total").increment(1);
         }
     }
 
@@ -153,6 +250,7 @@ impl Leader {
         let lock = self.update_policy_state(directory, &record, |state, _| state.pass_lock.clone());
         let _guard = lock.lock().await;
         let record = self.find_policy_record(directory).ok_or(Errno::NoData)?;
+        let cluster_time = self.read_cluster_time();
         let time = self.update_policy_state(directory, &record, |_, time| time);
         let pass = Pass {
             leader: self,
@@ -161,6 +259,7 @@ impl Leader {
             policy: &record.policy,
             policy_index: Some(record.index),
             is_requested,
+            clock_lag: compute_clock_lag(cluster_time, time),
             report: &report,
             work_time: Default::default(),
         };

@@ -1,7 +1,7 @@
-//! Lists the files below a directory from their shards. Its memory grows only with the tree's depth.
+//! Lists the files below a directory from their shards. It remembers one id per directory.
 
 use std::cmp::Reverse;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use futures::future::try_join_all;
@@ -11,7 +11,7 @@ use stripefold_protocol::metadata::{
 };
 use stripefold_protocol::{
     AccessRules, EXECUTE_ACCESS, Errno, Error, FileKind, InodeId, Name, READ_ACCESS, Result,
-    ShardId, UserCredentials,
+    ShardId, Timestamp, UserCredentials,
 };
 use stripefold_shard::MAX_DIRECTORY_DEPTH;
 
@@ -27,6 +27,8 @@ pub struct WalkedDirectory {
     /// With the name in it. `None` for the root of the walk.
     pub parent: Option<(Arc<WalkedDirectory>, Name)>,
     depth: usize,
+    /// The last move of this directory or of an ancestor below the root of the walk.
+    arrival_time: Timestamp,
 }
 
 pub struct WalkedFile {
@@ -72,6 +74,7 @@ impl From<WalkedDirectory> for PagePosition {
 struct Page {
     files: Vec<WalkedFile>,
     positions: Vec<PagePosition>,
+    subdirectories: Vec<WalkedDirectory>,
     denied_count: u64,
 }
 
@@ -97,6 +100,8 @@ pub struct Walk<'a> {
     leader: &'a Leader,
     user: &'a UserCredentials,
     stack: Vec<PagePosition>,
+    /// A directory that moves during the walk can be in two listings.
+    visited_ids: BTreeSet<InodeId>,
     /// The directories that `user` cannot list.
     pub denied_count: u64,
 }
@@ -109,8 +114,9 @@ impl<'a> Walk<'a> {
     ) -> Result<Self> {
         let (_, rules) = leader.describe_directory(root).await?;
         user.check_access(&rules, READ_ACCESS | EXECUTE_ACCESS)?;
-        let stack = vec![WalkedDirectory { id: root, rules, parent: None, depth: 0 }.into()];
-        Ok(Self { leader, user, stack, denied_count: 0 })
+        let (parent, depth, arrival_time) = Default::default();
+        let stack = vec![WalkedDirectory { id: root, rules, parent, depth, arrival_time }.into()];
+        Ok(Self { leader, user, stack, visited_ids: [root].into(), denied_count: 0 })
     }
 
     /// Returns `None` at the end.
@@ -124,6 +130,8 @@ impl<'a> Walk<'a> {
         for page in try_join_all(reads).await? {
             files.extend(page.files);
             self.stack.extend(page.positions);
+            let is_new = |directory: &WalkedDirectory| self.visited_ids.insert(directory.id);
+            self.stack.extend(page.subdirectories.into_iter().filter(is_new).map(Into::into));
             self.denied_count += page.denied_count;
         }
         Ok(Some(files))
@@ -172,23 +180,40 @@ impl<'a> Walk<'a> {
         let descriptions = try_join_all(reads).await?.into_iter().flatten();
         for ((name, inode), description) in groups.into_values().flatten().zip(descriptions) {
             let directory = directory.clone();
-            match description {
-                InodeDescription::File { uid, bytes, times, is_open } => page
-                    .files
-                    .push(WalkedFile { directory, shard, name, inode, uid, bytes, times, is_open }),
-                InodeDescription::Directory { rules, is_read_only: false, .. } => {
-                    let depth = directory.depth + 1;
-                    if depth < MAX_DIRECTORY_DEPTH
-                        && self.user.check_access(&rules, READ_ACCESS | EXECUTE_ACCESS).is_ok()
-                    {
-                        let parent = Some((directory, name));
-                        page.positions
-                            .push(WalkedDirectory { id: inode, rules, parent, depth }.into());
-                    } else {
-                        page.denied_count += 1;
-                    }
+            let (parent, rules, arrival_time) = match description {
+                InodeDescription::File { uid, bytes, times, is_open } => {
+                    let times = times.with_use(directory.arrival_time);
+                    let file =
+                        WalkedFile { directory, shard, name, inode, uid, bytes, times, is_open };
+                    page.files.push(file);
+                    continue;
                 }
-                InodeDescription::Directory { .. } | InodeDescription::Ignored => {}
+                InodeDescription::Directory { parent, rules, is_read_only: false } => {
+                    (parent, rules, directory.arrival_time)
+                }
+                InodeDescription::MovedDirectory { parent, rules, arrival_time } => {
+                    (parent, rules, arrival_time.max(directory.arrival_time))
+                }
+                InodeDescription::Directory { .. } | InodeDescription::Ignored => continue,
+            };
+            // It is being moved, and the time of its arrival can be unrecorded yet.
+            if parent != directory.id {
+                continue;
+            }
+            let depth = directory.depth + 1;
+            if depth < MAX_DIRECTORY_DEPTH
+                && self.user.check_access(&rules, READ_ACCESS | EXECUTE_ACCESS).is_ok()
+            {
+                let (id, parent) = (inode, Some((directory, name)));
+                page.subdirectories.push(WalkedDirectory {
+                    id,
+                    rules,
+                    parent,
+                    depth,
+                    arrival_time,
+                });
+            } else {
+                page.denied_count += 1;
             }
         }
         Ok(page)
@@ -219,30 +244,32 @@ impl Leader {
             Some(InodeDescription::Directory { is_read_only: true, .. }) => {
                 Err(Errno::ReadOnly.into())
             }
-            Some(InodeDescription::Directory { parent, rules, .. }) => Ok((parent, rules)),
+            Some(
+                InodeDescription::Directory { parent, rules, .. }
+                | InodeDescription::MovedDirectory { parent, rules, .. },
+            ) => Ok((parent, rules)),
             _ => Err(Errno::NotFound.into()),
         }
     }
 
-    /// The highest ancestor up to `limit` from which `user` can search the path to `directory`.
-    pub(super) async fn find_top_directory(
+    /// Fails unless `user` can search the path from `top` to `directory`. Returns the parent of `directory`.
+    pub(super) async fn check_path(
         &self,
-        mut directory: InodeId,
-        limit: InodeId,
+        directory: InodeId,
+        top: InodeId,
         user: &UserCredentials,
     ) -> Result<InodeId> {
-        let (mut parent, _) = self.describe_directory(directory).await?;
+        let (first_parent, _) = self.describe_directory(directory).await?;
+        let (mut ancestor, mut parent) = (directory, first_parent);
         for _ in 0..MAX_DIRECTORY_DEPTH {
-            if directory == limit || directory == InodeId::ROOT {
+            if ancestor == top || ancestor == InodeId::ROOT {
                 break;
             }
             let (grandparent, rules) = self.describe_directory(parent).await?;
-            if user.check_access(&rules, EXECUTE_ACCESS).is_err() {
-                break;
-            }
-            (directory, parent) = (parent, grandparent);
+            user.check_access(&rules, EXECUTE_ACCESS)?;
+            (ancestor, parent) = (parent, grandparent);
         }
-        Ok(directory)
+        if ancestor == top { Ok(first_parent) } else { Err(Errno::AccessDenied.into()) }
     }
 }
 

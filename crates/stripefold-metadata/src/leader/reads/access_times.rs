@@ -1,15 +1,15 @@
 //! Group commit of access times: many readers of a file cause one write.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use parking_lot::Mutex;
 use stripefold_platform::Runtime;
 use stripefold_protocol::image::is_image_id;
-use stripefold_protocol::metadata::FileAccess;
+use stripefold_protocol::metadata::{FileAccess, RecordUses};
 use stripefold_protocol::timing::Tunable;
 use stripefold_protocol::{Error, InodeId, Result, Timestamp};
-use stripefold_shard::{Command, Prefetch, Reader, collect_reads};
+use stripefold_shard::{Command, Prefetch, Reader, UseChange, collect_reads};
 use tokio::sync::OnceCell;
 
 use crate::leader::Leader;
@@ -61,11 +61,17 @@ impl AccessQueue {
 
 impl Leader {
     pub async fn record_accesses(self: &Arc<Self>, accesses: Vec<FileAccess>) -> Result<()> {
-        if self.node.disks.is_full() {
-            return Ok(());
-        }
-        let commit = |accesses| self.commit_accesses(accesses);
+        let commit = |accesses| self.commit_accesses(accesses, true);
         self.reads.access_queue.commit_in_group(&self.runtime, accesses, commit).await
+    }
+
+    pub async fn record_uses(self: &Arc<Self>, request: RecordUses) -> Result<()> {
+        let time = self.read_cluster_time();
+        let accesses = request.inodes.iter().map(|id| FileAccess::from_use(*id, time)).collect();
+        match request.should_store_files {
+            true => self.record_accesses(accesses).await,
+            false => self.commit_accesses(accesses, false).await,
+        }
     }
 
     async fn materialize_accessed_files(self: &Arc<Self>, accesses: &[FileAccess]) -> Result<()> {
@@ -86,22 +92,38 @@ impl Leader {
         Ok(())
     }
 
-    async fn commit_accesses(self: &Arc<Self>, accesses: Vec<FileAccess>) -> Result<()> {
+    /// Also on full disks, because expiry relies on the accesses. Each adds at most one short record.
+    async fn commit_accesses(
+        self: &Arc<Self>,
+        accesses: Vec<FileAccess>,
+        should_store_files: bool,
+    ) -> Result<()> {
+        // The client can have the cluster map with that feature first.
+        if !accesses.iter().all(FileAccess::can_change_atime) {
+            self.start_use_tracking().await?.ok_or(Error::Busy)?;
+        }
+        let mut attachments = BTreeSet::new();
         for chunk in accesses.chunks(ACCESSES_PER_ENTRY) {
             let chunk = chunk.to_vec();
-            self.materialize_accessed_files(&chunk).await?;
+            if should_store_files && !self.node.disks.is_full() {
+                self.materialize_accessed_files(&chunk).await?;
+            }
             let filter_accesses = move |reader: Reader<'_>| {
-                collect_reads(
-                    chunk
-                        .iter()
-                        .map(|access| Ok(reader.is_access_effective(access)?.then_some(*access))),
-                )
+                collect_reads(chunk.iter().map(|access| {
+                    let effective = reader.is_access_effective(access)?.then_some(*access);
+                    Ok((effective, reader.find_unstored_attachment(access.inode)?))
+                }))
             };
-            let effective: Vec<_> =
-                self.query_in_pool(filter_accesses).await?.value.into_iter().flatten().collect();
+            let results = self.query_in_pool(filter_accesses).await?.value;
+            attachments.extend(results.iter().filter_map(|(_, attachment)| *attachment));
+            let effective = Vec::from_iter(results.iter().filter_map(|(access, _)| *access));
             if !effective.is_empty() {
                 self.propose(Command::RecordAccesses(effective)).await?;
             }
+        }
+        if !attachments.is_empty() {
+            let change = UseChange::RecordCloneUses(attachments.into_iter().collect());
+            self.propose(Command::ChangeUses(change)).await?;
         }
         Ok(())
     }

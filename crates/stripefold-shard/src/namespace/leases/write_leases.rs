@@ -8,6 +8,7 @@ use stripefold_protocol::{CacheId, Error, Inode, InodeId, Result, SessionId};
 
 use crate::applier::Applier;
 use crate::command::Contention;
+use crate::namespace::cycle_checks;
 use crate::namespace::directories::PartitionStatus;
 use crate::namespace::leases::read_leases;
 use crate::records::reader::Reader;
@@ -91,6 +92,8 @@ pub(crate) fn is_compatible_grant(
         && partition.status == PartitionStatus::Open
         && partition.locked_entry_count == 0
         && reader.find_fence(directory)?.is_none()
+        // The holder could log a `chmod`, which an expiry batch would miss.
+        && (applier.is_format_1 || !cycle_checks::is_parent_locked(applier, directory)?)
         && !partition.is_read_only
         && !partition.is_lazy
         && !reader.is_too_large(directory, &partition)?)

@@ -76,14 +76,12 @@ fn least_recently_used_files_go_first_and_a_new_clone_is_not_unused() {
     let cluster = TestCluster::start();
     let [a, b] = cluster.get_mounts();
     let script = r#"mkdir -p cache source; cd cache
-        for age in {1..9}; do
-            head -c 1000 /dev/zero > $age
-            touch -m -d "$((30 - age)) days ago" $age; touch -a -d "$((age * 2)) days ago" $age
-        done
+        head -c 3000 /dev/zero > ../source/file; touch -d '1 year ago' ../source/file
+        for name in {1..9}; do head -c 1000 /dev/zero > $name; done
+        cat {9..1} > /dev/null
         stripefold policy set . --max-bytes 6500 > /dev/null; stripefold policy run . > /dev/null
         echo *
-        touch -d '1 year ago' ../source/file; stripefold tree clone ../source clone
-        stripefold policy set . --expire-unused 6d > /dev/null; stripefold policy run . > /dev/null"#;
+        stripefold tree clone ../source clone; stripefold policy run . > /dev/null"#;
     assert_eq!(run_cli_script(&a, script), "1 2 3 4 5 6");
     assert_eq!(run_script(&b, "cd cache; echo * clone/*"), "1 2 3 clone clone/file");
 }
@@ -93,13 +91,13 @@ fn files_of_a_new_clone_are_not_unused_after_its_root_is_purged() {
     let cluster = TestCluster::configure().with_setting("garbage_retention=1s").start();
     let [a, b] = cluster.get_mounts();
     let script =
-        "mkdir -p cache source/objects; touch -d '30 days ago' cache/old source/objects/file
+        "mkdir -p cache source/objects; echo data > source/objects/file; echo data > cache/old
         stripefold tree clone source clone; mv clone/objects cache/";
     run_cli_script(&a, script);
     let root = open_with_flags(&a.join("clone"), libc::O_PATH);
     fs::remove_dir(b.join("clone")).unwrap();
     wait_until("the root of the clone is purged", || root.metadata().is_err());
-    let script = "stripefold policy set cache --expire-unused 14d > /dev/null
+    let script = "stripefold policy set cache --max-bytes 5 > /dev/null
         stripefold policy run cache > /dev/null; find cache -type f";
     assert_eq!(run_cli_script(&a, script), "cache/objects/file");
 }
@@ -108,9 +106,9 @@ fn files_of_a_new_clone_are_not_unused_after_its_root_is_purged() {
 fn files_that_an_update_has_just_imported_are_not_unused() {
     let cluster = TestCluster::start();
     let script = "mkdir cache source; echo data > source/file
-        touch -d '30 days ago' cache/old source/file
+        touch -d '30 days ago' source/file; echo data > cache/old; touch -d '30 days ago' cache/old
         stripefold tree import source cache/import --update > /dev/null
-        stripefold policy set cache --expire-unused 14d > /dev/null
+        stripefold policy set cache --max-bytes 5 > /dev/null
         stripefold policy run cache > /dev/null; find cache -type f -mtime +29";
     assert_eq!(run_cli_script(&cluster.get_mountpoint(0), script), "cache/import/file");
 }
@@ -120,7 +118,7 @@ fn eviction_takes_unused_files_before_a_new_clone_and_only_the_excess_of_that() 
     let cluster = TestCluster::start();
     let script = r#"mkdir cache source
         for name in cache/unused source/{1..3}; do head -c 1000 /dev/zero > $name; done
-        touch -d '7 days ago' cache/unused; touch -d '30 days ago' source/*
+        touch -d '30 days ago' source/*; touch -d '7 days ago' cache/unused
         stripefold tree clone source cache/clone
         stripefold policy set cache --max-bytes 2500 > /dev/null
         stripefold policy run cache > /dev/null

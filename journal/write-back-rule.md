@@ -193,6 +193,6 @@ A GETATTR discards the logs of older versions than it has revalidated, so no rea
 | A hidden `read` can be short if a starved `chmod` or `truncate` applies its size just then, and the kernel has taken other attributes since that reply | Its ctime then shows nothing, and its GETATTR equals that of `SEEK_END`, which holds the lock and must be answered. Stores to the new bytes fail |
 | A READ fails after 1.5 s if another mount has shortened the file, a local `ZERO_RANGE`, copy or extending write waits for its page, and the earlier version is gone | The kernel takes no smaller size during that call, so a short page would show its padding. Nothing saved is lost |
 | A running `read`, `sendfile` or a mapping can see the old bytes of a cached write's last page | [A sleeping invalidation](#timeouts-and-proc) is no proof. Later reads drop the page, and stores to it fail |
-| A reply from before the file's first open could zero a page later | Its thread would have to lose its CPU within `fuse_change_attributes` for a whole open, append and load. Known only by reading |
+| A hidden thread's reply from before the file's first open could zero a page later | Its thread would have to lose its CPU within `fuse_change_attributes`, and [only `/proc` shows that](bugs/starved-stat-zeroed-a-page.md) |
 
 SQLite's readers of a write-ahead log store to the `-shm` mapping and rely on seeing each other's stores, so the rule does not let two mounts share it.

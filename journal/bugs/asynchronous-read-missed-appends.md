@@ -13,6 +13,7 @@
 The next lease is taken before that acknowledgement too, so no commit returns in between.
 
 **Cost.** Such an `open` takes a lease. Another mount's commit waits for a grant, a query and a resize on each mount that has such a handle.
+With two mounts in turn, the median append with `fsync` took 3.7 to 4.3 ms, and 1.2 to 1.3 ms with `O_WRONLY` (development build, loaded machine, 3 alternating runs).
 
 **What remains.** As for mapped pages, the acknowledgement waits for at most half of `lease_term`, and not in a deadlock of two commits. The read then lags until the poll.
 

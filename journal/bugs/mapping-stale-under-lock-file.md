@@ -19,4 +19,5 @@ It was not built. Each reading `open` in a busy directory would take a lease, wh
 wait for all readers of its file, or `lease_term` for a dead one. The test is `known_issue_sendfile_of_an_open_descriptor_*`.
 
 **Later.** The same lag remained under a lock whose grant the mount already had, if the writer did not take that lock. Each lock now
-refreshes the open files, with the cost above. The test is `repeated_lock_of_another_file_refreshes_a_read_only_mapping`.
+refreshes the open files, with the cost above. A cached `flock` and its unlock took 81 us, and 658 us beside 1,000 open files (development build, one run).
+The test is `repeated_lock_of_another_file_refreshes_a_read_only_mapping`.

@@ -43,6 +43,8 @@ pub struct WriteRequest {
     pub open_flags: OpenFlags,
     /// `None` until [`Adapter::apply_call_flags`], and if `/proc` does not show it.
     pub call: Option<Registers>,
+    /// It is at the kernel's size, and can have an `RWF_APPEND` that no setup of the mount shows.
+    pub can_be_append: bool,
 }
 
 impl WriteRequest {
@@ -121,6 +123,14 @@ impl Adapter {
         is_writable: bool,
     ) -> Result<()> {
         self.confirm_own_reply(inode, caller.thread_id);
+        let thread_ids = self.access_size(inode, |kernel| kernel.changes.resizing_threads.clone());
+        if !thread_ids.is_empty() {
+            let (runtime, mut others) = (self.client.get_runtime(), thread_ids);
+            others.retain(|id| *id != caller.thread_id);
+            let progress = Box::pin(self.processes.wait_for_progress(runtime, others));
+            runtime.run_with_timeout(self.get_request_timeout(), progress).await?;
+            self.access_size(inode, |kernel| kernel.changes.resizing_threads = Vec::new());
+        }
         let is_resizing = |kernel: &mut KernelSize| kernel.changes.is_resize_exclusive.is_some();
         if !self.is_size_outdated(inode) && !self.access_size(inode, is_resizing) {
             return Ok(());
@@ -235,6 +245,12 @@ impl Adapter {
             } else if flags & libc::RWF_NOAPPEND != 0 {
                 request.open_flags.0 &= !libc::O_APPEND;
             }
+            let is_at_end = |kernel: &mut KernelSize| {
+                (kernel.padding_start..=kernel.max_size).contains(&request.offset)
+            };
+            request.can_be_append = !request.is_append()
+                && self.processes.has_hidden_arguments(request.caller.0, request.call)
+                && self.access_size(request.inode, is_at_end);
         }
         request
     }
@@ -276,6 +292,10 @@ impl Adapter {
                     });
                     Ok(())
                 }
+                // It counts as a direct change, like an append.
+                false if request.can_be_append => {
+                    self.client.write_without_replacing(handle, offset, data).await
+                }
                 false if request.is_direct() => self.client.write(handle, offset, data).await,
                 false => {
                     self.client.get_open_files().write_through_pages(handle, offset, data).await
@@ -288,7 +308,7 @@ impl Adapter {
             (inode, handle),
             write
         ));
-        match request.is_direct() || request.is_append() {
+        match request.is_direct() || request.is_append() || request.can_be_append {
             true => {
                 self.client.get_open_files().change_directly(handle, range, write).await.map(Some)
             }

@@ -21,6 +21,8 @@ use crate::inode_lock::{LockHelper, LockHolder};
 use crate::slow_operations::Opcode;
 use crate::waiting_loads::WaitingLoads;
 
+const MAX_RESIZING_THREAD_COUNT: usize = 64;
+
 /// All three sizes are equal unless a change is under way.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct KernelSize {
@@ -77,6 +79,9 @@ pub struct SizeChanges {
     pub refused_offset: Option<u64>,
     /// The size in the last reply while the file was not open, unless another change has followed.
     pub size_before_open: Option<u64>,
+    /// The last threads that have received a new size while the file was not open. Each zeroes the pages from
+    /// there on when it next runs.
+    pub resizing_threads: Vec<u32>,
     /// The value of `holder_count` and the handle at the last failure of a direct write beyond the size.
     pub refused_write: Option<(u64, FileHandle)>,
     /// The writable handles whose OPEN waits for the size.
@@ -410,6 +415,10 @@ impl Call {
             adapter.update_size(inode.id, |kernel| {
                 kernel.include_size(size);
                 kernel.changes.size_before_open = Some(size);
+                let threads = &mut kernel.changes.resizing_threads;
+                threads.retain(|id| *id != thread_id);
+                threads.drain(..threads.len().saturating_sub(MAX_RESIZING_THREAD_COUNT - 1));
+                threads.push(thread_id);
             });
         }
         // In this order, either an open finds the new size, or this finds its handle.

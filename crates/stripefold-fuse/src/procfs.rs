@@ -227,6 +227,15 @@ impl ProcessTable {
         }
     }
 
+    /// True for a thread that `/proc` shows, in a call whose arguments it does not: through `io_uring`, or of a
+    /// 32-bit program. `call` is the result of [`Self::find_system_call`].
+    pub fn has_hidden_arguments(&self, thread_id: ThreadId, call: Option<Registers>) -> bool {
+        match call {
+            Some(call) => call.number == libc::SYS_io_uring_enter,
+            None => self.read_file(thread_id, "syscall").is_some(),
+        }
+    }
+
     pub fn are_hard_links_protected(&self) -> bool {
         self.host
             .read_proc_file("sys/fs/protected_hardlinks")

@@ -91,7 +91,10 @@ impl Adapter {
         }
         let unlocked_end = resize.locked_page.unwrap_or(range.end);
         let later_pages = size.next_multiple_of(page_size).max(range.start)..unlocked_end;
-        if !request.is_direct() && request.is_append() && !later_pages.is_empty() {
+        if !request.is_direct()
+            && (request.is_append() || request.can_be_append)
+            && !later_pages.is_empty()
+        {
             self.invalidator.drop_page_range(inode, later_pages).await?;
         }
         let end = if range.end > size { get_page_start(size) } else { range.end };

@@ -118,6 +118,22 @@ impl Client {
         self.0.open_files.get_writable_handle(handle)?.file.write(offset, data).await
     }
 
+    /// Like [`Self::write`], for a write that can be an append at an outdated end of the file. It or its commit
+    /// fails with `Io` if the range has data, or if another client truncates the file or punches a hole first.
+    pub async fn write_without_replacing(
+        &self,
+        handle: FileHandle,
+        offset: u64,
+        data: &[u8],
+    ) -> Result<()> {
+        self.0
+            .open_files
+            .get_writable_handle(handle)?
+            .file
+            .write_without_replacing(offset, data)
+            .await
+    }
+
     /// The commit of each write until the result is dropped clears the setuid and setgid bits, which
     /// another client can have set since the open.
     pub fn begin_unprivileged_write(&self, handle: FileHandle) -> Result<impl Send + use<>> {

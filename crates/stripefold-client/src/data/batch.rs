@@ -39,6 +39,8 @@ pub(super) enum Change {
     Extend(u64),
     PunchHole(Range<u64>),
     RemoveCapability,
+    /// Fails the commit if one after the data version can have changed the range.
+    RequireUnchanged(Range<u64>, u64),
 }
 
 impl Change {
@@ -48,7 +50,7 @@ impl Change {
             Self::Append { bytes, expected_end: None } => size.saturating_add(bytes.len() as u64),
             Self::Append { expected_end: Some(end), .. } | Self::Extend(end) => size.max(*end),
             Self::SetSize(new_size) => *new_size,
-            Self::PunchHole(_) | Self::RemoveCapability => size,
+            Self::PunchHole(_) | Self::RemoveCapability | Self::RequireUnchanged(..) => size,
         }
     }
 
@@ -58,7 +60,7 @@ impl Change {
             Self::Write { offset, bytes, .. } => *offset..offset + bytes.len() as u64,
             Self::Append { .. } => 0..u64::MAX,
             Self::SetSize(size) => *size..u64::MAX,
-            Self::Extend(_) | Self::RemoveCapability => 0..0,
+            Self::Extend(_) | Self::RemoveCapability | Self::RequireUnchanged(..) => 0..0,
             Self::PunchHole(range) => range.clone(),
         }
     }
@@ -157,6 +159,16 @@ impl Batch {
         self.changes.push(change);
     }
 
+    /// Call before the write of `range`. A stream of such writes stays one extent.
+    pub fn require_unchanged(&mut self, range: Range<u64>, data_version: u64) {
+        match &mut self.changes[..] {
+            [.., Change::RequireUnchanged(previous, _), _] if previous.end == range.start => {
+                previous.end = range.end
+            }
+            _ => self.changes.push(Change::RequireUnchanged(range, data_version)),
+        }
+    }
+
     /// Writes at `offset`, or appends if it is `None`. Requires an open batch.
     pub fn add_data(
         &mut self,
@@ -239,6 +251,15 @@ pub(super) fn convert_changes(
             Change::SetSize(size) => output.push(FileChange::SetSize { size: *size }),
             Change::Extend(size) => output.push(FileChange::Extend { size: *size }),
             Change::RemoveCapability => output.push(FileChange::RemoveCapability),
+            &Change::RequireUnchanged(Range { start, end }, data_version) => {
+                let (offset, length, can_merge) = (start, end - start, false);
+                output.push(FileChange::RequireUnchanged {
+                    offset,
+                    length,
+                    data_version,
+                    can_merge,
+                });
+            }
             Change::PunchHole(Range { start, end }) => {
                 output.push(FileChange::PunchHole { offset: *start, length: end - start });
             }

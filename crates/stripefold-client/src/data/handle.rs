@@ -108,16 +108,30 @@ impl OpenFile {
         compute_end(offset, data.len() as u64)?;
         for chunk in data.chunks(self.file.context.write_budget.batch_capacity) {
             let base = base.as_mut().map(|base| base.split_to(chunk.len()));
-            self.buffer_data(Some(offset), chunk, base).await?;
+            self.buffer_data(Some(offset), chunk, base, None).await?;
             offset += chunk.len() as u64;
         }
         Ok(())
     }
 
+    /// See [`crate::Client::write_without_replacing`].
+    pub async fn write_without_replacing(&self, offset: u64, data: &[u8]) -> Result<()> {
+        let (end, data_version) =
+            (compute_end(offset, data.len() as u64)?, self.get_data_version());
+        if offset < self.get_overlaid_inode().0.size {
+            match Box::pin(self.seek(offset, SeekTarget::Data)).await {
+                Ok(data_start) if data_start < end => return Err(Errno::Io.into()),
+                Ok(_) | Err(Error::Posix(Errno::NoSuchOffset)) => {}
+                Err(error) => return Err(error),
+            }
+        }
+        self.buffer_data(Some(offset), data, None, Some(data_version)).await
+    }
+
     /// `data` goes into one commit, so no other client's append comes between its bytes.
     pub async fn append(&self, data: &[u8]) -> Result<()> {
         compute_end(self.file.state.lock().inode.size, data.len() as u64)?;
-        if data.is_empty() { Ok(()) } else { self.buffer_data(None, data, None).await }
+        if data.is_empty() { Ok(()) } else { self.buffer_data(None, data, None, None).await }
     }
 
     /// Commits at once, unless `attributes` alone can join data that no close has flushed yet.
@@ -227,6 +241,7 @@ impl OpenFile {
         offset: Option<u64>,
         data: &[u8],
         base: Option<WriteBase>,
+        required_version: Option<u64>,
     ) -> Result<()> {
         let file = &self.file;
         let outlasts_outage = base.is_some() && file.has_closed_mapping();
@@ -281,6 +296,9 @@ impl OpenFile {
         batch.is_acknowledged = true;
         batch.charge.merge(charge);
         batch.quota_charge.merge_charge(quota_charge);
+        if let Some((offset, data_version)) = offset.zip(required_version) {
+            batch.require_unchanged(offset..offset + data.len() as u64, data_version);
+        }
         batch.add_data(offset, data, base, &file.context.batch_buffers);
         let total = Demand::for_data(batch.get_bytes().len(), batch.changes.len(), settings);
         batch.reservation.grow(reservation, total);

@@ -46,6 +46,7 @@ fn build_write_request(
         write_flags,
         open_flags,
         call: None,
+        can_be_append: false,
     }
 }
 

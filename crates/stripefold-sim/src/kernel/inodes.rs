@@ -142,6 +142,7 @@ impl Kernel {
         inode: &Arc<KernelInode>,
         (new, timeout): (Attributes, Duration),
         version: Option<u64>,
+        preemption: impl Future<Output = ()>,
     ) {
         if is_overtaken(inode, version) {
             return;
@@ -153,6 +154,7 @@ impl Kernel {
             inode.invalidate_attributes(ALL_ATTRIBUTES);
         }
         let is_data_stale = if old.size != new.size {
+            preemption.await;
             inode.truncate_pages(new.size..usize::MAX).await;
             !self.has_flag(InitFlags::FUSE_EXPLICIT_INVAL_DATA)
         } else {
@@ -173,7 +175,8 @@ impl Kernel {
         let create_inode = || KernelInode::new(id, attributes.inode, attributes.kind);
         let inode = self.caches.lock().inodes.entry(id).or_insert_with(create_inode).clone();
         inode.state.lock().lookup_count += 1;
-        self.change_attributes(&inode, (attributes, entry.attribute_timeout), version).await;
+        self.change_attributes(&inode, (attributes, entry.attribute_timeout), version, async {})
+            .await;
         Some(inode)
     }
 }
@@ -210,7 +213,9 @@ impl Thread {
         let words = [handle.is_some().into(), handle.unwrap_or(0)];
         let reply = self.send_request(Message::new(Opcode::Getattr, inode.id, &words)).await?;
         let reply = Attributes::decode_reply(reply);
-        self.kernel.change_attributes(inode, reply, Some(version)).await;
+        self.kernel
+            .change_attributes(inode, reply, Some(version), self.apply_truncation_delay())
+            .await;
         Ok(reply.0)
     }
 

@@ -45,6 +45,9 @@ pub struct ThreadState {
     request_count: u64,
     next_delay: Duration,
     is_preempted: bool,
+    truncation_delay: Duration,
+    /// `/proc` shows that its run time stands still.
+    is_starved: bool,
     pub is_helper: bool,
     /// The kernel function in which it waits for a lock.
     wait_channel: &'static str,
@@ -95,6 +98,20 @@ impl Thread {
     /// The thread gets no CPU for `delay` after its next reply, or after it has taken a cached page.
     pub fn delay_next_reply(&self, delay: Duration) {
         self.access_state(|state| state.next_delay = delay);
+    }
+
+    /// The thread gets no CPU for `delay` between the next new size in a GETATTR and its truncation of the pages.
+    pub fn delay_next_truncation(&self, delay: Duration) {
+        self.access_state(|state| state.truncation_delay = delay);
+    }
+
+    pub(super) async fn apply_truncation_delay(&self) {
+        let delay = self.access_state(|state| std::mem::take(&mut state.truncation_delay));
+        if !delay.is_zero() {
+            self.access_state(|state| state.is_starved = true);
+            self.kernel.world.sleep(delay).await;
+            self.access_state(|state| state.is_starved = false);
+        }
     }
 
     pub(super) async fn apply_delay(&self) {
@@ -181,7 +198,7 @@ impl Kernel {
             ("status", _, system_call) => {
                 let state = if is_waiting || system_call.is_none() {
                     'S'
-                } else if thread.is_preempted {
+                } else if thread.is_preempted || thread.is_starved {
                     'R'
                 } else {
                     'D'
@@ -191,6 +208,7 @@ impl Kernel {
             ("syscall", Visibility::Full, Some((number, flags))) if is_waiting => {
                 Some(format!("{number} 0x0 0x0 {flags:#x} 0x0 0x0 0x0 0x7ffd00000000 0x0\n"))
             }
+            ("schedstat", ..) if thread.is_starved => Some("1 1 1\n".to_owned()),
             ("wchan", Visibility::Full, _) => Some(thread.wait_channel.to_owned()),
             ("syscall", Visibility::Full, _) => Some("running\n".to_owned()),
             _ => None,

@@ -738,3 +738,44 @@ fn page_fault_that_waits_for_the_size_has_a_later_write() {
         });
     }
 }
+
+#[test]
+fn starved_stat_from_before_the_open_discards_no_store() {
+    store_beside_starved_stat(Visibility::Full);
+}
+
+#[test]
+#[should_panic(expected = "lost store")]
+fn known_issue_starved_stat_of_a_hidden_thread_discards_no_store() {
+    store_beside_starved_stat(Visibility::Hidden);
+}
+
+fn store_beside_starved_stat(visibility: Visibility) {
+    Simulation::new(0).run(|world| async move {
+        let cluster = SimulatedCluster::start(&world, ClusterOptions::default()).await;
+        let other = cluster.add_mount("other").await;
+        let location = create_location(InodeId::ROOT, "file");
+        let inode = other.write_file(&location, &[1; 100]).await.unwrap();
+        let mount = cluster.with_kernel(Some(KernelOptions::HEALTHY)).add_mount("mount").await;
+        let [observer, mapper] = [visibility, Visibility::Full]
+            .map(|visibility| Thread::with_visibility(mount.get_kernel(), visibility));
+        let path = Path::new(&mount.get_kernel().root, "file");
+        // This keeps the kernel's inode, but no handle.
+        let kernel_inode = observer.open_file(&path, libc::O_RDONLY).await.unwrap().inode.clone();
+        world.sleep(Duration::from_millis(100)).await;
+        other.client.set_attributes(inode, Some(200), Default::default()).await.unwrap();
+        observer.delay_next_truncation(Duration::from_millis(300));
+        let store_byte = async {
+            world.sleep(Duration::from_millis(100)).await;
+            let file = mapper.open_file(&path, libc::O_RDWR).await.unwrap();
+            mapper.truncate_file(&file, 300).await.unwrap();
+            mapper.map_file(&file).await;
+            assert!(mapper.store_range(&file, 250, &[2]).await.unwrap());
+            file
+        };
+        let (status, file) = futures::join!(observer.stat_inode(&kernel_inode), store_byte);
+        assert_eq!(status.unwrap().size, 200);
+        mapper.sync_file(&file).await.unwrap();
+        assert_eq!(mapper.read_range(&file, 250..251).await.unwrap(), [2], "lost store");
+    });
+}

@@ -1,9 +1,10 @@
-//! Reads and writes with Linux AIO, each of which returns when it is complete.
+//! Reads and writes with Linux AIO and `io_uring`, each of which returns when it is complete.
 
 use std::fs::File;
 use std::io;
 use std::os::fd::AsRawFd;
 
+use io_uring::{IoUring, opcode, types};
 use rustix::io::ReadWriteFlags;
 
 const IOCB_CMD_PREAD: u16 = 0;
@@ -78,5 +79,26 @@ impl Drop for AioContext {
     fn drop(&mut self) {
         // SAFETY: the call takes no pointer.
         check_result(unsafe { libc::syscall(libc::SYS_io_destroy, self.0) }).unwrap();
+    }
+}
+
+pub fn write_with_ring(
+    file: &File,
+    data: &[u8],
+    offset: u64,
+    flags: ReadWriteFlags,
+) -> io::Result<()> {
+    let mut ring = IoUring::new(1)?;
+    let write = opcode::Write::new(types::Fd(file.as_raw_fd()), data.as_ptr(), data.len() as u32);
+    // SAFETY: `file` and `data` outlive the wait for the completion.
+    unsafe { ring.submission().push(&write.offset(offset).rw_flags(flags.bits() as _).build()) }
+        .unwrap();
+    while ring.completion().is_empty() {
+        drop(ring.submit_and_wait(1));
+    }
+    match ring.completion().next().unwrap().result() {
+        error @ ..0 => Err(io::Error::from_raw_os_error(-error)),
+        length if length as usize == data.len() => Ok(()),
+        _ => Err(io::ErrorKind::WriteZero.into()),
     }
 }

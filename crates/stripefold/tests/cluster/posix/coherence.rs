@@ -605,7 +605,7 @@ fn read_of_a_shrunken_file_does_not_wait_for_its_rename_in_the_root() {
 }
 
 #[test]
-fn known_issue_sometimes_read_during_remote_truncations_and_appends_returns_no_zeros() {
+fn read_during_remote_truncations_and_appends_returns_no_zeros() {
     let cluster = TestCluster::start();
     let [local, remote] = cluster.get_mounts().map(|mount| mount.join("log"));
     save_file(&local, [1; 100]).unwrap();
@@ -625,7 +625,5 @@ fn known_issue_sometimes_read_during_remote_truncations_and_appends_returns_no_z
         }
     });
     let zero_count = zero_count.into_inner().unwrap();
-    crate::harness::run_known_issue("reads with zeros", || {
-        assert_eq!(zero_count, 0, "reads with zeros")
-    });
+    assert_eq!(zero_count, 0, "reads with zeros");
 }

@@ -9,7 +9,8 @@ use rustix::fs::{Mode, OFlags};
 use rustix::io::ReadWriteFlags;
 
 use super::appends::append_and_close;
-use super::asynchronous_io::AioContext;
+use super::asynchronous_io::{AioContext, write_with_ring};
+use super::shared_mapping::is_accepted;
 use super::support::*;
 use crate::harness::{TestCluster, wait_until};
 
@@ -89,5 +90,69 @@ fn asynchronous_read_of_an_append_descriptor_returns_a_remote_append() {
             let data = context.read_range(&file, offset.into(), 10).unwrap();
             assert_eq!(data, [offset], "missing append");
         }
+    }
+}
+
+/// Each mount appends a record through `io_uring` before either saves it. Returns the number of refusals.
+fn append_with_rings(cluster: &TestCluster, access_mode: OFlags, length: usize) -> usize {
+    let name = format!("{}-{length}", access_mode.bits());
+    let paths = cluster.get_mounts().map(|mount| mount.join(&name));
+    let (mut expected, mut refusal_count) = (Vec::new(), 0);
+    for values in [[1, 2], [3, 4], [5, 6]] {
+        let files = paths.each_ref().map(|path| create_with_flags(path, access_mode));
+        let records = values.map(|value| vec![value; length]);
+        let results = [0, 1].map(|index| {
+            write_with_ring(&files[index], &records[index], 0, ReadWriteFlags::APPEND)
+        });
+        for ((file, result), record) in files.iter().zip(results).zip(records) {
+            match is_accepted(result.and(file.sync_all())) {
+                true => expected.push(record),
+                false => refusal_count += 1,
+            }
+        }
+    }
+    let content = fs::read(&paths[0]).unwrap();
+    let is_saved = |record: &Vec<u8>| content.chunks(length).any(|saved| saved == record);
+    assert!(expected.len() >= 3 && expected.iter().all(is_saved), "lost record");
+    refusal_count
+}
+
+#[test]
+fn append_flag_of_io_uring_replaces_no_append_of_another_mount_like_that_of_pwritev2() {
+    let cluster = TestCluster::start();
+    for length in [10, 8192, 200_000] {
+        _ = [OFlags::WRONLY, OFlags::RDWR].map(|mode| append_with_rings(&cluster, mode, length));
+    }
+}
+
+#[test]
+#[should_panic(expected = "refused append")]
+fn known_issue_append_flag_of_io_uring_applies_like_that_of_pwritev2() {
+    let cluster = TestCluster::start();
+    let count_refusals = |length| append_with_rings(&cluster, OFlags::WRONLY, length);
+    assert_eq!((1..10).map(count_refusals).sum::<usize>(), 0, "refused append");
+}
+
+#[test]
+fn writes_of_io_uring_to_different_ranges_of_a_growing_file_are_saved() {
+    let cluster = TestCluster::start();
+    for length in [10, 5000, 300_000] {
+        let paths = cluster.get_mounts().map(|mount| mount.join(length.to_string()));
+        let files = [(0, OFlags::WRONLY), (1, OFlags::RDWR)]
+            .map(|(index, mode)| create_with_flags(&paths[index], mode));
+        let expected = generate_content(1, 8 * length);
+        // The first mount then writes at its own end of the file, which the second has passed.
+        for index in [1, 0, 3, 2, 4, 5, 7, 6] {
+            let (file, offset) = (&files[index % 2], index * length);
+            write_with_ring(
+                file,
+                &expected[offset..][..length],
+                offset as u64,
+                ReadWriteFlags::empty(),
+            )
+            .unwrap();
+            file.sync_all().unwrap();
+        }
+        assert!(paths.iter().all(|path| fs::read(path).unwrap() == expected));
     }
 }

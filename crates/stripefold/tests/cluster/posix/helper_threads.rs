@@ -40,10 +40,10 @@ fn mount_at_the_limit_of_processes_waits_for_a_thread_needs_root_needs_host() {
         .unwrap();
     let cgroup = tempfile::tempdir_in(&hierarchy).unwrap().keep();
     let pid = cluster.get_process("mount-0").pid.unwrap().to_string();
-    let move_mount = |cgroup: &Path| fs::write(cgroup.join("cgroup.procs"), &pid).unwrap();
-    move_mount(&cgroup);
+    let move_mount = |cgroup: &Path| fs::write(cgroup.join("cgroup.procs"), &pid);
+    move_mount(&cgroup).unwrap();
     scopeguard::defer!({
-        move_mount(&hierarchy);
+        drop(move_mount(&hierarchy));
         drop(fs::remove_dir(&cgroup));
     });
     fs::write(cgroup.join("pids.max"), "0").unwrap();
@@ -58,7 +58,7 @@ fn mount_at_the_limit_of_processes_waits_for_a_thread_needs_root_needs_host() {
 }
 
 #[test]
-fn moved_mount_never_gives_the_size_from_before_a_remote_truncation_needs_root() {
+fn moved_mount_gives_no_old_size_and_no_lock_after_a_remote_truncation_needs_root() {
     require_root();
     let (cluster, directory) = (TestCluster::start(), create_directory());
     let script = r#"
@@ -67,7 +67,7 @@ fn moved_mount_never_gives_the_size_from_before_a_remote_truncation_needs_root()
         trap 'umount -l original moved || true; wait' EXIT
         until mountpoint -q original; do kill -0 $!; sleep 0.05; done
         mount --bind original moved; umount -l original
-        timeout 100 python3 -c 'import errno, os, sys, time
+        timeout 100 python3 -c 'import errno, fcntl, os, sys, time
 def save_file(size):
     with open(sys.argv[1] + "/file", "wb") as file: file.write(bytes(size))
 def read_size(file):
@@ -77,6 +77,9 @@ save_file(10000)
 with open("moved/file", "rb") as file:
     save_file(100)
     assert (size := read_size(file)) in (100, None), f"outdated size {size}"
+    locks = [open(root + "/lock", "w") for root in ("moved", sys.argv[1])]
+    try: sys.exit(fcntl.flock(locks[0], fcntl.LOCK_EX) or "the lock has refreshed no size")
+    except OSError: fcntl.flock(locks[1], fcntl.LOCK_EX | fcntl.LOCK_NB)
 # The kernel sends RELEASE in the background.
 while True:
     try: sys.exit(print(len(open("moved/file", "rb").read())))

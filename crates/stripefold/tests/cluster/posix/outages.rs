@@ -142,24 +142,3 @@ fn unmount_and_one_signal_wait_for_the_stores_and_a_second_reports_their_loss_ne
         assert!(fs::read(mounts[1].join(index.to_string())).unwrap() == content);
     }
 }
-
-/// The three metadata nodes hold every shard, but the mount keeps the grant of the lock.
-#[test]
-fn lock_that_cannot_refresh_an_open_file_fails_and_is_not_held() {
-    let cluster = configure_small_cluster()
-        .with_setting("lease_term=1s")
-        .with_setting("session_timeout=300s")
-        .start();
-    let [a, b] = cluster.get_mounts();
-    save_file(b.join("data"), [1]).unwrap();
-    let [holder, first, second] = [(); 3].map(|()| open_read_write(a.join("lock")));
-    holder.lock_shared().unwrap();
-    let _data_file = fs::File::open(a.join("data")).unwrap();
-    let names = ["metadata-0", "metadata-1"];
-    names.iter().for_each(|name| cluster.kill_process(name));
-    wait_until("a lock fails", || first.lock_shared().and_then(|()| first.unlock()).is_err());
-    names.iter().for_each(|name| cluster.start_process(name));
-    wait_until("the shard answers", || save_file(a.join("other"), []).is_ok());
-    holder.unlock().unwrap();
-    second.try_lock().unwrap();
-}

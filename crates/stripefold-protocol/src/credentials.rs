@@ -50,6 +50,12 @@ pub struct AccessRules {
 }
 
 impl Inode {
+    /// The hash of the group and the access ACL. Part of the protocol.
+    pub fn compute_access_hash(&self) -> u64 {
+        let acl = self.get_access_rules().acl.unwrap_or_default();
+        xxhash_rust::xxh3::xxh3_64_with_seed(&acl, self.gid.into())
+    }
+
     pub fn get_access_rules(&self) -> AccessRules {
         let is_directory = self.kind == FileKind::Directory;
         let acl = self.security.get_value(SecurityXattr::AccessAcl, self.mode).ok();

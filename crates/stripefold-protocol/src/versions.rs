@@ -10,6 +10,8 @@ use serde::{Deserialize, Serialize};
 pub enum Feature {
     /// The markers that make the previous release refuse data directories and backups.
     FormatMarkers,
+    /// `RenameMode::ReplaceWithSameAccess`.
+    AccessConditions,
     /// The barriers that stop the changes of a lock's former holder, and their requests.
     ChangeBarriers,
     /// Uses of files beside their atimes, the marks of expiring files, and the certificates of policies.

@@ -320,14 +320,22 @@ pub enum RenameMode {
     /// Like `Replace`, for a file. Fails with `WouldBlock` if the target does not have that state. The
     /// target can be absent unless the state has a `data_version`.
     ReplaceUnchanged(ExpectedState),
+    /// Like `ReplaceUnchanged`, and also compares [`Inode::compute_access_hash`]. Needs
+    /// [`crate::Feature::AccessConditions`].
+    ReplaceWithSameAccess(ExpectedState, u64),
 }
 
 impl RenameMode {
+    pub fn find_expected_state(self) -> Option<ExpectedState> {
+        match self {
+            Self::ReplaceUnchanged(state) | Self::ReplaceWithSameAccess(state, _) => Some(state),
+            _ => None,
+        }
+    }
+
     pub fn needs_target(self) -> bool {
-        matches!(
-            self,
-            Self::Exchange | Self::ReplaceUnchanged(ExpectedState { data_version: Some(_), .. })
-        )
+        self == Self::Exchange
+            || self.find_expected_state().is_some_and(|state| state.data_version.is_some())
     }
 }
 

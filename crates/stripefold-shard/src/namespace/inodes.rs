@@ -311,11 +311,13 @@ pub(crate) fn check_inode_state(
     applier: &mut Applier,
     id: InodeId,
     expected: ExpectedState,
+    access_hash: Option<u64>,
 ) -> Result<()> {
     let inode = applier.get_reader().get_inode(id)?.inode;
     // The holder of a write lease can have logged a `chmod`.
     write_leases::check_no_other_writer(applier, &inode)?;
     let is_expected = inode.mode == expected.mode
+        && access_hash.is_none_or(|hash| hash == inode.compute_access_hash())
         && expected.data_version.is_none_or(|version| version == inode.data_version);
     if is_expected { Ok(()) } else { Err(Errno::WouldBlock.into()) }
 }

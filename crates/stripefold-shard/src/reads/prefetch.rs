@@ -100,6 +100,7 @@ impl Prefetch {
             Step::ReadParent(inode)
             | Step::DropLink(inode)
             | Step::CheckState(inode, _)
+            | Step::CheckAccess(inode, ..)
             | Step::TouchInode { inode, .. } => {
                 vec![Self::Inode(*inode)]
             }

@@ -281,9 +281,9 @@ impl Execution<'_, '_> {
         let must_exist = match mode {
             RenameMode::Replace | RenameMode::Whiteout { can_replace: true, .. } => None,
             RenameMode::NoReplace | RenameMode::Whiteout { can_replace: false, .. } => Some(false),
-            RenameMode::Exchange | RenameMode::ReplaceUnchanged(_) => {
-                mode.needs_target().then_some(true)
-            }
+            RenameMode::Exchange
+            | RenameMode::ReplaceUnchanged(_)
+            | RenameMode::ReplaceWithSameAccess(..) => mode.needs_target().then_some(true),
         };
         if (source.directory, &source.name) == (target.directory, &target.name) {
             return if must_exist == Some(false) {
@@ -293,7 +293,8 @@ impl Execution<'_, '_> {
             };
         }
         if entry.kind == FileKind::Directory
-            || matches!(mode, RenameMode::Exchange | RenameMode::ReplaceUnchanged(_))
+            || mode == RenameMode::Exchange
+            || mode.find_expected_state().is_some()
             || expected_target.is_some()
         {
             let target_entry = self.lock_entry(target, must_exist)?;
@@ -303,10 +304,15 @@ impl Execution<'_, '_> {
                 target_entry.ok_or(Errno::Stale)?;
             }
             // Reads of both names wait, so the rename takes effect at this step.
-            if let (RenameMode::ReplaceUnchanged(state), Some(Entry { inode, .. })) =
-                (mode, target_entry)
+            if let Some((state, Entry { inode, .. })) = mode.find_expected_state().zip(target_entry)
             {
-                self.run_step(inode.get_shard(), Step::CheckState(inode, state))?;
+                let step = match mode {
+                    RenameMode::ReplaceWithSameAccess(_, hash) => {
+                        Step::CheckAccess(inode, state, hash)
+                    }
+                    _ => Step::CheckState(inode, state),
+                };
+                self.run_step(inode.get_shard(), step)?;
             }
             return self.rename_with_two_locks(
                 source,

@@ -157,6 +157,8 @@ pub enum Step {
         directory: InodeId,
         inode: InodeId,
     },
+    /// `CheckState` that also compares [`stripefold_protocol::Inode::compute_access_hash`].
+    CheckAccess(InodeId, ExpectedState, u64),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -277,7 +279,12 @@ fn dispatch_step(applier: &mut Applier, step: Step) -> Result<StepValue> {
             directories::write_name(applier, state, Some(entry), false)?;
         }
         Step::CommitCopy(copy) => shared_extents::commit_copy(applier, *copy)?,
-        Step::CheckState(inode, expected) => inodes::check_inode_state(applier, inode, expected)?,
+        Step::CheckState(inode, expected) => {
+            inodes::check_inode_state(applier, inode, expected, None)?
+        }
+        Step::CheckAccess(inode, expected, hash) => {
+            inodes::check_inode_state(applier, inode, expected, Some(hash))?
+        }
         Step::TouchPartition(directory) => directories::touch_partition(applier, directory)?,
         Step::AddLink(target) => inodes::add_link(applier, target)?,
         Step::DropLink(inode) => inodes::drop_link(applier, inode)?,

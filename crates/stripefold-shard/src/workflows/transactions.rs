@@ -66,6 +66,7 @@ impl Transaction {
                 | Step::ReceiveEntry { .. }
                 | Step::TransferEntry { .. }
                 | Step::CheckState(..)
+                | Step::CheckAccess(..)
         )
     }
 

@@ -8,7 +8,7 @@ use stripefold_protocol::metadata::{
 use stripefold_protocol::usage::GetQuotaUsage;
 use stripefold_protocol::{
     CacheId, EXECUTE_ACCESS, Errno, Error, FileKind, Inode, InodeId, Name, Result, UserCredentials,
-    get_entry_shard,
+    WRITE_ACCESS, get_entry_shard,
 };
 
 use crate::CaptureContext;
@@ -95,6 +95,30 @@ async fn check_quotas(context: &impl CaptureContext, directories: &[Inode]) -> R
     Ok(())
 }
 
+/// A snapshot is charged to the quotas of `directories`, which lead from the root to its source. So
+/// `user` must neither fill those of others, nor keep data whose own quota is not among them.
+fn check_chargeable(
+    directories: &[Inode],
+    has_inner_quota: bool,
+    user: &UserCredentials,
+) -> Result<()> {
+    let source = &directories[directories.len() - 1];
+    let problem = if source.is_read_only && user.uid != 0 {
+        "only root can take a snapshot of a snapshot; use it with --from"
+    } else if user.is_owner(source.uid) {
+        return Ok(());
+    } else if has_inner_quota {
+        "only root and the owner can take a snapshot of a tree that contains a quota"
+    } else if directories.iter().any(|directory| directory.quota.is_some())
+        && user.check_access(&source.get_access_rules(), WRITE_ACCESS).is_err()
+    {
+        "a snapshot counts towards the quota of its source, and so needs write access to it"
+    } else {
+        return Ok(());
+    };
+    Err(Error::Invalid(problem.into()))
+}
+
 /// `report_progress` gets the number of inodes so far. `content` is a directory to capture in place
 /// of the source, which only the source's owner may do.
 pub async fn prepare_snapshot<C: CaptureContext>(
@@ -135,6 +159,7 @@ async fn capture_snapshot<C: CaptureContext>(
     if directories[depth].id != source {
         return Err(Errno::NotFound.into());
     }
+    check_chargeable(&directories, tree.has_inner_quota, user)?;
     let path_ids = Vec::from_iter(directories.iter().map(|directory| directory.id));
     if path_ids[..depth].contains(&content) {
         return Err(Error::Invalid("the content is an ancestor of the source".into()));

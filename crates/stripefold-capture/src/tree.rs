@@ -54,6 +54,8 @@ pub(crate) struct CapturedTree<'a, C: CaptureContext> {
     pub image: &'a C::Image,
     pub root: InodeId,
     root_inode: Option<ImageInode>,
+    /// A directory below the root has had a quota.
+    pub has_inner_quota: bool,
     pub log: RecordLog<'a, C>,
     inodes: FxHashMap<u64, InodeLocation>,
     /// The records with further extents of an inode.
@@ -79,6 +81,7 @@ impl<'a, C: CaptureContext> CapturedTree<'a, C> {
             image,
             root,
             root_inode: None,
+            has_inner_quota: false,
             log: RecordLog::new(context, image.get_image_id().shard),
             inodes: FxHashMap::default(),
             extent_ranges: FxHashMap::default(),
@@ -141,6 +144,7 @@ impl<'a, C: CaptureContext> CapturedTree<'a, C> {
                     return Ok(());
                 };
                 let extents = inode.extents.take().unwrap_or_default();
+                self.has_inner_quota |= id != self.root && inode.quota.is_some();
                 let image_inode = ImageInode::new(&inode, xattrs, extents);
                 self.insert_inode(id.0, &image_inode);
                 if id == self.root {

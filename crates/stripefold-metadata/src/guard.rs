@@ -329,18 +329,28 @@ impl NamespaceGuard for Guard {
         scope: Scope,
         directory: InodeId,
         name: Name,
+        is_move: bool,
     ) -> BoxFuture<'_, Result<()>> {
         Box::pin(async move {
             let inode = self.check_directory(scope, directory, Permission::Write).await?;
-            if !scope.is_removal_restricted(&inode) {
+            let needs_ownership = scope.is_removal_restricted(&inode);
+            let is_squashed_move = is_move && scope.is_root_squashed;
+            if !needs_ownership && !is_squashed_move {
                 return Ok(());
             }
             let shard = get_entry_shard(directory, &inode.partitions, &name);
             let request =
                 Lookup { shard, directory, name, cache: CacheId::default(), is_prefetch: false };
             let Some(found) = self.call_shard(shard, &request).await?.value else { return Ok(()) };
-            let inode = self.find_inode(found.entry.inode, Duration::ZERO).await?;
-            inode.map_or(Ok(()), |inode| scope.check_permission(&inode, Permission::Own))
+            // A move changes the `..` of a directory.
+            let needs_write = is_squashed_move && found.entry.kind == FileKind::Directory;
+            let permissions =
+                [(needs_ownership, Permission::Own), (needs_write, Permission::Write)];
+            for (_, permission) in permissions.into_iter().filter(|(is_needed, _)| *is_needed) {
+                let inode = self.find_inode(found.entry.inode, Duration::ZERO).await?;
+                inode.map_or(Ok(()), |inode| scope.check_permission(&inode, permission))?;
+            }
+            Ok(())
         })
     }
 }

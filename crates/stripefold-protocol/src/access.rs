@@ -32,6 +32,8 @@ pub enum Access {
     Inode(InodeId, Permission),
     /// Removes or replaces a name of a directory.
     Removal(InodeId, Name),
+    /// Like `Removal`, and gives the inode another parent.
+    Move(InodeId, Name),
     Superuser,
     /// A change that needs no permission of its own.
     Change,
@@ -101,7 +103,7 @@ impl Access {
             }
             Self::StripeWrite(stripe) => [get_session(stripe), None],
             Self::TreeClone(resource) => [Some(*resource), None],
-            Self::Removal(..) | Self::Superuser | Self::Change => [None, None],
+            Self::Removal(..) | Self::Move(..) | Self::Superuser | Self::Change => [None, None],
         };
         resources.into_iter().flatten()
     }
@@ -251,9 +253,15 @@ fn list_operation_accesses(operation: &Operation) -> Option<Vec<Access>> {
             accesses
         }
         Operation::Rename(rename) | Operation::RenameExpected(rename, _) => {
+            let select_access = |is_moved| match rename.source_directory != rename.target_directory
+            {
+                true if is_moved => Access::Move,
+                _ => Removal,
+            };
+            let is_exchange = rename.mode == RenameMode::Exchange;
             let mut accesses = vec![
-                Removal(rename.source_directory, rename.source_name.clone()),
-                Removal(rename.target_directory, rename.target_name.clone()),
+                select_access(true)(rename.source_directory, rename.source_name.clone()),
+                select_access(is_exchange)(rename.target_directory, rename.target_name.clone()),
             ];
             if let RenameMode::Whiteout { uid: 0, .. } | RenameMode::Whiteout { gid: 0, .. } =
                 rename.mode

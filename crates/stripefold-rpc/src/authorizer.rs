@@ -39,6 +39,7 @@ pub trait NamespaceGuard: Send + Sync {
         scope: Scope,
         directory: InodeId,
         name: Name,
+        is_move: bool,
     ) -> BoxFuture<'_, Result<()>>;
 
     /// Changes when a recovery can have replaced the key.
@@ -58,9 +59,11 @@ pub(crate) fn check_scope(scope: Scope, access: &Access) -> Result<()> {
     match access {
         Access::Inode(_, permission) if !permission.is_change() => Ok(()),
         Access::StripeRead(..) | Access::TreeClone(_) => Ok(()),
-        Access::Inode(..) | Access::Removal(..) | Access::StripeWrite(_) | Access::Change => {
-            scope.check_writable()
-        }
+        Access::Inode(..)
+        | Access::Removal(..)
+        | Access::Move(..)
+        | Access::StripeWrite(_)
+        | Access::Change => scope.check_writable(),
         Access::Superuser => scope.check_superuser(),
     }
 }
@@ -99,7 +102,10 @@ impl Authorizer {
                 namespace.check_inode(peer.scope, inode, permission, has_capability, can_wait).await
             }
             (Access::Removal(directory, name), Some(namespace)) => {
-                namespace.check_removal(peer.scope, directory, name).await
+                namespace.check_removal(peer.scope, directory, name, false).await
+            }
+            (Access::Move(directory, name), Some(namespace)) => {
+                namespace.check_removal(peer.scope, directory, name, true).await
             }
             (Access::StripeRead(..) | Access::StripeWrite(_) | Access::TreeClone(_), _)
                 if has_capability =>

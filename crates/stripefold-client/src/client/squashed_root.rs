@@ -21,6 +21,8 @@ pub enum RootAccess {
     Mode(u16),
     /// The removal of the name from this directory, or its creation if it is absent.
     Entry(Name),
+    /// The move of the name to another directory, which changes the `..` of a subdirectory.
+    Move(Name),
     Attributes(AttributeChanges),
     Owner,
 }
@@ -44,6 +46,12 @@ impl Client {
             RootAccess::Entry(name) => match self.lookup(id, name).await? {
                 LookupReply::Found(entry) => user.check_removal(&rules, entry.attributes.inode.uid),
                 LookupReply::Absent(_) => user.check_removal(&rules, user.uid),
+            },
+            RootAccess::Move(name) => match self.lookup(id, name).await? {
+                LookupReply::Found(entry) if entry.attributes.inode.kind == FileKind::Directory => {
+                    user.check_access(&entry.attributes.inode.get_access_rules(), WRITE_ACCESS)
+                }
+                _ => Ok(()),
             },
             RootAccess::Owner => require(user.is_owner(inode.uid)),
             RootAccess::Attributes(changes) if user.is_owner(inode.uid) => require(

@@ -9,8 +9,8 @@ use stripefold_protocol::{Errno, Error, Inode, InodeId, Result};
 
 use super::Metadata;
 
-/// Parents that were read at different times can form a cycle.
-const MAX_ANCESTOR_COUNT: usize = 65_536;
+/// Parents that were read at different times can form a cycle. Shorter paths are not checked for one.
+const MIN_CYCLE_CHECK_DEPTH: usize = 256;
 /// After this time the read of an ancestor gives way to its last known state.
 const ANCESTOR_TIMEOUT: Tunable = Tunable::from_secs(1);
 
@@ -41,7 +41,11 @@ impl Metadata {
         mut directory: InodeId,
         mut visit_inode: impl FnMut(&Inode),
     ) -> Result<()> {
-        for _ in 0..MAX_ANCESTOR_COUNT {
+        let mut visited_ids = BTreeSet::new();
+        for depth in 0.. {
+            if depth >= MIN_CYCLE_CHECK_DEPTH && !visited_ids.insert(directory) {
+                break;
+            }
             let inode = match self.get_ancestor(directory).await {
                 // A hard link can be outside the scope of the certificate.
                 Err(Error::Posix(Errno::Stale | Errno::AccessDenied)) => break,

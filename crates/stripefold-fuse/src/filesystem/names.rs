@@ -139,7 +139,13 @@ impl RequestHandler {
         let change = Change { location: (call.kernel_id, name.clone()), rename_target };
         call.change = Some(change.clone());
         let new_parent = self.get_inode_id(new_parent);
-        let call = call.with_accesses(|_| [(new_parent, RootAccess::Entry(new_name.clone()))]);
+        let call = call.with_accesses(|_| {
+            let moved_count = if mode == RenameMode::Exchange { 2 } else { 1 };
+            let moves = [(parent, &name), (new_parent, &new_name)].into_iter();
+            let moves = moves.take(if parent == new_parent { 0 } else { moved_count });
+            let moves = moves.map(|(id, name)| (id, RootAccess::Move(name.clone())));
+            [(new_parent, RootAccess::Entry(new_name.clone()))].into_iter().chain(moves)
+        });
         let (tracking, caller) =
             (call.tracking.clone().expect("a change is tracked"), get_caller_ids(header));
         respond!(call, |adapter| {

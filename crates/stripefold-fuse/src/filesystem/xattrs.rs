@@ -56,7 +56,7 @@ fn change_xattr(
             sets_mode: acl == Some(SecurityXattr::AccessAcl) && value.is_some(),
         };
         let set_xattr = async |condition, is_outside_group| {
-            if should_clear_setgid || is_outside_group {
+            if (should_clear_setgid || is_outside_group) && acl == Some(SecurityXattr::AccessAcl) {
                 adapter.clear_setgid_bit(inode).await?;
             }
             adapter.client.set_xattr(inode, name, value, condition).await

@@ -758,3 +758,31 @@ fn squashed_root_can_truncate_an_open_file_whose_directory_is_deleted_needs_root
         std::thread::sleep(std::time::Duration::from_millis(500));
     }
 }
+
+#[test]
+fn squashed_root_moves_no_directory_that_it_cannot_write_needs_root() {
+    let cluster = start_cluster();
+    let root = cluster.get_mountpoint(0);
+    let script = "mkdir -m 777 source target source/open; mkdir -m 755 source/{root,user}; chown 2001 source/user";
+    run_cli_script(&root, script);
+    let caller = Caller::connect(&cluster, "squashed", &["--squash-root"]);
+    let [source_directory, target_directory] =
+        ["source", "target"].map(|name| get_inode_id(root.join(name)));
+    let rename = Rename {
+        source_directory,
+        source_name: create_name("root"),
+        target_directory,
+        target_name: create_name("root"),
+        target_shard: target_directory.get_shard(),
+        mode: RenameMode::Replace,
+    };
+    assert_denied(caller.send_operation(source_directory, Operation::Rename(rename)));
+
+    let mount = caller.start_mount(&cluster);
+    let rename =
+        |source, target| fs::rename(mount.mountpoint.join(source), mount.mountpoint.join(target));
+    assert_errno(rename("source/root", "target/root"), libc::EACCES);
+    assert_errno(rename("source/user", "target/user"), libc::EACCES);
+    rename("source/root", "source/renamed").unwrap();
+    rename("source/open", "target/open").unwrap();
+}

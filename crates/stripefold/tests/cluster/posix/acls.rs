@@ -104,6 +104,16 @@ fn setgid_without_group_execute_survives_only_changes_by_the_group_or_root_needs
     compare_steps(&steps, "stat -c %a f");
 }
 
+#[test]
+fn default_acl_keeps_the_setgid_bit_of_a_directory_needs_root() {
+    let steps = [
+        "mkdir d; chown 1001:1002 d; chmod 2775 d",
+        "run_as 1001 1001 setfacl -d -m u:1003:rx d",
+        "run_as 1001 1001 setfacl -m u:1003:rx d",
+    ];
+    compare_steps(&steps, "stat -c %a d");
+}
+
 fn read_access_acl(path: &Path) -> rustix::io::Result<Vec<u8>> {
     let mut buffer = [0; 256];
     rustix::fs::getxattr(path, "system.posix_acl_access", &mut buffer)

@@ -174,3 +174,19 @@ fn snapshot_from_another_directory_is_as_private_as_its_source_needs_root() {
     let readers = run_cli_script(&cluster.get_mountpoint(0), script);
     assert_eq!(readers, "acl:open 1001\npublic:open 1000\npublic:open 1001");
 }
+
+#[test]
+fn snapshot_neither_escapes_a_quota_nor_fills_that_of_another_user_needs_root() {
+    require_root();
+    let cluster = TestCluster::configure().with_storage_nodes(6).with_mounts(1).start();
+    let script = "as_user() { setpriv --reuid $1 --regid $1 --clear-groups stripefold snapshot create ${@:2} 2>&1; }
+        mkdir -p -m 755 home home/user; chown 1000 home/user; stripefold quota set home/user --bytes 10MiB
+        own=$(as_user 1000 home/user own)
+        (! as_user 1000 .snapshots${own#*/.snapshots} copy) | grep -o 'snapshot of a snapshot'
+        (! as_user 1000 home parent) | grep -o 'contains a quota'
+        (! as_user 1001 home/user reader) | grep -o 'needs write access'
+        chmod 777 home/user; as_user 1001 home/user writer > /dev/null
+        stripefold snapshot create home root > /dev/null";
+    let expected = "snapshot of a snapshot\ncontains a quota\nneeds write access";
+    assert_eq!(run_cli_script(&cluster.get_mountpoint(0), script), expected);
+}

@@ -81,11 +81,17 @@ pub fn read_cached_size(file: &File) -> u64 {
     rustix::fs::statx(file, "", flags, StatxFlags::SIZE).unwrap().stx_size
 }
 
-/// Reads with one `splice`, which uses the kernel's pages and size without a request.
+/// Reads with `splice`, which uses the kernel's pages and size without a request.
 pub fn splice_range(file: &File, mut offset: u64, length: usize) -> io::Result<Vec<u8>> {
-    let ((mut reader, writer), mut data) = (io::pipe()?, Vec::new());
-    rustix::pipe::splice(file, Some(&mut offset), writer, None, length, SpliceFlags::empty())?;
-    io::Read::read_to_end(&mut reader, &mut data).map(|_| data)
+    let mut data = Vec::new();
+    // With `O_DIRECT`, a call is short if the kernel gets fewer pages than it asks for.
+    loop {
+        let ((mut reader, writer), flags) = (io::pipe()?, SpliceFlags::empty());
+        rustix::pipe::splice(file, Some(&mut offset), writer, None, length - data.len(), flags)?;
+        if io::Read::read_to_end(&mut reader, &mut data)? == 0 || data.len() == length {
+            return Ok(data);
+        }
+    }
 }
 
 pub fn list_names(directory: impl AsRef<Path>) -> Vec<String> {

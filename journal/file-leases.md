@@ -19,7 +19,7 @@ every partition for the directory's times.
 The price is a wait of up to 100 ms for a change of a file that another mount has just used. A lock file or a queue would pay it
 at every change, so one delayed change ends the grants of its partition for 5 s. Neither duration was tuned. A new leader
 does not know the leases, and delays changes of existing files for its first 100 ms. Creates do not wait, because their
-inode numbers are new.
+inode numbers are new. After a transfer, the previous leader [sends its leases](bugs/transfer-delayed-unleased-files.md).
 
 ## Measured
 

@@ -10,6 +10,8 @@ use serde::{Deserialize, Serialize};
 pub enum Feature {
     /// The markers that make the previous release refuse data directories and backups.
     FormatMarkers,
+    /// `HandOverFileLeases`.
+    FileLeaseHandover,
     /// `RenameMode::ReplaceWithSameAccess`.
     AccessConditions,
     /// The barriers that stop the changes of a lock's former holder, and their requests.

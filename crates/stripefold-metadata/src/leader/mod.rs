@@ -35,6 +35,7 @@ use tokio::sync::{SetOnce, watch};
 use self::commits::Commits;
 use self::garbage::Garbage;
 pub use self::garbage::send_deletion;
+pub use self::leases::HandOverFileLeases;
 use self::leases::Leases;
 use self::locks::Locks;
 use self::packs::Packs;
@@ -126,6 +127,7 @@ impl Leader {
             watches: Watches::default(),
         });
         leader.runtime.spawn(leader.clone().detect_term_end());
+        leader.start_file_lease_handover();
         leader.spawn(leader.propose(Command::SkipInodeNumbers).map(drop));
         leader.spawn(leader.clone().observe_timeline());
         leader.spawn(leader.clone().run_maintenance());

@@ -6,6 +6,7 @@ use stripefold_controller::BusyShards;
 use stripefold_rpc::ClusterClient;
 use stripefold_stripes::{ImageReader, PackStore};
 
+use super::leases::RecentFileLeases;
 use super::packs::{RepackBudget, StagingBudget};
 use super::reads::ReadPermits;
 use crate::clock::NodeClock;
@@ -17,6 +18,7 @@ pub struct NodeResources {
     pub clock: Arc<NodeClock>,
     pub disks: Arc<DiskSpaces>,
     pub(super) read_permits: ReadPermits,
+    pub recent_file_leases: RecentFileLeases,
     pub pack_store: Arc<PackStore>,
     pub(super) image_reader: Arc<ImageReader>,
     pub(super) staging_budget: Arc<StagingBudget>,
@@ -38,6 +40,7 @@ impl NodeResources {
             clock,
             disks: Arc::new(disks),
             read_permits: ReadPermits::default(),
+            recent_file_leases: RecentFileLeases::default(),
             image_reader: Arc::new(ImageReader::new(cluster.clone(), pack_store.clone())),
             pack_store,
             staging_budget: Arc::default(),

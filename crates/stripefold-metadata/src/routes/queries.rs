@@ -8,7 +8,7 @@ use stripefold_protocol::{Entry, Inode, InodeId, Peer, Result};
 use stripefold_shard::{Exposure, Prefetch, Reader, collect_reads};
 
 use super::registry::{Routes, check_length};
-use crate::leader::{Leader, fall_back_to_image};
+use crate::leader::{HandOverFileLeases, Leader, fall_back_to_image};
 use crate::stripe_states::{read_file_digests, read_stripe_states};
 
 async fn look_up_name(
@@ -68,6 +68,11 @@ async fn read_inodes(
 }
 
 pub fn add_query_routes(routes: &mut Routes<'_>) {
+    let shards = routes.shards.clone();
+    routes.router.route(move |_, request: HandOverFileLeases| {
+        let now = shards.member.get_cluster().get_runtime().now();
+        std::future::ready(Ok(shards.resources.recent_file_leases.hand_over_leases(&request, now)))
+    });
     routes.add(
         |request: &Lookup| request.shard,
         |leader, peer, request| async move {

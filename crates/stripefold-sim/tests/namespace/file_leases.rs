@@ -1,7 +1,9 @@
 //! The short leases of files in directories that grant no lease.
 
 use stripefold_client::{OpenOptions, RevalidationCause};
-use stripefold_protocol::metadata::{AttributeChanges, OwnershipChange};
+use stripefold_protocol::NodeKind;
+use stripefold_protocol::controller::Administer;
+use stripefold_protocol::metadata::{AttributeChanges, GetShardStatistics, OwnershipChange};
 use stripefold_protocol::timing::FILE_LEASE_TERM;
 
 use crate::busy_directories::run_busy_scenarios;
@@ -93,6 +95,36 @@ fn new_leader_waits_for_the_leases_of_its_predecessor() {
             scenario.cluster.find_leader(directory.get_shard()).unwrap().machine.kill()
         },
     );
+}
+
+#[test]
+fn transfer_of_the_leadership_delays_only_the_changes_of_leased_files() {
+    run_busy_scenarios(async |scenario, directory| {
+        let Scenario { cluster, a, b } = scenario;
+        let (location, inode) = publish_file(scenario, directory).await;
+        let (shard, other_files) =
+            (inode.get_shard(), create_files(a, directory, "other", 64).await);
+        let other_ids = join_all(other_files.iter().map(|file| a.lookup(file))).await;
+        let other_id = other_ids.into_iter().flatten().flatten().find(|id| id.get_shard() == shard);
+        let find_leader = async || {
+            cluster.call_leader(shard, &GetShardStatistics { shard }).await.unwrap();
+            cluster.get_admin().get_leader_hint(shard.into()).unwrap()
+        };
+        // The shard moves to this node. While it joins, the leases of those lookups end.
+        cluster.add_node(NodeKind::Metadata);
+        scenario.sleep(2 * LEASE_TERM).await;
+        let (leader, mut lease_time) = (find_leader().await, Duration::ZERO);
+        cluster.administer(Administer::DrainNode(leader)).await.unwrap();
+        while find_leader().await == leader {
+            if scenario.now() - lease_time >= FILE_LEASE_TERM / 3 {
+                b.client.lookup(location.0, &location.1).await.unwrap();
+                lease_time = scenario.now();
+            }
+        }
+        let duration = change_mode(scenario, &a.client, other_id.unwrap(), 0o600).await;
+        assert!(duration < FILE_LEASE_TERM / 2, "a file without a lease has waited {duration:?}");
+        change_mode(scenario, &a.client, inode, 0o600).await;
+    });
 }
 
 #[test]

@@ -10,6 +10,7 @@ use stripefold_protocol::image::is_image_id;
 use stripefold_protocol::timing::{FILE_LEASE_TERM, Tunable, add_drift_margin};
 use stripefold_protocol::{CacheId, FileKind, Inode, InodeId, Result};
 use stripefold_shard::Reader;
+use tokio::sync::SetOnce;
 
 use crate::leader::Leader;
 
@@ -30,19 +31,49 @@ struct State {
     refusal_ends: FxHashMap<InodeId, Instant>,
     /// The latest log entry whose client can return before this node has applied it.
     early_reply_index: u64,
+    /// The next leader has the list of leases, so no further one is granted.
+    is_handed_over: bool,
 }
 
 pub struct FileLeases {
     /// An earlier leader can have leased the files with ids up to this, until `inherited_end`.
     last_inherited_id: InodeId,
     inherited_end: Instant,
+    /// Set once `state` has the leases of the previous leader, which replace that assumption.
+    inheritance: SetOnce<()>,
     state: Mutex<State>,
 }
 
 impl FileLeases {
     pub fn new(last_inherited_id: InodeId, now: Instant) -> Self {
         let inherited_end = now + add_drift_margin(FILE_LEASE_TERM);
-        Self { last_inherited_id, inherited_end, state: Mutex::default() }
+        let (inheritance, state) = Default::default();
+        Self { last_inherited_id, inherited_end, inheritance, state }
+    }
+
+    /// Until then, an earlier leader can have leased files that `state` lacks.
+    fn get_unknown_lease_end(&self) -> Instant {
+        if self.inheritance.initialized() { Instant::default() } else { self.inherited_end }
+    }
+
+    /// Ends the grants. Returns each leased file with its directory, or `None` if they are not all known.
+    pub(super) fn hand_over_leases(&self, now: Instant) -> Option<Vec<(InodeId, InodeId)>> {
+        let mut state = self.state.lock();
+        state.is_handed_over = true;
+        let leases = state.leases.iter().filter(|(_, lease)| now < lease.end);
+        let files = leases.map(|(file, lease)| (*file, lease.directory));
+        (now >= self.get_unknown_lease_end()).then(|| files.collect())
+    }
+
+    /// `files` is the previous leader's result of [`Self::hand_over_leases`].
+    pub(super) fn inherit_leases(&self, files: Vec<(InodeId, InodeId)>) {
+        let mut state = self.state.lock();
+        for (file, directory) in files {
+            let own_end = state.leases.get(&file).map(|lease| lease.end);
+            let end = self.inherited_end.max(own_end.unwrap_or_default());
+            state.leases.insert(file, Lease { directory, holder: None, end });
+        }
+        let _ = self.inheritance.set(());
     }
 
     /// When no other cache than `cache` can use a lease of `inodes` any more.
@@ -55,7 +86,7 @@ impl FileLeases {
     ) -> Instant {
         let files = inodes.iter().filter(|inode| inode.kind == FileKind::Regular);
         let ends = files.map(|inode| match inode.id <= self.last_inherited_id {
-            true => state.record_change(inode.id, cache, now).max(self.inherited_end),
+            true => state.record_change(inode.id, cache, now).max(self.get_unknown_lease_end()),
             false => state.record_change(inode.id, cache, now),
         });
         ends.fold(now, Instant::max)
@@ -114,6 +145,7 @@ impl Leader {
             && inode.link_count > 0
             && !inode.is_volatile
             && !is_image_id(inode.id)
+            && !state.is_handed_over
             && reader.index >= state.early_reply_index
             && !state.refusal_ends.contains_key(&inode.parent)
             && state.leases.len() < MAX_LEASE_COUNT;
@@ -128,24 +160,32 @@ impl Leader {
 
     /// Call it before the reply to a change of `inodes` by `cache`.
     pub async fn wait_for_file_leases(&self, inodes: &[Inode], cache: CacheId) {
-        let (leases, now) = (&self.leases.file_leases, self.runtime.now());
-        let end = leases.find_end(&mut leases.state.lock(), inodes, cache, now);
-        self.delay_reply(end).await;
+        let leases = &self.leases.file_leases;
+        self.delay_reply(|state| leases.find_end(state, inodes, cache, self.runtime.now())).await;
     }
 
     /// Call it before the reply that grants `cache` the write lease of `directory`.
     pub async fn wait_for_directory_files(&self, directory: InodeId, cache: CacheId) {
-        let (leases, now) = (&self.leases.file_leases, self.runtime.now());
+        let leases = &self.leases.file_leases;
         let is_affected =
             |lease: &&Lease| lease.directory == directory && lease.holder != Some(cache);
-        let end =
-            leases.state.lock().leases.values().filter(is_affected).map(|lease| lease.end).max();
-        self.delay_reply(end.unwrap_or(now).max(leases.inherited_end)).await;
+        let find_end = |state: &mut State| {
+            let ends = state.leases.values().filter(is_affected).map(|lease| lease.end);
+            ends.fold(leases.get_unknown_lease_end(), Instant::max)
+        };
+        self.delay_reply(find_end).await;
     }
 
-    async fn delay_reply(&self, end: Instant) {
+    async fn delay_reply(&self, find_end: impl Fn(&mut State) -> Instant) {
+        let leases = &self.leases.file_leases;
+        let is_inherited = leases.inheritance.initialized();
+        let mut end = find_end(&mut leases.state.lock());
         if self.runtime.now() < end {
             metrics::counter!("stripefold_metadata_file_lease_waits_total").increment(1);
+            if !is_inherited && self.runtime.run_until(end, leases.inheritance.wait()).await.is_ok()
+            {
+                end = end.min(find_end(&mut leases.state.lock()));
+            }
             self.runtime.sleep_until(end).await;
         }
     }

@@ -4,9 +4,11 @@ mod contention;
 mod deadlocks;
 mod file_leases;
 mod grants;
+mod handover;
 mod write_leases;
 
 use std::collections::BTreeSet;
+use std::sync::Arc;
 
 use parking_lot::Mutex;
 use stripefold_platform::{Instant, Runtime};
@@ -17,18 +19,19 @@ use stripefold_shard::Events;
 use self::contention::ContentionTracker;
 use self::deadlocks::BlockedRevocations;
 use self::file_leases::FileLeases;
+pub use self::handover::{HandOverFileLeases, RecentFileLeases};
 
 pub struct Leases {
     contention: Mutex<ContentionTracker>,
     /// The directories whose write lease is being recalled.
     recalls: Mutex<BTreeSet<InodeId>>,
-    file_leases: FileLeases,
+    file_leases: Arc<FileLeases>,
     blocked_revocations: BlockedRevocations,
 }
 
 impl Leases {
     pub fn new(last_inode_id: InodeId, now: Instant) -> Self {
-        let file_leases = FileLeases::new(last_inode_id, now);
+        let file_leases = Arc::new(FileLeases::new(last_inode_id, now));
         let (contention, recalls, blocked_revocations) = Default::default();
         Self { contention, recalls, file_leases, blocked_revocations }
     }

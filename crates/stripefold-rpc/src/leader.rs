@@ -182,7 +182,7 @@ impl ClusterClient {
             if let Some(node) = target {
                 retry_times.set(node, None);
                 attempts.push(async move {
-                    (node, self.call_node(node, request, deadline - runtime.now()).await)
+                    (node, now, self.call_node(node, request, deadline - runtime.now()).await)
                 });
             }
 
@@ -191,7 +191,7 @@ impl ClusterClient {
             let check_time = now + if will_search { check_interval } else { PING_DELAY };
             let retry_time = leader.and_then(|node| retry_times.get(node)).unwrap_or(check_time);
             let wake_time = check_time.min(retry_time).min(deadline);
-            let (node, result) = tokio::select! {
+            let (node, attempt_start, result) = tokio::select! {
                 biased;
                 Some(attempt) = attempts.next() => attempt,
                 () = leader_change => continue,
@@ -205,7 +205,12 @@ impl ClusterClient {
                         if error == Error::Busy { MAX_RETRY_DELAY } else { check_interval };
                     let delay = runtime.add_jitter(backoff.record_failure().min(max_delay));
                     retry_times.set(node, Some(runtime.now() + delay));
-                    last_error = Some(error);
+                    // The deadline cuts a late attempt short, which must not hide why connections fail.
+                    let is_cut_short =
+                        error == Error::Timeout && attempt_start - start > deadline - attempt_start;
+                    if !is_cut_short || !matches!(last_error, Some(Error::Unreachable(_))) {
+                        last_error = Some(error);
+                    }
                 }
                 result => {
                     route.record_answer(node, runtime.now());

@@ -146,7 +146,7 @@ Each of those seeds and tests passes without its patch. `takeover_ends_the_write
 | `d3fe7e2c` | About 1,300, from seed 700 | Seed 1422 lost a `chown` in an owned tree, which the workload had not synced. Seed 1869 had a [lease that no mount knew](bugs/files-that-were-never-repacked.md#a-lease-that-no-mount-knows). Seed 1970 had a sparse pack beside `kernel-jobs`, like the three above, and was not traced |
 | Just before `a868226f`, with those fixes | 400 of `kernel-files` with `packs`, and 150 of `trees` in owned trees with evictions, of which at least 4 had failed before | None |
 | `a868226f` | 400, from seed 5000 | None |
-| `ff7b3aa3`, without link-time optimization | Seeds 0 to 4,999 | Two reads got `EIO` from a stripe with three faults. In seed 1857, a bit was flipped in a fragment of a snapshot's file, which the audit omits, 10 s before the final check stopped two more nodes; a scrub takes 30 s. Seed 3225 has the same error in a clone |
+| `ff7b3aa3`, without link-time optimization | Seeds 0 to 4,999 | Two reads got `EIO` from a stripe with three faults. In seed 1857, a bit was flipped in a fragment of a snapshot's file, which the audit omits, 10 s before the final check stopped two more nodes; a scrub takes 30 s. Seed 3225 has [the same cause](bugs/audit-omitted-images.md) in a clone |
 
 The rows of `8a9b4935` and `f8beb4be` used that combined build without a mutant, so their odd seeds scale other constants than a plain build does. The two rows of `a868226f` used one that keeps the line numbers.
 

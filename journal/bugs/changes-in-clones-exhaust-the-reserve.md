@@ -20,5 +20,5 @@ by reading, locks and pins can too. A writable `open` sends the same request as 
 
 **Tests.** `renames_in_clones_leave_the_metadata_reserve_needs_root`,
 `chmod_in_clones_leaves_the_metadata_reserve_needs_root`, which was an expected failure,
-`known_issue_sometimes_truncations_in_clones_leave_the_metadata_reserve_needs_root` and
-`known_issue_sometimes_many_files_of_clones_are_unlinked_on_full_metadata_disks_needs_root`.
+`known_issue_truncations_in_clones_leave_the_metadata_reserve_needs_root` and
+`known_issue_many_files_of_clones_are_unlinked_on_full_metadata_disks_needs_root`.

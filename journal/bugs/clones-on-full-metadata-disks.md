@@ -12,4 +12,4 @@ available again. Without that limit, listings could fill the space that the stor
 fix has to merge the image with the stored entries for a listing. A node that restarts gets its share again.
 
 **Test.** `clones_on_full_metadata_disks_can_be_checked_and_removed_needs_root`. For the limit,
-`known_issue_sometimes_large_changed_clone_is_listed_on_full_metadata_disks_needs_root`.
+`known_issue_large_changed_clone_is_listed_on_full_metadata_disks_needs_root`.

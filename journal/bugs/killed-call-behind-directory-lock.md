@@ -13,4 +13,4 @@ Not built: releasing the lock with `ESTALE`, since the change may have been sent
 name, since one unavailable shard would then block all walks through the root.
 
 Test: `fatal_signal_ends_a_create_behind_another_create_in_an_outage`, and for the rest
-`known_issue_sometimes_fatal_signal_ends_a_create_that_starts_together_with_another`.
+`known_issue_fatal_signal_ends_a_create_that_starts_together_with_another`.

@@ -11,4 +11,4 @@ for the reply to DESTROY. The command ends when the mount's process continues or
 | The type `fuse` | `syncfs` would report success without saving |
 | The mount's process keeps a reference to its own superblock | It would not see its unmount, and `umount` would return before the open files are saved |
 
-Test: `known_issue_sometimes_lazy_unmount_of_a_paused_mount_returns_needs_root_needs_host_needs_linux_6_18`.
+Test: `known_issue_lazy_unmount_of_a_paused_mount_returns_needs_root_needs_host_needs_linux_6_18`.

@@ -12,4 +12,4 @@ while all nodes were up.
 **What remains.** `local status` and the health metric can still show that moment. So can `status`, if each request meets another
 transfer. In an independent test, a drain with 8 shards showed it in 0 of 8 runs (before: 4), and one with 128 shards in 3 of 8.
 
-**Test.** `known_issue_sometimes_status_stays_available_during_many_leadership_transfers`.
+**Test.** `known_issue_status_stays_available_during_leadership_transfers`, in the simulator.

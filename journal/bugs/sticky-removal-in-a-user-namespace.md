@@ -9,7 +9,7 @@ is still left to the kernel's check.
 
 **Cost.** More reads of `/proc` for such a removal, in place of a repeated call; not measured.
 
-**What remains.** Root outside the mount's PID namespace still gets `ESTALE` (`known_issue_sometimes_hidden_root_removes_a_changing_sticky_entry_needs_root`).
+**What remains.** Root outside the mount's PID namespace still gets `ESTALE` (`known_issue_hidden_root_removes_a_changing_sticky_entry_needs_root`).
 By reading, so does a caller on an id-mapped mount, and one that should get `EPERM` for an unmapped owner.
 
 **Tests.** `root_of_a_user_namespace_removes_a_changing_sticky_entry_needs_root` failed in 1 of 2 runs without the fix, and in 0 of 20 with it.

@@ -4,6 +4,7 @@ use std::cell::Cell;
 use std::time::Duration;
 
 use futures::channel::oneshot;
+use stripefold_protocol::controller::{Administer, Health};
 use stripefold_protocol::metadata::{LockClass, LockMode};
 use stripefold_protocol::{Name, NodeKind};
 use stripefold_sim_platform::Machine;
@@ -117,6 +118,24 @@ fn slow_node_loses_its_shards_and_regains_them_later() {
             assert_eq!(count_led_shards().await, 2);
         });
     }
+}
+
+#[test]
+#[should_panic(expected = "the status is unavailable")]
+fn known_issue_status_stays_available_during_leadership_transfers() {
+    run_default_scenario(async |scenario @ Scenario { cluster, .. }| {
+        let node = cluster.add_node(NodeKind::Metadata);
+        scenario.sleep(LEASE_TERM).await;
+        let id = cluster.find_node_id(&node).unwrap();
+        for command in [Administer::DrainNode, Administer::ResumeNode].repeat(4) {
+            cluster.administer(command(id)).await.unwrap();
+            let deadline = scenario.now() + 2 * LEASE_TERM;
+            while scenario.now() < deadline {
+                let status = cluster.get_status().await.unwrap();
+                assert!(status.health != Health::Unavailable, "the status is unavailable");
+            }
+        }
+    });
 }
 
 #[test]

@@ -141,9 +141,17 @@ fn source_is_absent_once_the_target_is_visible_in_another_shard() {
         let check_names = async {
             let lookup_target =
                 async || observer.lookup_uncached(target.0, &target.1).await.unwrap();
+            // The rename and the lookup each wait for one of the observer's slow revocations.
+            let deadline = scenario.now() + 2 * PROPAGATION_DELAY + PROPAGATION_DELAY / 3;
             while matches!(lookup_target().await, LookupReply::Absent(_)) {
+                assert!(scenario.now() < deadline, "the target is absent");
                 scenario.sleep(PROPAGATION_DELAY / 30).await;
             }
+            assert!(
+                scenario.now() < deadline,
+                "the target is {:?} late",
+                scenario.now() - deadline
+            );
             assert!(!has_name(&observer, &source).await, "both names are present");
         };
         futures::join!(a.rename(&source, &target, RenameMode::Replace), check_names).0.unwrap();

@@ -161,6 +161,35 @@ fn conflicting_change_fences_the_mount_until_a_restart() {
 }
 
 #[test]
+fn chmod_in_an_owned_tree_outlasts_the_failure_of_the_data_that_it_has_joined() {
+    check_chmod_beside_failed_data(async |a| create_leased_directory(a, "tree").await.0);
+}
+
+#[test]
+#[should_panic(expected = "a chmod without a message")]
+fn known_issue_chmod_outlasts_the_failure_of_the_data_that_it_has_joined() {
+    check_chmod_beside_failed_data(async |_| ROOT);
+}
+
+fn check_chmod_beside_failed_data(prepare_directory: impl AsyncFnOnce(&SimulatedMount) -> InodeId) {
+    run_write_back_scenario(async |scenario @ Scenario { cluster, a, b }| {
+        let location = create_location(prepare_directory(a).await, "file");
+        let file = a.create_exclusively(&location).await.unwrap();
+        a.client.write(file.handle, 0, b"public").await.unwrap();
+        cluster.get_world().get_network().isolate_machine(&a.machine);
+        restrict_mode_locally(a, file.inode);
+        a.client.fsync(file.handle).await.unwrap_err();
+        scenario.sleep(AFTER_SESSION_TIMEOUT).await;
+        cluster.get_world().get_network().heal_partitions();
+        scenario.sleep(LEASE_TERM).await;
+        let next_file = a.open_for_writing(file.inode).await.unwrap();
+        a.client.write(next_file.handle, 0, b"secret").await.unwrap();
+        next_file.close().await.unwrap();
+        assert_eq!(b.get_attributes(file.inode).await.unwrap().mode, 0o600);
+    });
+}
+
+#[test]
 fn replayed_unlink_keeps_a_file_whose_last_commit_has_an_older_write() {
     run_write_back_scenario(async |scenario @ Scenario { cluster, a, b }| {
         let (directory, files) = create_leased_directory(a, "tree").await;

@@ -11,7 +11,6 @@ use std::time::{Duration, Instant};
 use rustix::fs::{FallocateFlags, Mode, XattrFlags};
 use rustix::mount::{MountFlags, UnmountFlags};
 use rustix::process::Signal;
-use stripefold_protocol::Error;
 use stripefold_protocol::controller::Health;
 
 use crate::harness::*;
@@ -237,8 +236,9 @@ fn chmod_in_clones_leaves_the_metadata_reserve_needs_root() {
 }
 
 #[test]
-fn known_issue_sometimes_open_files_of_clones_leave_the_metadata_reserve_needs_root() {
-    run_known_issue("the reserve is exhausted", || {
+#[should_panic(expected = "the reserve is exhausted")]
+fn known_issue_open_files_of_clones_leave_the_metadata_reserve_needs_root() {
+    repeat_until_panic(|| {
         change_clones_on_full_disks(|path| {
             if path.ends_with("0") {
                 let entries = fs::read_dir(path.parent().unwrap())?;
@@ -253,16 +253,19 @@ fn known_issue_sometimes_open_files_of_clones_leave_the_metadata_reserve_needs_r
 }
 
 #[test]
-fn known_issue_sometimes_truncations_in_clones_leave_the_metadata_reserve_needs_root() {
-    run_known_issue("the reserve is exhausted", || {
+#[should_panic(expected = "the reserve is exhausted")]
+fn known_issue_truncations_in_clones_leave_the_metadata_reserve_needs_root() {
+    repeat_until_panic(|| {
         change_clones_on_full_disks(|path| File::options().write(true).open(path)?.set_len(0));
     });
 }
 
 #[test]
-fn known_issue_sometimes_many_files_of_clones_are_unlinked_on_full_metadata_disks_needs_root() {
-    run_known_issue("the reserve", || {
+#[should_panic(expected = "the reserve did not admit all deletions")]
+fn known_issue_many_files_of_clones_are_unlinked_on_full_metadata_disks_needs_root() {
+    repeat_until_panic(|| {
         let errors = change_clones_on_full_disks(|path| fs::remove_file(path));
+        assert!(errors.iter().all(|error| error.kind() == ErrorKind::StorageFull), "{errors:?}");
         assert!(errors.is_empty(), "the reserve did not admit all deletions: {errors:?}");
     });
 }
@@ -335,7 +338,12 @@ fn files_in_a_changed_directory_of_a_clone_are_read_on_full_metadata_disks_needs
 }
 
 #[test]
-fn known_issue_sometimes_hard_links_of_a_clone_are_read_on_full_metadata_disks_needs_root() {
+#[should_panic(expected = "cannot read a hard link: Os { code: 28")]
+fn known_issue_hard_links_of_a_clone_are_read_on_full_metadata_disks_needs_root() {
+    repeat_until_panic(read_hard_links_on_full_disks);
+}
+
+fn read_hard_links_on_full_disks() {
     const FILE_COUNT: u64 = 20;
     require_root();
     let cluster = TestCluster::configure().with_storage_nodes(3).start();
@@ -350,16 +358,19 @@ fn known_issue_sometimes_hard_links_of_a_clone_are_read_on_full_metadata_disks_n
     run_command(cluster.create_command(&["tree", "clone"]).args([&source, &target]));
     fill_directory(&cluster, "first", write_file_with_xattr);
     fill_directory(&cluster, "second", write_file_with_xattr);
-    run_known_issue("cannot read a hard link", || {
-        for index in 0..FILE_COUNT {
-            let result = fs::read(target.join(index.to_string()));
-            assert!(result.expect("cannot read a hard link") == generate_bytes(index, 1000));
-        }
-    });
+    for index in 0..FILE_COUNT {
+        let result = fs::read(target.join(index.to_string()));
+        assert!(result.expect("cannot read a hard link") == generate_bytes(index, 1000));
+    }
 }
 
 #[test]
-fn known_issue_sometimes_large_changed_clone_is_listed_on_full_metadata_disks_needs_root() {
+#[should_panic(expected = "No space left on device")]
+fn known_issue_large_changed_clone_is_listed_on_full_metadata_disks_needs_root() {
+    repeat_until_panic(list_changed_clone_on_full_disks);
+}
+
+fn list_changed_clone_on_full_disks() {
     require_root();
     let cluster = TestCluster::configure().with_storage_nodes(3).start();
     let _disks = move_to_small_disks(&cluster, &METADATA_NODES.map(|name| (name, 64)));
@@ -372,19 +383,35 @@ fn known_issue_sometimes_large_changed_clone_is_listed_on_full_metadata_disks_ne
     fill_directory(&cluster, "first", write_file_with_xattr);
     fill_directory(&cluster, "second", write_file_with_xattr);
     fs::remove_file(cluster.get_mountpoint(1).join("target/0")).unwrap();
-    run_known_issue("No space left on device", || {
-        run_command(&mut cluster.create_command(&["admin", "fsck"]));
-        assert_eq!(fs::read_dir(&target).unwrap().map(Result::unwrap).count(), 999);
+    run_command(&mut cluster.create_command(&["admin", "fsck"]));
+    assert_eq!(fs::read_dir(&target).unwrap().map(Result::unwrap).count(), 999);
+}
+
+#[test]
+fn repair_finishes_after_full_metadata_disks_are_enlarged_needs_root() {
+    restore_and_repair_full_disks(WAIT_TIMEOUT, Duration::ZERO, |SmallDisk(path)| {
+        rustix::mount::mount_remount(path, MountFlags::empty(), "size=256m").unwrap()
     });
 }
 
-/// The restore rewrites each inode with its link target, and the repair sends each shard to its followers.
 #[test]
-fn known_issue_sometimes_repair_finishes_on_full_metadata_disks_needs_root() {
+#[ignore = "the writes of the repair have to meet a failed compaction, which no setting forces"]
+#[should_panic(expected = "has not finished while compactions fail")]
+fn known_issue_repair_finishes_on_full_metadata_disks_needs_root() {
+    restore_and_repair_full_disks(Duration::from_secs(45), 2 * WAIT_TIMEOUT, |_| {});
+}
+
+/// The restore rewrites each inode with its link target, and the repair sends each shard to its followers.
+/// Both are repeated for `duration`.
+fn restore_and_repair_full_disks(
+    command_timeout: Duration,
+    duration: Duration,
+    prepare_disk: fn(&SmallDisk),
+) {
     require_root();
-    let last_start_time = Instant::now() + Duration::from_secs(70);
+    let last_start_time = Instant::now() + duration;
     let cluster = TestCluster::configure().with_storage_nodes(3).start();
-    let _disks = move_to_small_disks(&cluster, &METADATA_NODES.map(|name| (name, 24)));
+    let disks = move_to_small_disks(&cluster, &METADATA_NODES.map(|name| (name, 24)));
     let generate_target = |seed| {
         let letters = generate_bytes(seed, 4000).into_iter().map(|byte| b'a' + byte % 26);
         PathBuf::from(String::from_iter(letters.map(char::from)))
@@ -395,47 +422,38 @@ fn known_issue_sometimes_repair_finishes_on_full_metadata_disks_needs_root() {
     let backup_path = backup_path.to_str().unwrap();
     run_stripefold(&cluster, &["admin", "backup", "create", backup_path]);
     ["mount-0", "mount-1"].iter().for_each(|name| terminate_process(&cluster, name));
+    disks.iter().for_each(prepare_disk);
 
     let run_with_timeout = |arguments: &[&str]| {
-        let deadline = Instant::now() + Duration::from_secs(45);
+        let deadline = Instant::now() + command_timeout;
         let mut child = cluster.create_command(arguments).stderr(Stdio::piped()).spawn().unwrap();
         wait_until("the exit", || child.try_wait().unwrap().is_some() || Instant::now() > deadline);
         child.kill().unwrap();
         let Output { status, stderr, .. } = child.wait_with_output().unwrap();
         let stderr = String::from_utf8_lossy(&stderr);
-        // The command exits by itself if a shard has no leader that answers. It reports the transient
-        // error of its last attempt.
-        let errors = [
-            Error::Timeout,
-            Error::NotLeader { leader: None },
-            Error::Busy,
-            Error::Unreachable(String::new()),
-        ];
-        let last_line = stderr.lines().last().unwrap_or_default();
-        let has_no_leader = errors.iter().any(|error| last_line.contains(&error.to_string()));
         assert_no_metadata_node_exited(&cluster);
+        let has_failed_compaction =
+            |name: &&str| cluster.read_log(name).contains("Compaction failed");
         assert!(
-            status.signal() != Some(Signal::KILL.as_raw()) && !has_no_leader,
-            "{arguments:?} has not finished; failed compactions per node: {:?}; {stderr}",
-            METADATA_NODES.map(|name| cluster.read_log(name).matches("Compaction failed").count())
+            status.signal() != Some(Signal::KILL.as_raw())
+                || !METADATA_NODES.iter().any(has_failed_compaction),
+            "{arguments:?} has not finished while compactions fail: {stderr}"
         );
         assert!(status.success(), "{arguments:?} ended with {status}: {stderr}");
     };
-    run_known_issue("has not finished", || {
-        let restore = ["admin", "backup", "restore", backup_path, "--discard-later-changes"];
-        loop {
-            run_with_timeout(&restore);
-            run_with_timeout(&["admin", "repair"]);
-            if Instant::now() > last_start_time {
-                break;
-            }
+    let restore = ["admin", "backup", "restore", backup_path, "--discard-later-changes"];
+    loop {
+        run_with_timeout(&restore);
+        run_with_timeout(&["admin", "repair"]);
+        if Instant::now() > last_start_time {
+            break;
         }
-        cluster.start_process("mount-0");
-        for (path, seed) in &links {
-            let target = fs::read_link(cluster.get_mountpoint(0).join(path)).unwrap();
-            assert!(target == generate_target(*seed), "{path:?} has a wrong target");
-        }
-    });
+    }
+    cluster.start_process("mount-0");
+    for (path, seed) in &links {
+        let target = fs::read_link(cluster.get_mountpoint(0).join(path)).unwrap();
+        assert!(target == generate_target(*seed), "{path:?} has a wrong target");
+    }
 }
 
 #[test]

@@ -163,17 +163,13 @@ fn known_issue_removal_from_another_pid_namespace_has_supplementary_groups_needs
     run_command(&mut build_isolated_command("pid-namespace", ":", &["removal_succeeds_exactly"]));
 }
 
-/// Whether the kernel forwards it depends on its FUSE version.
+/// The expected bytes are `syncfs`. From FUSE protocol 7.47 on, the kernel forwards the call.
 #[test]
-fn known_issue_sometimes_syncfs_saves_without_a_loop_device_needs_root_needs_host() {
+#[should_panic(expected = "right: [115, 121, 110, 99, 102, 115]")]
+fn known_issue_syncfs_saves_without_a_loop_device_needs_root_needs_host() {
     let setup = "mount --bind /dev/null /dev/loop-control";
     let mut command = build_isolated_command("no-ptrace", setup, &["syncfs_commits_writes"]);
-    run_known_issue(
-        "syncfs_commits_writes_and_stores_needs_root_needs_host_needs_linux_6_18 ... FAILED",
-        || {
-            run_command(&mut command);
-        },
-    );
+    repeat_until_panic(|| drop(run_command(&mut command)));
 }
 
 #[test]
@@ -185,6 +181,48 @@ fn former_owner_loses_its_rights_as_a_hidden_caller_needs_root() {
     }
 }
 
+/// Runs `test` without its repetition after `ESTALE`.
+fn run_without_repetition(test: &str) {
+    let mut command = build_isolated_command("pid-namespace", ":", &[test]);
+    run_command(command.env("STRIPEFOLD_TEST_FIRST_CALL", "1"));
+}
+
+#[test]
+#[should_panic(expected = "the first call has got ESTALE")]
+fn known_issue_hidden_former_owner_gets_eperm_at_once_needs_root() {
+    run_without_repetition("permissions::former_owner_loses_its_rights_after_a_remote_chown");
+}
+
+#[test]
+#[should_panic(expected = "the first call has got ESTALE")]
+fn known_issue_hidden_former_owner_in_a_user_namespace_gets_eperm_at_once_needs_root() {
+    run_without_repetition("permissions::former_owner_loses_its_rights_in_a_user_namespace");
+}
+
+#[test]
+#[should_panic(expected = "the first call has got ESTALE")]
+fn known_issue_hidden_user_0_without_capabilities_gets_eperm_at_once_needs_root() {
+    run_without_repetition("permissions::former_owner_loses_its_rights_as_user_0");
+}
+
+#[test]
+#[should_panic(expected = "the first call has got ESTALE")]
+fn known_issue_hidden_owner_changes_the_mode_at_once_after_a_remote_chgrp_needs_root() {
+    run_without_repetition("permissions::chmod_after_a_remote_chgrp");
+}
+
+#[test]
+#[should_panic(expected = "the first call has got ESTALE")]
+fn known_issue_hidden_root_of_a_user_namespace_changes_the_mode_at_once_needs_root() {
+    run_without_repetition("permissions::root_of_a_user_namespace_can_change");
+}
+
+#[test]
+#[should_panic(expected = "the first call has got ESTALE")]
+fn known_issue_hidden_dac_override_permits_touch_at_once_needs_root() {
+    run_without_repetition("permissions::dac_override_in_a_user_namespace");
+}
+
 #[test]
 #[should_panic(expected = "the first fchmod has failed")]
 fn known_issue_first_fchmod_of_a_hidden_caller_succeeds_after_a_remote_chown_needs_root() {
@@ -192,10 +230,11 @@ fn known_issue_first_fchmod_of_a_hidden_caller_succeeds_after_a_remote_chown_nee
 }
 
 #[test]
-fn known_issue_sometimes_hidden_root_removes_a_changing_sticky_entry_needs_root() {
+#[should_panic(expected = "the removal failed\n  left: \"ESTALE\"")]
+fn known_issue_hidden_root_removes_a_changing_sticky_entry_needs_root() {
     let tests = ["user_namespace_removes_a_changing_sticky_entry"];
     let mut command = build_isolated_command("pid-namespace", ":", &tests);
-    run_known_issue("the removal failed", || drop(run_command(&mut command)));
+    repeat_until_panic(|| drop(run_command(&mut command)));
 }
 
 #[test]

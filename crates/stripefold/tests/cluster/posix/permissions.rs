@@ -1,5 +1,6 @@
 //! Changes of the mode of a file that is in use on another mount.
 
+use std::cell::RefCell;
 use std::fs::{self, File, Permissions};
 use std::os::fd::AsRawFd;
 use std::os::unix::fs::{FileExt, MetadataExt, PermissionsExt, fchown};
@@ -195,7 +196,13 @@ fn open_before_remote_chown(
 /// A hidden caller's first call on a descriptor gets `ESTALE` if the kernel has checked the former owner.
 fn repeat_if_hidden<T>(call: impl Fn() -> T, is_stale: impl Fn(&T) -> bool) -> T {
     let result = call();
-    if get_mount_isolation().is_some() && is_stale(&result) { call() } else { result }
+    if get_mount_isolation().is_none() || !is_stale(&result) {
+        return result;
+    }
+    // The expected failures in `isolation` set this.
+    let is_strict = std::env::var_os("STRIPEFOLD_TEST_FIRST_CALL").is_some();
+    assert!(!is_strict, "the first call has got ESTALE");
+    call()
 }
 
 fn is_stale(result: &std::io::Result<()>) -> bool {
@@ -366,16 +373,17 @@ fn former_owner_loses_its_rights_as_user_0_without_capabilities_needs_root() {
     require_root();
     let cluster = TestCluster::start();
     let [a, b] = cluster.get_mounts();
-    // A hidden caller's first call gets `ESTALE`.
-    let call_count = if get_mount_isolation().is_some() { 2 } else { 1 };
     for prefix in ["setpriv --bounding-set -all --inh-caps -all", "unshare --map-root-user"] {
         let script = format!(
             "rm -f file; touch file; exec 3< file; chown 1002:1002 {b:?}/file
-            for _ in $(seq {call_count}); do {prefix} python3 -c 'import os; os.fchmod(3, 0o4777)' 2>&1 || :; done
-            test $(stat -c %a file) != 4777"
+            change_mode() {{ {prefix} python3 -c 'import os; os.fchmod(3, 0o4777)' 2>&1 | tail -n 1 || :; }}
+            change_mode; change_mode; test $(stat -c %a file) != 4777"
         );
         let output = run_script(&a, &script);
-        assert!(output.contains("[Errno 1]"), "the former owner was permitted: {prefix}: {output}");
+        let results = RefCell::new(output.lines());
+        let read_result = || results.borrow_mut().next().unwrap_or_default();
+        let result = repeat_if_hidden(read_result, |line| line.contains("[Errno 116]"));
+        assert!(result.contains("[Errno 1]"), "the former owner was permitted: {prefix}: {output}");
     }
 }
 

@@ -1,0 +1,39 @@
+# Restoring tests that had been weakened
+
+## Problem
+
+While 0.5.0 was made, several tests lost a limit or began to accept an error. Another 17, named `known_issue_sometimes_*`, passed with and without
+their bug, so they could show neither a fix nor a regression.
+
+## Stricter forms
+
+A strict form that passes has replaced the weaker one. One that fails is an expected failure beside it.
+
+| Test | Strict form | Result |
+|---|---|---|
+| `directory_that_is_moved_during_the_removal_…` | No `ESTALE` | Passes |
+| `moved_directory_keeps_its_entries_beside_lookups` | All rounds in one parent, with an open file | Passes, as a second test |
+| Six tests of owners in `posix/permissions.rs` | A hidden caller's first call has the right result | `known_issue_hidden_…_at_once_…`. The ordinary tests accept only `ESTALE` before it |
+| The `trees` workload | Other mounts see a `chown` on its return | Passes. The check follows the sync, and is skipped only if the owner had to replay. Choosing by the seed's faults would have skipped it in most seeds |
+| `close_fails_if_another_mount_has_created_the_name` | The limit includes the takeover | Passes |
+| `open_file_is_saved_and_the_idle_lease_is_released` | 1 s instead of 7 s | Passes outside owned trees, and fails in one, whose leases last 5 s |
+| `source_is_absent_once_the_target_is_visible_…` | A deadline for the target | Passes with the time that the observer's revocations take |
+| Upgrade seeds with write-back | All workloads | Passes. 0.5.0 already has owned trees, so names need their sync before the upgrade too |
+| `chmod_outlasts_the_failure_of_the_data_…` | As before | Passes in an owned tree. Elsewhere the `chmod` waits for the data and fails with it |
+| `log_is_replayed_after_a_split_of_its_directory` | As before | Fails; see below |
+
+**The split that fences an owner.** The shard would have to defer the split of each directory whose write lease has ended with its session. It needs a record
+per directory, and a sign that the replay is complete, which `ReplayLog` lacks. An owner that never returns would keep those directories whole up to 32,768 entries, where the fence
+would return. The complete fix is a replay whose operations are transactions between shards. Neither was built.
+
+## Bugs that need a race
+
+`repeat_until_panic` repeats the trigger for up to 4 minutes, and the test expects one symptom. Two tests did not fit that:
+
+- `status` during transfers did not show in over 35 drains of 128 shards, because the command asks twice. The simulator asks the controller without a pause, and shows it on each seed.
+- The `repair` on full metadata disks stalled in 2 of 9 runs of 70 s. Its expected failure is ignored, so CI does not run it. CI requires instead that the repair succeeds once the disks are enlarged.
+
+## The upgrade in CI
+
+CI builds the previous release from the git history, in the dev profile and the same target directory, so no dependency is built again. A release build would repeat all of them.
+A checkout without that commit prints that the upgrade is not checked, as the tests that need root are skipped. A failure would refuse each shallow clone, and the fixtures still cover the disk formats.

@@ -25,9 +25,15 @@ impl Reader<'_> {
         })
     }
 
-    /// The transactions of the sessions that have ended.
+    /// The transactions of the sessions that have a barrier or have ended.
     pub fn list_stopped_transactions(&self) -> Vec<u64> {
-        self.state.list_orphaned_transactions()
+        let mut numbers = self.state.list_orphaned_transactions();
+        numbers.extend(self.state.transactions.get_running().iter().filter_map(
+            |(number, item)| {
+                self.state.sessions.barriers.contains_key(&item.origin?.0).then_some(number)
+            },
+        ));
+        numbers
     }
 }
 

@@ -26,7 +26,7 @@ use crate::workflows::{Workflow, steps, temporary_trees};
 #[derive(Clone, Serialize, Deserialize)]
 pub struct Transaction {
     /// The session and sequence of the mutation. A split has none.
-    origin: Option<(SessionId, u64)>,
+    pub(crate) origin: Option<(SessionId, u64)>,
     pub cache: CacheId,
     pub time: Timestamp,
     workflow: Workflow,

@@ -1,4 +1,4 @@
-//! The time of a metadata node. A shard's time never goes back, so one wrong clock must not reach it.
+//! The time of a metadata node. A shard's time follows it, so one wrong clock must not reach it.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -6,11 +6,10 @@ use std::time::Duration;
 
 use parking_lot::RwLock;
 use stripefold_platform::{Instant, Runtime};
+use stripefold_protocol::timing::{MAX_CLOCK_SKEW, is_beyond_clock_skew};
 use stripefold_protocol::{NodeId, Timestamp};
 use stripefold_rpc::ClusterClock;
 
-/// How far the cluster's time or a client's `observed_time` can move a shard's time from the median.
-const MAX_CLOCK_SKEW: Duration = Duration::from_secs(600);
 /// A slower reply replaces no sample.
 const MAX_ROUND_TRIP: Duration = Duration::from_millis(500);
 /// Within this distance of the median, the own wall clock is more precise than the samples.
@@ -102,7 +101,7 @@ impl NodeClock {
         Timestamp(if is_own_time_valid { own_time } else { median })
     }
 
-    /// The cluster's time, or just after `observed_time` if that is later.
+    /// The cluster's time, or just after `observed_time` if that is later and not from a jump.
     pub fn choose_time_after(&self, observed_time: Timestamp) -> Timestamp {
         // Until its first synchronization, `cluster_clock` shows this node's wall clock.
         let is_synchronized = self.cluster_clock.is_synchronized();
@@ -110,7 +109,10 @@ impl NodeClock {
         let is_plausible =
             is_synchronized && median.0.abs_diff(cluster_time.0) <= MAX_CLOCK_SKEW.as_nanos();
         let time = if is_plausible { cluster_time } else { median };
-        let earliest_time = Timestamp(observed_time.0.saturating_add(1));
+        let earliest_time = match is_beyond_clock_skew(observed_time, median) {
+            true => time,
+            false => Timestamp(observed_time.0.saturating_add(1)),
+        };
         time.max(earliest_time).min(median.saturating_add(MAX_CLOCK_SKEW))
     }
 }

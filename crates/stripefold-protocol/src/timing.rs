@@ -5,12 +5,21 @@ use std::cell::RefCell;
 use std::panic::Location;
 use std::time::Duration;
 
-use crate::{ClusterMap, Membership, NodeKind};
+use crate::{ClusterMap, Membership, NodeKind, Timestamp};
 
 /// The ratio by which the monotonic clocks of two machines can differ in rate.
 const MAX_CLOCK_RATE_RATIO: f64 = 1.01;
 /// The kernel rounds a timeout up, and checks it, in ticks of at most 10 ms.
 pub const MAX_KERNEL_TIMEOUT_DELAY: Duration = Duration::from_millis(20);
+
+/// How far the cluster's time or a client's `observed_time` can move a shard's time from the median.
+pub const MAX_CLOCK_SKEW: Duration = Duration::from_secs(600);
+
+/// True if only a jump of the clocks can put `time` so far after `now`. Later changes do not follow such a time.
+pub fn is_beyond_clock_skew(time: Timestamp, now: Timestamp) -> bool {
+    // The margin keeps two leaders from disagreeing about a time at the limit.
+    time > now.saturating_add(MAX_CLOCK_SKEW + Duration::from_secs(60))
+}
 
 /// How long a leader waits until `duration` has passed on any client's clock.
 pub fn add_drift_margin(duration: Duration) -> Duration {

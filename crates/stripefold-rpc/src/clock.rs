@@ -9,6 +9,7 @@ use std::time::Duration;
 
 use stripefold_platform::{Instant, Runtime, Worker};
 use stripefold_protocol::metadata::ReadClock;
+use stripefold_protocol::timing::is_beyond_clock_skew;
 use stripefold_protocol::{InodeId, Result, Timestamp};
 
 use crate::ClusterClient;
@@ -50,6 +51,13 @@ impl ClusterClock {
     pub fn read_time(&self) -> Timestamp {
         let uptime = self.cluster.get_runtime().now() - Instant::default();
         Timestamp(self.offset.load(Relaxed).into()).saturating_add(uptime)
+    }
+
+    /// Catches up with a shard's `time` after a long stop of the monotonic clock.
+    pub fn skip_to_time(&self, time: Timestamp) {
+        if is_beyond_clock_skew(time, self.read_time()) {
+            self.offset.store(compute_offset(time, self.cluster.get_runtime().now()), Relaxed);
+        }
     }
 
     /// Fails if the root directory's shard does not answer within `request_timeout`.

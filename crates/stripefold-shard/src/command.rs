@@ -31,7 +31,7 @@ use crate::trees::materialization::DirectoryRecords;
 use crate::workflows::expiry::ExpiryBatch;
 use crate::workflows::steps::{ExecuteStep, StepOutput, StepValue};
 
-/// A command with the leader's time. The shard's clock follows these times but never goes back.
+/// A command with the leader's time. The shard's clock follows these times, and goes back only after a large jump.
 #[derive(Clone, Debug, Deserialize)]
 pub struct TimedCommand {
     pub time: Timestamp,

@@ -26,6 +26,7 @@ mod tests;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use stripefold_protocol::history::get_timeline_start;
+use stripefold_protocol::timing::is_beyond_clock_skew;
 use stripefold_protocol::{
     Error, InodeId, RaftGroupId, Result, ShardId, Timestamp, decode, encode,
 };
@@ -162,7 +163,10 @@ impl ShardState {
                 events: Events::default(),
             });
         }
-        self.header.clock = time.max(Timestamp(self.header.clock.0 + 1));
+        self.header.clock = match is_beyond_clock_skew(self.header.clock, time) && !is_format_1 {
+            true => time,
+            false => time.max(Timestamp(self.header.clock.0 + 1)),
+        };
         let busy_shards = busy_shards.as_deref().unwrap_or_default();
         let mut applier = Applier { is_format_1, busy_shards, ..Applier::new(self, store, index) };
         let reply = separate_fatal_error(dispatch::dispatch_command(&mut applier, command))?

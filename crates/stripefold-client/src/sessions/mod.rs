@@ -162,6 +162,7 @@ impl Sessions {
         let _permit = self.opening_lock.read().await;
         self.check_index(shard, seen_index, terms.session.id.0)?;
         // After a suspend this precedes the next synchronization of the clock.
+        self.context.clock.cluster_clock.skip_to_time(terms.time);
         self.context.clock.observe_time(terms.time);
         // The barriers that were raised so far do not cover this session.
         self.end_lock_terms();

@@ -218,9 +218,15 @@ pub(crate) fn retain_for_backup(applier: &mut Applier, stripe: Stripe, end_index
 /// Creates no watermark, which only protocol version 3 permits.
 pub(crate) fn advance_backup_watermark(applier: &mut Applier) -> Result<()> {
     if applier.get_reader().get_backup_watermark()?.is_some() {
-        applier.store.put(WATERMARK_KEY, encode(&applier.time));
+        applier.store.put(WATERMARK_KEY, encode(&choose_backup_time(applier)?));
     }
     Ok(())
+}
+
+/// These times order backups and states, so they do not go back with the shard's time.
+fn choose_backup_time(applier: &Applier) -> Result<Timestamp> {
+    let watermark = applier.get_reader().get_backup_watermark()?.unwrap_or_default();
+    Ok(if applier.time < watermark { Timestamp(watermark.0 + 1) } else { applier.time })
 }
 
 /// A restored or rolled-back state can predate the confirmations.
@@ -238,7 +244,7 @@ pub(crate) fn change_backup(applier: &mut Applier, id: u64, change: BackupChange
         (BackupChange::BeginUnconfirmed, None) => {
             change_backup_status(applier, id, BackupChange::Begin)?;
             applier.state.backups.deadlines.insert(applier.store, id, deadline);
-            applier.store.put(WATERMARK_KEY, encode(&applier.time));
+            applier.store.put(WATERMARK_KEY, encode(&choose_backup_time(applier)?));
         }
         (BackupChange::Renew | BackupChange::Confirm, None | Some(BackupStatus::Releasing)) => {
             return Err(Error::Invalid(format!(
@@ -268,7 +274,10 @@ fn change_backup_status(applier: &mut Applier, id: u64, change: BackupChange) ->
             )));
         }
         (BackupChange::Begin, None) => Backup {
-            summary: BackupSummary { time: applier.time, status: BackupStatus::Open },
+            summary: BackupSummary {
+                time: choose_backup_time(applier)?,
+                status: BackupStatus::Open,
+            },
             begin_index: applier.index,
             seal_index: u64::MAX,
             sequence_ends: BTreeMap::new(),

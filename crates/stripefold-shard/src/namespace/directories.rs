@@ -5,6 +5,7 @@ use stripefold_protocol::image::is_image_id;
 use stripefold_protocol::metadata::{
     EntryChange, LeaseKey, NewInode, PartitionAttributes, WatchKey,
 };
+use stripefold_protocol::timing::is_beyond_clock_skew;
 use stripefold_protocol::{
     Entry, Errno, Error, FileKind, InodeId, Name, Result, ShardId, Timestamp, encode,
     get_entry_shard,
@@ -319,13 +320,20 @@ fn update_directory_attributes(
     directory: InodeId,
     partition: &mut Partition,
 ) -> Result<()> {
+    let shard_time = applier.state.get_time();
     if !partition.shards.is_empty() {
+        if is_beyond_clock_skew(partition.change_time, shard_time) {
+            partition.change_time = applier.time;
+        }
         partition.change_time = partition.change_time.max(applier.entry_time);
         splits::mark_partition_dirty(applier, directory, partition);
         return Ok(());
     }
     let mut record = applier.get_reader().get_inode(directory)?;
     record.inode.link_count = partition.subdirectory_count.saturating_add(2);
+    if is_beyond_clock_skew(record.inode.ctime, shard_time) {
+        (record.inode.mtime, record.inode.ctime) = (applier.time, applier.time);
+    }
     record.inode.record_entry_change(applier.entry_time);
     inodes::write_inode(applier, record);
     Ok(())

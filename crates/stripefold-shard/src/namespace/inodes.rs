@@ -209,7 +209,10 @@ pub(crate) fn revoke_inode_lease(applier: &mut Applier, inode: &Inode) -> bool {
 
 /// Sets ctime, revokes the inode's lease and stores the record.
 pub(crate) fn update_inode(applier: &mut Applier, mut record: InodeRecord) {
-    record.inode.ctime = applier.time;
+    let Timestamp(previous) = record.inode.ctime;
+    // A ctime from a jump of the clocks still rises, because mounts order a file's states by it.
+    let is_ahead = previous > applier.state.get_time().0;
+    record.inode.ctime = if is_ahead { Timestamp(previous + 1) } else { applier.time };
     revoke_inode_lease(applier, &record.inode);
     write_inode(applier, record);
 }

@@ -75,7 +75,8 @@ pub(crate) fn apply_logged_operation(
     (applier.time, applier.entry_time) = (time, entry_time);
     for id in list_existing_inodes(operation) {
         // A concurrent mutation must not make the ctime go back.
-        applier.time = applier.time.max(applier.get_reader().get_inode(id)?.inode.ctime);
+        let ctime = applier.get_reader().get_inode(id)?.inode.ctime;
+        applier.time = applier.time.max(ctime.min(applier.state.get_time()));
     }
     match change {
         LoggedChange::Create { directory, name, inode } => {

@@ -139,7 +139,8 @@ fn replay_operation(
     list_existing_inodes(operation)
         .try_for_each(|id| applier.state.captures.check_not_frozen(id))?;
     for (id, ctime) in preconditions.into_iter().flatten() {
-        if applier.get_reader().get_change_time(id)? > ctime {
+        // After a jump of the clocks, another client's change can have an earlier time.
+        if applier.get_reader().get_change_time(id)? != ctime {
             return Err(Errno::Stale.into());
         }
     }

@@ -10,6 +10,7 @@ use stripefold_protocol::image::{AttachOptions, ImageTree};
 use stripefold_protocol::metadata::{
     SchedulePolicy, Snapshot, SnapshotChange, SnapshotKey, SnapshotQuery, SnapshotSchedule,
 };
+use stripefold_protocol::timing::is_beyond_clock_skew;
 use stripefold_protocol::{
     Errno, Error, InodeId, Name, Result, ShardId, Timestamp, UserCredentials, encode,
 };
@@ -106,7 +107,9 @@ impl ShardState {
             .collect();
         self.snapshots.schedules.find_keys(|_, SnapshotSchedule { key, policy, .. }| {
             let get_period = |time: &Timestamp| time.0 / policy.interval.as_nanos() as i128;
-            latest_times.get(&(&key.source, &key.name)).map(get_period) < Some(get_period(&now))
+            let latest_time = latest_times.get(&(&key.source, &key.name));
+            latest_time.filter(|time| !is_beyond_clock_skew(**time, now)).map(get_period)
+                < Some(get_period(&now))
         })
     }
 }

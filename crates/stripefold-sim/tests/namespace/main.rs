@@ -5,6 +5,7 @@ mod attached_trees;
 mod automatic_trees;
 mod busy_directories;
 mod busy_shards;
+mod clock_jumps;
 mod conditional_changes;
 mod directories;
 mod early_replies;

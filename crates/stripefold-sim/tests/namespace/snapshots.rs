@@ -184,6 +184,22 @@ fn schedule_runs_without_mounts_across_restarts_and_keeps_snapshots_of_a_removed
 }
 
 #[test]
+fn schedule_continues_after_a_corrected_clock_jump() {
+    run_default_scenario(async |scenario @ Scenario { a, .. }| {
+        let (source, trees) =
+            (a.make_directory(ROOT, "source").await.unwrap(), a.client.get_trees());
+        let policy = SchedulePolicy { interval: Duration::from_secs(3), keep_count: 2 };
+        trees.set_snapshot_schedule(build_key("often"), USER, Some(policy)).await.unwrap();
+        clock_jumps::run_during_jump(scenario, async {}).await;
+        scenario.sleep(clock_jumps::SYNCHRONIZATION_DELAY).await;
+        a.write_file(&create_location(source, "file"), b"corrected").await.unwrap();
+        scenario.sleep(2 * policy.interval).await;
+        let newest = trees.list_snapshots().await.unwrap().pop().unwrap();
+        assert!(read_snapshot(a, &newest).await.unwrap().contains_key("/file"));
+    });
+}
+
+#[test]
 fn no_change_waits_for_the_failed_leader_that_ran_a_schedule() {
     run_default_scenario(async |scenario @ Scenario { cluster, a, .. }| {
         a.make_directory(ROOT, "source").await.unwrap();

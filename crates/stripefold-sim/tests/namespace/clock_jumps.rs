@@ -1,0 +1,85 @@
+//! The wall clocks of all metadata nodes jump forward, and are corrected.
+
+use stripefold_protocol::{NodeKind, Timestamp};
+
+use crate::replays::{AFTER_SESSION_TIMEOUT, assert_fenced};
+use crate::write_back::{
+    create_leased_directory, create_mode_change, run_write_back_scenario, unlink_locally,
+};
+use crate::*;
+
+const JUMP_MILLISECONDS: i64 = 3_600_000;
+/// Enough for all nodes and mounts to follow the median.
+pub const SYNCHRONIZATION_DELAY: Duration = Duration::from_secs(12);
+
+fn shift_metadata_clocks(scenario: &Scenario, milliseconds: i64) {
+    let nodes = scenario.cluster.get_nodes(NodeKind::Metadata);
+    nodes.iter().for_each(|node| node.machine.shift_wall_clock(milliseconds));
+}
+
+/// Runs `changes` once the whole cluster is ahead, and then corrects the clocks.
+pub async fn run_during_jump<T>(scenario: &Scenario, changes: impl Future<Output = T>) -> T {
+    shift_metadata_clocks(scenario, JUMP_MILLISECONDS);
+    scenario.sleep(SYNCHRONIZATION_DELAY).await;
+    let result = changes.await;
+    shift_metadata_clocks(scenario, -JUMP_MILLISECONDS);
+    result
+}
+
+#[test]
+fn modification_times_follow_the_corrected_clocks() {
+    run_default_scenario(async |scenario @ Scenario { a, b, .. }| {
+        let create_tree = async |index: u32| {
+            let directory = a.make_directory(ROOT, index.to_string()).await.unwrap();
+            (directory, a.write_file(&create_location(directory, "old"), b"old").await.unwrap())
+        };
+        let trees = run_during_jump(scenario, join_all((0..8).map(create_tree))).await;
+        scenario.sleep(SYNCHRONIZATION_DELAY).await;
+        for (directory, old_file) in trees {
+            let previous_ctime = a.get_attributes(old_file).await.unwrap().ctime;
+            let file = a.open_for_writing(old_file).await.unwrap();
+            a.client.write(file.handle, 0, b"new").await.unwrap();
+            file.close().await.unwrap();
+            let new_file = a.write_file(&create_location(directory, "new"), b"new").await.unwrap();
+            for inode in [old_file, new_file, directory] {
+                let Timestamp(mtime) = b.get_attributes(inode).await.unwrap().mtime;
+                let distance = b.client.get_runtime().read_wall_clock().0.abs_diff(mtime);
+                assert!(distance < PROPAGATION_DELAY.as_nanos(), "{inode} is off by {distance} ns");
+            }
+            assert!(b.get_attributes(old_file).await.unwrap().ctime > previous_ctime);
+        }
+    });
+}
+
+/// Until its next synchronization, the owner predicts later ctimes than the shard stores.
+#[test]
+fn replayed_unlink_keeps_a_commit_of_another_mount_after_a_clock_jump() {
+    for delay in (0..12).map(|index| index * Duration::from_millis(500)) {
+        run_write_back_scenario(async |scenario @ Scenario { cluster, a, b }| {
+            run_during_jump(scenario, async {}).await;
+            scenario.sleep(delay).await;
+            let (directory, files) = create_leased_directory(a, "tree").await;
+            let inode = a.lookup(&files[0]).await.unwrap().unwrap();
+            a.client.sync_directory(directory).await.unwrap();
+            let (network, nodes) =
+                (cluster.get_world().get_network(), cluster.get_nodes(NodeKind::Metadata));
+            nodes.iter().for_each(|node| network.block_link(&node.machine, &a.machine));
+            a.client.set_attributes(inode, None, create_mode_change(0o600)).await.unwrap();
+            scenario.sleep(Duration::from_millis(100)).await;
+            unlink_locally(a, &files[0]);
+            a.machine.pause();
+            scenario.sleep(AFTER_SESSION_TIMEOUT).await;
+            assert_eq!(b.get_attributes(inode).await.unwrap().mode, 0o600);
+            let file = b.open_for_writing(inode).await.unwrap();
+            b.client.write(file.handle, 0, b"saved").await.unwrap();
+            file.close().await.unwrap();
+            // A replay fails anyway while the file is volatile.
+            scenario.sleep(LEASE_TERM).await;
+            network.heal_partitions();
+            a.machine.resume();
+            let result = a.client.sync_directory(directory).await;
+            assert_eq!(b.lookup(&files[0]).await, Ok(Some(inode)), "delay {delay:?}");
+            assert_fenced(result);
+        });
+    }
+}

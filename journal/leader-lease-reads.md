@@ -38,10 +38,22 @@ Longest stall of `stripefold bench run --clients 4 --workers 16 create` on a loc
 In the runs with 37 and 77 ms the node probably led none of the four directories' shards. End-to-end
 read latency was lost in the noise of the machine: medians ranged from 0.005 to 0.6 ms.
 
-**Decision.** Leases are on. They remove a round trip from every uncached lookup and cost about 100 ms
+**First decision.** Leases were on until 0.5.0. They remove a round trip from every uncached lookup and cost about 100 ms
 after a kill, which stays within half of the 500 ms target. The lease is as short as it can be: two
 heartbeat intervals, so that it never lapses under a healthy leader. They add no new kind of assumption,
 because client caches already depend on clock rates.
+
+**Second decision.** Leases are off. The assumption was of a new kind after all: a client with stopped clocks misleads only itself,
+but [a leader misleads every reader](bugs/leader-with-stopped-clock-served-old-data.md). The table has the median time of `open`, `read` and `close` of a
+100-byte file that another mount has just created, for 300 files. It is from the release build of 0.5.0 with the setting changed,
+alternately three times at a load average of 75, which makes the last row noisy. Creates did not differ beyond the noise.
+
+| Round trip | Lease | ReadIndex |
+|---|---|---|
+| Loopback | 0.70, 0.82, 0.77 ms | 0.97, 1.13, 1.07 ms |
+| 2 ms | 3.4, 11.6, 6.1 ms | 6.5, 5.7, 6.7 ms |
+
+Each uncached query costs one more round trip between metadata nodes. The heartbeats that this adds were not measured on many machines.
 
 **What was missed.** To check the tests, the rule that a bound follower refuses votes was removed. The
 random fault search did not notice: the ordinary protection of a healthy leader hides the window

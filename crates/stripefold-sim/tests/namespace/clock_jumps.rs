@@ -83,3 +83,19 @@ fn replayed_unlink_keeps_a_commit_of_another_mount_after_a_clock_jump() {
         });
     }
 }
+
+#[test]
+#[should_panic(expected = "the time has stopped")]
+fn known_issue_times_advance_after_a_small_jump_back() {
+    run_default_scenario(async |scenario @ Scenario { a, .. }| {
+        let read_new_mtime = async |name| {
+            scenario.sleep(SYNCHRONIZATION_DELAY).await;
+            let inode = a.write_file(&create_location(ROOT, name), b"data").await.unwrap();
+            a.get_attributes(inode).await.unwrap().mtime
+        };
+        read_new_mtime("before").await;
+        shift_metadata_clocks(scenario, -300_000);
+        let (first, second) = (read_new_mtime("first").await, read_new_mtime("second").await);
+        assert!(second > first.saturating_add(Duration::from_secs(1)), "the time has stopped");
+    });
+}

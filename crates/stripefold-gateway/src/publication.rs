@@ -3,7 +3,6 @@
 use std::sync::Arc;
 
 use s3s::{S3Error, S3ErrorCode};
-use stripefold_protocol::metadata::ExpectedState;
 use stripefold_protocol::{Acl, Errno, FileKind, Inode, Name};
 
 use crate::conditions::Conditions;
@@ -97,11 +96,10 @@ impl Publication {
                 staged.insert(self.stage_file(Staging::find_or_create(&self.tree).await?).await?)
             }
         };
-        let expected = previous.as_ref().filter(|_| self.conditions.restricts_writes());
-        let data_version = expected.map(|inode| inode.data_version);
-        let state = previous.as_ref().map(|inode| ExpectedState { mode: inode.mode, data_version });
         let (source, target) = ((staging.directory.id, &*staged_name), (directory, &self.name));
-        self.tree.replace_file(source, target, state, expected.map(|inode| inode.id)).await?;
+        self.tree
+            .replace_file(source, target, previous.as_deref(), self.conditions.restricts_writes())
+            .await?;
         Ok(previous.is_some())
     }
 

@@ -8,8 +8,8 @@ use s3s::S3ErrorCode;
 use stripefold_client::{Client, DirectoryEntry, LookupReply, Remover};
 use stripefold_protocol::metadata::{ExpectedState, NewInode, RenameMode, XattrCondition};
 use stripefold_protocol::{
-    Capability, EXECUTE_ACCESS, Errno, FileKind, Inode, InodeId, Name, READ_ACCESS, STICKY_BIT,
-    UserCredentials, WRITE_ACCESS,
+    Capability, EXECUTE_ACCESS, Errno, Feature, FileKind, Inode, InodeId, Name, READ_ACCESS,
+    STICKY_BIT, UserCredentials, WRITE_ACCESS,
 };
 
 use crate::error::{Error, Result, allow_absent};
@@ -301,17 +301,26 @@ impl Tree {
         self.sync_names().await
     }
 
-    /// Fails with `Stale` if `name` refers to another inode than `expected`. Without a `state`, it
-    /// fails with `Exists` if `name` is present.
+    /// Fails with `WouldBlock` if the target has another mode, group or ACL than `previous`, or with
+    /// `is_conditional` other bytes. It then also fails with `Stale` for another inode. Without
+    /// `previous`, it fails with `Exists` if `name` is present.
     pub async fn replace_file(
         &self,
         source: (InodeId, &Name),
         (directory, name): (&Inode, &Name),
-        state: Option<ExpectedState>,
-        expected: Option<InodeId>,
+        previous: Option<&Inode>,
+        is_conditional: bool,
     ) -> Result<()> {
         self.check_writable(directory)?;
-        let mode = state.map_or(RenameMode::NoReplace, RenameMode::ReplaceUnchanged);
+        let mode = previous.map_or(RenameMode::NoReplace, |inode| {
+            let data_version = is_conditional.then_some(inode.data_version);
+            let state = ExpectedState { mode: inode.mode, data_version };
+            match self.client.get_cluster().get_map().supports(Feature::AccessConditions) {
+                true => RenameMode::ReplaceWithSameAccess(state, inode.compute_access_hash()),
+                false => RenameMode::ReplaceUnchanged(state),
+            }
+        });
+        let expected = previous.filter(|_| is_conditional).map(|inode| inode.id);
         let has_privilege = &|_: (_, &_), _: &_| self.user.has_capability(Capability::Fowner);
         let remover =
             Remover { uid: Some(self.user.uid), has_privilege, expected_directory: expected };

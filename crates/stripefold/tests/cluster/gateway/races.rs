@@ -91,6 +91,25 @@ fn upload_keeps_a_chmod_just_before_its_rename() {
 }
 
 #[test]
+fn upload_keeps_a_change_of_the_acl_just_before_its_rename() {
+    const NAME: &str = "system.posix_acl_access";
+    // Mode 644, and no access for user 61002. Each entry has a tag, permissions and an id.
+    let entries: [u64; 5] = [6 << 16 | 1, 61002 << 32 | 2, 4 << 16 | 4, 4 << 16 | 16, 4 << 16 | 32];
+    let acl = [&2u32.to_le_bytes(), entries.map(u64::to_le_bytes).as_flattened()].concat();
+    let deny_user = |path: &Path| {
+        let inode = path.metadata().unwrap().ino();
+        rustix::fs::setxattr(path, NAME, &acl, rustix::fs::XattrFlags::empty()).unwrap();
+        path.metadata().unwrap().ino() == inode
+    };
+    race_with_conditional_uploads(&Fixture::start(), deny_user, |path, is_changed, status| {
+        assert_eq!(status, 200, "an ACL has failed the precondition");
+        let has_acl = rustix::fs::getxattr(path, NAME, &mut [0; 64]).is_ok();
+        assert!(!is_changed || has_acl, "the ACL is lost");
+        fs::remove_file(path).unwrap();
+    });
+}
+
+#[test]
 fn upload_keeps_a_chmod_during_its_body() {
     let fixture = Fixture::start();
     let (gateway, path) = (fixture.start_gateway(&[]), fixture.root.join("bucket/file"));
@@ -161,15 +180,19 @@ fn follow_ends_at_a_truncation_although_the_last_bytes_are_rewritten_identically
 fn replacement_recreates_a_directory_that_is_removed_with_its_target() {
     let fixture = Fixture::start();
     let (gateway, path) = (fixture.start_gateway(&[]), fixture.root.join("bucket/a/file"));
-    for round in 0..2 * ROUND_COUNT {
-        gateway.send_http("owner", "PUT /bucket/a/file", b"old");
-        let mut stream = start_upload(&gateway, "/bucket/a/file", b"ab");
-        stream.write_all(b"b").unwrap();
-        std::thread::sleep(Duration::from_micros(150) * round);
-        fs::remove_file(&path).unwrap();
-        drop(fs::remove_dir(path.parent().unwrap()));
-        let status_line = BufReader::new(stream).lines().next().unwrap().unwrap();
-        assert!(status_line.starts_with("HTTP/1.1 20"), "{status_line}");
+    let send_upload = || gateway.send_http("owner", "PUT /bucket/a/file", b"old");
+    // The first replacement creates the staging directory.
+    send_upload();
+    for _ in 0..ROUND_COUNT {
+        send_upload();
+        std::thread::scope(|scope| {
+            let upload = scope.spawn(send_upload);
+            while !upload.is_finished() && fixture.list_names(".stripefold-uploads").is_empty() {}
+            fs::remove_file(&path).unwrap();
+            drop(fs::remove_dir(path.parent().unwrap()));
+            let status = upload.join().unwrap().status;
+            assert!([200, 201].contains(&status), "status {status}");
+        });
     }
 }
 

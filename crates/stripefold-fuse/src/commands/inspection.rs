@@ -69,6 +69,10 @@ fn check_inode(context: &CommandContext, inode: &ImageInode) -> Result<()> {
     if inode.xattrs.iter().any(|(name, _)| name.starts_with(b"trusted.overlay.")) {
         bail!("it has an extended attribute of overlayfs");
     }
+    // A copy-up to XFS would make it the file's ACL.
+    if inode.xattrs.iter().any(|(name, _)| name.starts_with(b"trusted.SGI_ACL_")) {
+        bail!("it has an ACL in the format of XFS");
+    }
     let xattr_bytes: usize =
         inode.xattrs.iter().map(|(name, value)| name.len() + value.len()).sum();
     ensure!(

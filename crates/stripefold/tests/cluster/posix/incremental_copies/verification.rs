@@ -229,6 +229,12 @@ fn acls_on_xfs_are_copied_under_one_name_needs_root() {
         tar -c --xattrs --xattrs-include '*' -C volume/export . | stripefold tree import - $a/extracted
         stripefold workspace run $new volume/job --local-writes --publish file=$a/published -- touch file
         for copy in imported updated extracted; do diff <(list_acls $new) <(list_acls $a/$copy) >&2; done
+        # An import of release 0.5.0 has kept the second name of an ACL that was revoked later.
+        mkdir $a/legacy; touch $a/legacy/file
+        (cd volume/export; getfattr -n trusted.SGI_ACL_FILE -e hex file) | (cd $a/legacy; setfattr --restore -)
+        legacy=$(stripefold snapshot create $a/legacy old); stripefold snapshot export $legacy volume/legacy
+        getfacl -s volume/legacy/file
+        stripefold workspace run $legacy volume/job --local-writes -- sh -ec 'touch file; getfacl -s file'
         getfattr -R -m '^trusted.SGI' $a/{imported,updated,extracted,published}"#;
     assert_eq!(test.run_script(script), "");
 }

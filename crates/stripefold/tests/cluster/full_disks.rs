@@ -245,7 +245,7 @@ fn known_issue_open_files_of_clones_leave_the_metadata_reserve_needs_root() {
                 let files = entries.map(|entry| File::open(entry?.path()));
                 let _files = files.collect::<io::Result<Vec<_>>>()?;
                 // A mount pins only the files that stay open.
-                std::thread::sleep(Duration::from_secs(50));
+                std::thread::sleep(WAIT_TIMEOUT);
             }
             Ok(())
         });

@@ -33,6 +33,15 @@ would return. The complete fix is a replay whose operations are transactions bet
 - `status` during transfers did not show in over 35 drains of 128 shards, because the command asks twice. The simulator asks the controller without a pause, and shows it on each seed.
 - The `repair` on full metadata disks stalled in 2 of 9 runs of 70 s. Its expected failure is ignored, so CI does not run it. CI requires instead that the repair succeeds once the disks are enlarged.
 
+## Tests that fail on some seeds
+
+| Test | Seed offsets that failed | State |
+|---|---|---|
+| `killed_metadata_node_causes_one_stall_…` | 5 of 40, and none of 40 after the fix | [Fixed](bugs/transfer-delayed-unleased-files.md) |
+| `slow_receiver_does_not_limit_a_rebuild` | 1 of 60 | The slow node has two slots, and completes both over 2 s after all others. It may hedge decodes that only its own link makes late, or decode for others; neither was measured |
+| `slow_node_loses_its_shards_…` | None of 150 | The cause of its earlier failures remains: a node whose transfers time out has no samples |
+| The tests of slow links | None of 60 | The earlier failure is not traced |
+
 ## The upgrade in CI
 
 CI builds the previous release from the git history, in the dev profile and the same target directory, so no dependency is built again. A release build would repeat all of them.

@@ -8,3 +8,5 @@
 A batch also counts the bytes of its ACLs. The clocks are logged in as many entries as they need.
 
 **Test.** `batch_of_a_setter_with_many_groups_fits_its_record`, `clocks_of_policies_with_many_groups_outlast_a_failover`.
+
+The second test also passes without its fix once a write set can span log entries. The fix keeps those entries short, and works before that is active.

@@ -125,9 +125,10 @@ pub(crate) async fn list_policy_warnings(cluster: &ClusterClient) -> Vec<String>
         async |shard| cluster.call_leader(shard, &ListSuspendedPolicies { shard }, deadline).await;
     let shards = (0..map.shard_count).map(ShardId).filter(|_| map.supports(Feature::FileUses));
     let policies = join_all(shards.map(list_policies)).await.into_iter().flatten().flatten();
+    let inspector = &stripefold_client::Inspector::new(cluster, WARNING_TIMEOUT);
     let describe_policy =
-        |(id, reason)| format!("policy of the directory with inode {id}: {reason}");
-    policies.take(MAX_WARNING_COUNT).map(describe_policy).collect()
+        async |(id, reason)| format!("policy of {}: {reason}", inspector.describe_path(id).await);
+    join_all(policies.take(MAX_WARNING_COUNT).map(describe_policy)).await
 }
 
 fn send_command<C: MountCommand>(directory: &Path, verb: &str, command: &C) -> Result<C::Reply> {

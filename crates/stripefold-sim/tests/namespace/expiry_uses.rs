@@ -6,7 +6,7 @@ use stripefold_client::OpenOptions;
 use stripefold_protocol::metadata::{AttributeChanges, PolicyRule, RenameMode, TimeChange};
 use stripefold_protocol::{Errno, NodeKind, Scope, Timestamp};
 
-use crate::expiry::{RULES, USER, create_old_files, list_files, set_mtime};
+use crate::expiry::{RULES, USER, YEAR_MILLISECONDS, create_old_files, list_files, set_mtime};
 use crate::images::{RETENTION, attach_clone, create_model, run_image_scenario};
 use crate::*;
 
@@ -210,6 +210,23 @@ fn open_or_change_of_times_during_a_pass_fails_or_keeps_the_file() {
         );
     }
     assert!(kept_count > 0 && missed_count > 0, "{kept_count} and {missed_count}: no race");
+}
+
+#[test]
+fn size_limit_holds_while_an_age_is_suspended() {
+    run_default_scenario(async |scenario @ Scenario { a, cluster, .. }| {
+        let root = a.make_directory(ROOT, "cache").await.unwrap();
+        let rules = [PolicyRule::ExpireUnused(AGE), PolicyRule::MaxBytes(FILE_BYTES)];
+        a.client.get_trees().change_policy(root, USER, &rules).await.unwrap();
+        write_file(a, root, "older").await;
+        for node in cluster.get_nodes(NodeKind::Metadata) {
+            node.machine.shift_wall_clock(YEAR_MILLISECONDS);
+        }
+        scenario.sleep(2 * LEASE_TERM).await;
+        let newer_file = write_file(a, root, "newer").await;
+        scenario.sleep(AGE).await;
+        assert_eq!(list_files(a, root).await, [newer_file].into());
+    });
 }
 
 /// Runs `change_tree` with the deepest directory, `delay` after a limit of 40.5 files is set for 41

@@ -383,7 +383,9 @@ fn status_warns_of_a_policy_whose_certificate_is_revoked() {
     assert!(!run(&["status"]).contains("policy"));
     run(&["admin", "revoke-certificate", "setter"]);
     wait_until("status warns", || {
-        run(&["status"]).contains("was set with the revoked certificate")
+        let is_warning =
+            |line: &str| line.contains("/logs") && line.contains("revoked certificate");
+        run(&["status"]).lines().any(is_warning)
     });
 }
 

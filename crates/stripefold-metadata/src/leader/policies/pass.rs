@@ -6,10 +6,11 @@ use std::time::Duration;
 use futures::future::{join, try_join_all};
 use parking_lot::Mutex;
 use stripefold_protocol::metadata::{
-    ExpiryCutoffs, ExpiryReport, MAX_REPORTED_PATH_COUNT, PinOpenFiles, Policy, PolicyRule,
+    ExpiryCutoffs, ExpiryReport, GetUseGap, MAX_REPORTED_PATH_COUNT, PinOpenFiles, Policy,
+    PolicyRule,
 };
 use stripefold_protocol::timing::{FILE_LEASE_TERM, MAX_USAGE_DELAY, add_drift_margin};
-use stripefold_protocol::{Errno, Error, InodeId, Result, ShardId, Timestamp};
+use stripefold_protocol::{Errno, Error, Feature, InodeId, Result, ShardId, Timestamp};
 
 use super::eviction::{Eviction, UseHistogram};
 use super::rounds::Rounds;
@@ -58,8 +59,7 @@ impl Pass<'_> {
         self.check_root_reachable().await?;
         if self.is_requested && (max_bytes.is_some() || self.policy_index.is_none()) {
             // So that other files are evicted in place of the open ones.
-            let shard_count = self.leader.cluster.get_map().shard_count;
-            let pins = self.pin_open_files((0..shard_count).map(ShardId).collect());
+            let pins = self.pin_open_files(self.list_shards());
             // The usage has to include what the user has written before the request.
             let usage_delay = max_bytes.map_or(Duration::ZERO, |_| MAX_USAGE_DELAY);
             join(pins, self.leader.runtime.sleep(usage_delay)).await.0?;
@@ -103,6 +103,19 @@ impl Pass<'_> {
         try_join_all(Vec::from_iter(shards.into_iter().map(pin_files))).await.map(drop)
     }
 
+    fn list_shards(&self) -> Vec<ShardId> {
+        (0..self.leader.cluster.get_map().shard_count).map(ShardId).collect()
+    }
+
+    /// The time up to which `shards` can lack uses.
+    pub async fn fetch_use_gap(&self, shards: Vec<ShardId>) -> Result<Option<Timestamp>> {
+        if !self.leader.cluster.get_map().supports(Feature::FileUses) {
+            return Ok(Some(Timestamp(i128::MAX)));
+        }
+        let get_gap = |shard| self.leader.call_policy_shard(shard, GetUseGap { shard });
+        Ok(try_join_all(Vec::from_iter(shards.into_iter().map(get_gap))).await?.into_iter().max())
+    }
+
     /// The result lags by up to `MAX_USAGE_DELAY`.
     pub async fn read_usage_bytes(&self) -> Result<u64> {
         let root = self.root;
@@ -133,7 +146,7 @@ impl Pass<'_> {
         Ok(())
     }
 
-    /// The files that `cutoffs` select go first, so they do not count.
+    /// The files that `cutoffs` select go first, so they do not count, unless their rule is suspended.
     async fn plan_eviction(
         &self,
         cutoffs: &ExpiryCutoffs,
@@ -141,6 +154,11 @@ impl Pass<'_> {
     ) -> Result<Option<Eviction>> {
         if self.read_usage_bytes().await? <= max_bytes {
             return Ok(None);
+        }
+        let mut cutoffs = if self.clock_lag.is_zero() { *cutoffs } else { Default::default() };
+        if cutoffs.max_use_time.is_some() {
+            let gap_time = self.fetch_use_gap(self.list_shards()).await?;
+            cutoffs.max_use_time.take_if(|cutoff| gap_time >= Some(*cutoff));
         }
         let (mut histogram, mut total_bytes, mut due_bytes) = (UseHistogram::default(), 0u64, 0u64);
         let mut walk = Walk::start_walk(self.leader, self.root, &self.policy.setter).await?;

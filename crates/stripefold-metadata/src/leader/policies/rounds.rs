@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::mem::take;
 
 use futures::future::try_join_all;
-use stripefold_protocol::metadata::{ExpiryCutoffs, GetUseGap, MarkExpiringFiles};
+use stripefold_protocol::metadata::{ExpiryCutoffs, MarkExpiringFiles};
 use stripefold_protocol::{Error, Feature, InodeId, Result, ShardId};
 
 use super::batches::Batcher;
@@ -95,16 +95,11 @@ impl<'a> Rounds<'a> {
 
     /// `ExpireUnused` needs all uses since its cutoff. `MaxBytes` needs only that they are recorded now.
     async fn check_use_gaps(&mut self) -> Result<()> {
-        let leader = self.pass.leader;
-        let ExpiryCutoffs { use_time, max_use_time, .. } = self.cutoffs;
-        let (now, mut gap_time) = (leader.read_cluster_time(), None);
-        if !leader.cluster.get_map().supports(Feature::FileUses) {
-            gap_time = Some(now);
-        } else if use_time.or(max_use_time).is_some() {
-            let shards = self.group_inodes().into_keys();
-            let calls = shards.map(|shard| leader.call_policy_shard(shard, GetUseGap { shard }));
-            gap_time = try_join_all(Vec::from_iter(calls)).await?.into_iter().max();
+        if self.cutoffs.use_time.or(self.cutoffs.max_use_time).is_none() {
+            return Ok(());
         }
+        let now = self.pass.leader.read_cluster_time();
+        let gap_time = self.pass.fetch_use_gap(self.group_inodes().into_keys().collect()).await?;
         let reason = match gap_time >= Some(now) {
             true => {
                 "--expire-unused and --max-bytes are suspended until all nodes, mounts and \

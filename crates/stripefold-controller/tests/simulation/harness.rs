@@ -147,10 +147,9 @@ impl Cluster {
                 let group = reader.get_shard(shard);
                 async move {
                     let group = group?;
-                    for _ in 0..count {
-                        group.confirm_leadership().await?;
-                    }
-                    Ok(())
+                    // Concurrent, because a round trip for each would limit the rate of the load.
+                    let reads = (0..count).map(|_| group.confirm_leadership());
+                    futures::future::try_join_all(reads).await.map(drop)
                 }
             });
             router.route(move |_, RaiseRegister(shard, value)| {

@@ -15,8 +15,8 @@ use stripefold_protocol::metadata::{
     PartitionAttributes,
 };
 use stripefold_protocol::{
-    Errno, Error, Extent, ExtentData, FileKind, Inode, InodeId, Name, Result, ShardId, Stripe,
-    UserCredentials, decode, encode,
+    Acl, EXECUTE_ACCESS, Errno, Error, Extent, ExtentData, FileKind, Inode, InodeId, Name,
+    READ_ACCESS, Result, ShardId, Stripe, UserCredentials, decode, encode,
 };
 
 use crate::conversion::restrict_captured_inode;
@@ -205,18 +205,33 @@ impl<'a, C: CaptureContext> CapturedTree<'a, C> {
         self.inodes.insert(key, InodeLocation { offset, length, is_directory });
     }
 
-    /// Gives the root the owner, mode and ACLs of `directory` if it could otherwise admit more users.
+    /// Makes the root admit only its owner and the users that both it and `directory` admit.
     pub fn restrict_root(&mut self, directory: &Inode, user: &UserCredentials) -> Result<()> {
         let mut root = self.root_inode.take().ok_or(Errno::NotFound)?;
         restrict_captured_inode(&mut root, user)?;
-        let limit = directory.get_access_rules();
-        let is_public = limit.mode & 0o555 == 0o555 && limit.acl.is_none();
-        let is_private = root.mode & 0o077 == 0 && root.uid == limit.uid;
-        if !is_public && !is_private {
-            let ImageInode { mode, uid, gid, security, .. } =
-                ImageInode::new(directory, Vec::new(), Vec::new());
-            self.insert_inode(self.root.0, &ImageInode { mode, uid, gid, security, ..root });
+        let limit = ImageInode::new(directory, Vec::new(), Vec::new());
+        let get_acl = |inode: &ImageInode, mode| {
+            inode.security.find_access_acl(mode).unwrap_or_else(|| Acl::from_mode(mode))
+        };
+        let is_public = |inode: &ImageInode| {
+            get_acl(inode, inode.mode).permits_everyone(READ_ACCESS | EXECUTE_ACCESS)
+        };
+        let describe_classes = |inode: &ImageInode| (inode.gid, get_acl(inode, 0).to_bytes());
+        if is_public(&limit) || root.mode & 0o077 == 0 {
+            return Ok(());
+        } else if is_public(&root) {
+            let ImageInode { mode, uid, gid, security, .. } = limit;
+            root = ImageInode { mode, uid, gid, security, ..root };
+        } else if describe_classes(&root) == describe_classes(&limit) {
+            root.mode &= limit.mode | !0o077;
+        } else {
+            return Err(Error::Invalid(
+                "the source and the directory of --from restrict access with different groups or ACLs; \
+                 give them the same ones"
+                    .into(),
+            ));
         }
+        self.insert_inode(self.root.0, &root);
         Ok(())
     }
 

@@ -94,6 +94,11 @@ impl Acl {
             .any(|entry| matches!(entry.tag, NAMED_USER | NAMED_GROUP) && entry.id == UNDEFINED_ID)
     }
 
+    /// True if each user has all of the `*_ACCESS` bits in `access`.
+    pub fn permits_everyone(&self, access: u16) -> bool {
+        self.0.iter().all(|entry| access & !entry.permissions == 0)
+    }
+
     /// True if the permission bits of a mode express all of it.
     pub fn is_minimal(&self) -> bool {
         self.0.len() == 3

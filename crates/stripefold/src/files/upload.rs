@@ -66,29 +66,41 @@ async fn upload_tree(
     Ok(import.attach_tree(tree).await.map(drop)?)
 }
 
-/// A link cannot replace a name. The cluster removes the temporary tree if this process dies.
+/// A link cannot replace a name, so the file gets a temporary one first.
 async fn replace_file(
     RemoteFiles { client, user }: &RemoteFiles,
     file: InodeId,
-    target @ (directory, name): (InodeId, &Name),
+    target @ (directory, _): (InodeId, &Name),
 ) -> Result<()> {
     let staged_name = format!(".stripefold-put-{:016x}", rand::random::<u64>());
-    let tree = TemporaryTree {
-        directory,
-        name: Name::new(staged_name.as_bytes())?,
-        creator: user.clone(),
-    };
-    let root = NewInode::new(FileKind::Directory, 0o700, user.uid, user.gid);
-    let staging =
-        client.get_trees().create_temporary_tree(tree, TreeContent::EmptyDirectory(root)).await?;
-    let rename = async {
-        client.link(file, staging.get_root(), name).await?;
+    let staged_name = Name::new(staged_name.as_bytes())?;
+    let replace_from = async |parent| {
+        client.link(file, parent, &staged_name).await?;
         let has_privilege = &|_: (_, &_), _: &_| user.has_capability(Capability::Fowner);
         let remover = Remover { uid: Some(user.uid), has_privilege, expected_directory: None };
-        client.rename_as([(staging.get_root(), name), target], RenameMode::Replace, &remover).await
+        let result =
+            client.rename_as([(parent, &staged_name), target], RenameMode::Replace, &remover).await;
+        if result.is_err() {
+            client.unlink(parent, &staged_name).await?;
+        }
+        result.map(drop)
     };
-    let result = rename.await.map(drop);
-    Ok(result.and(client.get_trees().remove_temporary_tree(&staging).await)?)
+    // The cluster removes a temporary tree if this process dies.
+    let replace_from_tree = async {
+        let tree = TemporaryTree { directory, name: staged_name.clone(), creator: user.clone() };
+        let root = NewInode::new(FileKind::Directory, 0o700, user.uid, user.gid);
+        let trees = client.get_trees();
+        let staging = trees.create_temporary_tree(tree, TreeContent::EmptyDirectory(root)).await?;
+        let result = replace_from(staging.get_root()).await;
+        result.and(trees.remove_temporary_tree(&staging).await.map(drop))
+    };
+    match replace_from_tree.await {
+        // A quota or a squashed certificate can permit another name, but no directory.
+        Err(Error::Posix(Errno::QuotaExceeded | Errno::NotPermitted)) => {
+            Ok(replace_from(directory).await?)
+        }
+        result => Ok(result?),
+    }
 }
 
 async fn upload_file(files: &RemoteFiles, source: File, location: (InodeId, Name)) -> Result<()> {

@@ -163,16 +163,21 @@ fn snapshot_from_another_directory_is_as_private_as_its_source_needs_root() {
     require_root();
     let cluster = TestCluster::configure().with_storage_nodes(6).with_mounts(1).start();
     let script = "mkdir -m 700 private acl jobs; mkdir -m 755 public jobs/open; setfacl -m u:1001:rx acl
-        mkdir -m 700 jobs/closed; for job in open closed; do install -m 644 /dev/null jobs/$job/key; done
-        for pair in private:open acl:open acl:closed public:open public:closed; do
+        mkdir -m 755 shared; setfacl -m u:1002:rwx shared; mkdir -m 750 team jobs/team; chgrp 1001 team jobs/team
+        mkdir -m 700 jobs/closed; for job in open closed team; do install -m 644 /dev/null jobs/$job/key; done
+        for pair in private:open acl:open acl:closed public:open public:closed shared:team team:team; do
             source=${pair%:*} job=${pair#*:}
             snapshot=$(stripefold snapshot create $source $job --from jobs/$job)
             for uid in 1000 1001; do
                 ! setpriv --reuid $uid --regid $uid --clear-groups test -r .snapshots${snapshot#*/.snapshots}/key || echo $pair $uid
             done
-        done";
+        done
+        (! stripefold snapshot create acl team --from jobs/team 2>&1) | grep -o 'different groups'";
     let readers = run_cli_script(&cluster.get_mountpoint(0), script);
-    assert_eq!(readers, "acl:open 1001\npublic:open 1000\npublic:open 1001");
+    assert_eq!(
+        readers,
+        "acl:open 1001\npublic:open 1000\npublic:open 1001\nshared:team 1001\nteam:team 1001\ndifferent groups"
+    );
 }
 
 #[test]

@@ -92,6 +92,19 @@ fn download_reads_the_entries_that_replace_listed_ones() {
 }
 
 #[test]
+fn replacement_needs_only_one_free_inode() {
+    let cluster = TestCluster::configure().with_storage_nodes(6).with_mounts(1).start();
+    let root = cluster.get_mountpoint(0);
+    run_cli_script(
+        &root,
+        "mkdir limited; echo old > limited/file; stripefold quota set limited --inodes 2",
+    );
+    let mut command = cluster.create_command(&["files", "put", "-", "/limited/file"]);
+    assert!(command.stdin(Stdio::null()).status().unwrap().success());
+    assert_eq!(run_script(&root, "wc -c < limited/file; ls -A limited"), "0\nfile");
+}
+
+#[test]
 fn cluster_removes_what_a_killed_replacement_has_staged() {
     let cluster =
         TestCluster::configure().with_setting("session_timeout=2s").with_mounts(1).start();

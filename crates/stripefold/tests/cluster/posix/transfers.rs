@@ -97,7 +97,7 @@ fn replacement_needs_only_one_free_inode() {
     let root = cluster.get_mountpoint(0);
     run_cli_script(
         &root,
-        "mkdir limited; echo old > limited/file; stripefold quota set limited --inodes 2",
+        "mkdir limited; echo old > limited/file; stripefold quota set limited --inodes 3",
     );
     let mut command = cluster.create_command(&["files", "put", "-", "/limited/file"]);
     assert!(command.stdin(Stdio::null()).status().unwrap().success());

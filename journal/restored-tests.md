@@ -38,9 +38,19 @@ would return. The complete fix is a replay whose operations are transactions bet
 | Test | Seed offsets that failed | State |
 |---|---|---|
 | `killed_metadata_node_causes_one_stall_…` | 5 of 40, and none of 40 after the fix | [Fixed](bugs/transfer-delayed-unleased-files.md) |
+| `missing_knowledge_of_calls_…` | 6 of 36 | Each is an `ESTALE` within 120 ms, with `NoSystemCalls`. See below |
+| `hidden_callers_in_an_owned_tree_…` | None of about 27 | Its earlier failure was the same guess |
 | `slow_receiver_does_not_limit_a_rebuild` | 1 of 60 | The slow node has two slots, and completes both over 2 s after all others. It may hedge decodes that only its own link makes late, or decode for others; neither was measured |
 | `slow_node_loses_its_shards_…` | None of 150 | The cause of its earlier failures remains: a node whose transfers time out has no samples |
 | The tests of slow links | None of 60 | The earlier failure is not traced |
+
+**The wrong `ESTALE`.** By the requests of four seeds, it comes from [the guess of the lock's holder](hidden-lock-holders.md#what-remains), which starved threads mislead in three ways:
+
+1. A thread keeps its mark from a revocation through later LOOKUPs and GETATTRs, so a later call is taken for the holder.
+2. Once the oldest GETATTR has got `ESTALE`, the next one is the oldest, and gets it 3 ms later.
+3. The oldest waiting GETATTR holds no lock.
+
+One guess per revocation would end the second. The third needs evidence of the holder, and without the guess a real deadlock lasts two lease terms. No change was tried.
 
 ## The upgrade in CI
 

@@ -41,6 +41,9 @@ fn scrub_replaces_a_corrupt_or_deleted_segment_of_a_running_node() {
             let settings = Settings { scrub_interval: 4 * SECOND, ..Settings::default() };
             let cluster = Cluster::start(world.clone(), 3, 2, settings).await;
             cluster.write_many(GROUP, 20, 1000).await;
+            // A follower that got a snapshot instead would have no entry to damage.
+            cluster.check_convergence(GROUP).await;
+            world.sleep(SECOND).await;
             for (index, machine) in cluster.machines.iter().enumerate() {
                 let (disk, name) = (machine.get_disk(), find_first_segment(machine.get_disk()));
                 match should_delete {

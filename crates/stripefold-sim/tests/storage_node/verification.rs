@@ -114,7 +114,8 @@ fn scrub_and_check_find_damage_below_the_page_cache() {
         run_scenario(configure, async |fixture| {
             write_large_files(fixture).await;
             let node = &fixture.nodes[0];
-            node.machine.get_disk().flip_device_bit(&list_segments(node)[5], 100_000);
+            let last_sealed_name = list_segments(node).into_iter().nth_back(1).unwrap();
+            node.machine.get_disk().flip_device_bit(&last_sealed_name, 100_000);
             if scrub_seconds > 20 {
                 let checker = StripeChecker::new(fixture.cluster.get_admin(), false);
                 for stripe in list_stripes(fixture).await {

@@ -19,6 +19,7 @@ use crate::store::{IndexEntry, Priority, Reader};
 
 const PAGE_LENGTH: usize = 1024;
 const PAGE_BYTES: u64 = 4 << 20;
+const SYNCS_PER_CYCLE: u32 = 64;
 /// The scrub pauses while the repair queue has this many new reports.
 const MAX_REPAIR_BACKLOG: usize = 1024;
 pub(super) const RETRY_DELAY: Duration = Duration::from_secs(1);
@@ -117,7 +118,7 @@ async fn verify_cycle(node: &Node, duration: Duration) {
         let range = cursors.scrub_start..cursors.scrub_end;
         (range, summary.segments.values().map(|usage| usage.live_bytes).sum::<u64>())
     };
-    let mut next_time = node.runtime.now();
+    let (mut next_time, mut sync_time) = (node.runtime.now(), node.runtime.now());
     let mut worker = Worker::new(&node.runtime, "scrub fragments")
         .with_backoff(Backoff::new(RETRY_DELAY, 2 * RETRY_DELAY));
     while !range.is_empty() {
@@ -125,6 +126,13 @@ async fn verify_cycle(node: &Node, duration: Duration) {
             worker.retry_until_success(|| verify_page(node, range.clone())).await;
         range.start = next_position;
         node.store.index.lock_summary().cursors.scrub_start = range.start;
+        // An idle node syncs its index for no other reason, and a crash would repeat the pages since.
+        if length > 0 && node.runtime.now() >= sync_time {
+            sync_time = node.runtime.now() + duration / SYNCS_PER_CYCLE;
+            let index = node.store.index.clone();
+            let sync_index = async move { index.write_checkpoint().await };
+            worker.record_result(node.runtime.run_on_thread("storage-scrub", sync_index).await);
+        }
         let share = length as f64 / live_bytes.max(length).max(1) as f64;
         next_time = next_time + duration.mul_f64(share);
         // The pacer's rate can be too low for the schedule, so it limits only the catching up.

@@ -154,7 +154,9 @@ pub async fn recover_records(fixture: &Fixture, inputs: Inputs<'_>) -> usize {
         let platform = fixture.nodes[node_index].machine.start(Role::Node);
         write_input(&platform, &layouts[node_index], &input[1..]).await.expect("the disk works");
         fixture.nodes.iter().for_each(|node| node.start());
-        let reads = fixture.world.get_runtime().run_with_timeout(READ_TIMEOUT, read_files(fixture));
+        // The removal waits for the lease that the killed mount took when it last opened the file.
+        let timeout = READ_TIMEOUT + fixture.cluster.get_settings().lease_term;
+        let reads = fixture.world.get_runtime().run_with_timeout(timeout, read_files(fixture));
         success_count += usize::from(matches!(reads.await, Ok(Ok(()))));
         fixture.mount.machine.kill();
         fixture.nodes.iter().for_each(|node| node.machine.kill());

@@ -69,6 +69,7 @@ pages. Storing `AAAACCCC` and `BBBBAAAA` over `AAAAAAAA` thus sends the same req
 | Option | Result |
 |---|---|
 | Refuse each page that two mounts have written back | Breaks disjoint stores |
+| Refuse each aligned word that two mounts have changed | Breaks stores to adjacent bytes, which send the same requests: `stores_of_two_clients_to_the_same_pages_are_all_kept` has them. It would trade a race for a loss without one |
 | One mount at a time has mappable pages | Not built. `mmap` sends no request either, so all `O_RDWR` readers of a file, such as SQLite's, would evict each other's pages |
 | **Merge the bytes** | Chosen. ext4 gives `BBBBCCCC` too if those stores interleave, which `racing_records_of_two_mappings_mix_only_as_on_a_local_disk` shows. Unlike there, an aligned word can tear, and stores race until one is saved |
 

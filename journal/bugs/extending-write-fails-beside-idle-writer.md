@@ -9,4 +9,4 @@ gets outdated pages. `check_cached_write` then refuses data that the kernel can 
 
 **Open.** No fix was tried.
 
-**Test.** `known_issue_sometimes_extending_write_succeeds_beside_an_idle_writer_and_remote_truncations` showed it in 2 of 20 runs.
+**Test.** `extending_write_succeeds_beside_an_idle_writer_and_remote_truncations` showed it in 2 of 20 runs before release 0.5.0. It has not since, and is now an ordinary test. No fix was aimed at it.

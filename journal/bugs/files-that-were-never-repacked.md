@@ -27,7 +27,7 @@ missed, no later one was possible. The failed run printed no bytes, so its cause
 Seeds 249 and 690 of 700 at `2c1ce78d` each had a pack with 5 bytes of a removed file; seed 301 has the same symptom and workload. The kernel model forgets inodes only when it reclaims memory, so the mount still pinned the last
 files that a job had removed. That equals an open descriptor, and showed two mistakes:
 
-- The scan moved only linked files, so those 5 bytes kept a compressed pack of 11 KB with 2% in use. It now moves pinned files too. Compaction still leaves them, since it ignores data leases.
+- The scan moved only linked files, so those 5 bytes kept a compressed pack of 11 KB with 2% in use. It now moves pinned files too. Compaction still leaves them.
 - The checks counted the bytes of such a file as waste, even in a pack that was fully referenced.
 
 ## A lease that no mount knows

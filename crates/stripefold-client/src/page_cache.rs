@@ -26,7 +26,7 @@ pub(crate) struct KernelFile {
     first_version: Option<u64>,
     /// The kernel drops old pages only after the reply to an open, so this is set by a later call.
     is_confirmed: bool,
-    /// Stores were lost after the last `close`.
+    /// Only release 0.5.0 sets it: stores were lost after the last `close`.
     #[serde(default)]
     has_unreported_loss: bool,
 }
@@ -129,16 +129,16 @@ impl PageCacheVersions {
         });
     }
 
-    /// Returns the previous value.
-    pub fn replace_unreported_loss(&self, id: InodeId, has_loss: bool) -> bool {
-        self.update_file(id, |file| std::mem::replace(&mut file.has_unreported_loss, has_loss))
+    /// The losses that release 0.5.0 has passed to this process.
+    pub fn take_unreported_losses(&self) -> Vec<InodeId> {
+        let files = self.save_state().into_iter().filter(|(_, file)| file.has_unreported_loss);
+        let ids = Vec::from_iter(files.map(|(id, _)| id));
+        ids.iter().for_each(|id| self.discard_version(*id));
+        ids
     }
 
     /// The kernel's pages may contain writes that were lost.
     pub fn discard_version(&self, id: InodeId) {
-        self.update_file(id, |file| {
-            let has_unreported_loss = file.has_unreported_loss;
-            *file = KernelFile { has_unreported_loss, ..Default::default() };
-        });
+        self.update_file(id, |file| *file = KernelFile::default());
     }
 }

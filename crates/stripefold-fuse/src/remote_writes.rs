@@ -6,7 +6,7 @@ use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use futures::channel::oneshot;
-use futures::future::select;
+use futures::future::{join, select};
 use futures::{FutureExt, StreamExt};
 use stripefold_client::{AttributeReply, FileHandle, RevalidationCause};
 use stripefold_platform::Instant;
@@ -138,8 +138,10 @@ impl Adapter {
                 drop(adapter.wait_until_size(inode, has_lowered).await);
                 if adapter.client.get_open_files().has_mapped_pages(inode) {
                     // The notification would write one page at a time.
-                    drop(adapter.write_back_mappings(inode).await);
-                    drop(adapter.drop_all_pages(inode).await);
+                    let renewal = adapter.client.get_open_files().renew_unchanged_lease(inode);
+                    if !join(adapter.write_back_mappings(inode), Box::pin(renewal)).await.1 {
+                        drop(adapter.drop_all_pages(inode).await);
+                    }
                 }
                 drop(sender.send(adapter.renew_kernel_size(inode).await));
             });

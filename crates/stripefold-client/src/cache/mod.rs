@@ -27,7 +27,7 @@ mod write_leases;
 
 use std::collections::BTreeSet;
 use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering};
-use std::sync::{Arc, OnceLock};
+use std::sync::{Arc, OnceLock, Weak};
 
 use rustc_hash::{FxHashMap, FxHashSet};
 use stripefold_platform::{Instant, Runtime};
@@ -156,6 +156,8 @@ struct LeaseScope {
     revoked_index: u64,
     is_requested: bool,
     last_used: Instant,
+    /// See [`ShardCache::retain_scope`].
+    retention: Weak<()>,
     charge: Charge,
     names: Names,
     inodes: FxHashSet<InodeId>,
@@ -246,6 +248,7 @@ impl ShardCache {
                 revoked_index: 0,
                 is_requested: false,
                 last_used: self.now,
+                retention: Weak::new(),
                 charge,
                 names: Names::new(self.min_index),
                 inodes: FxHashSet::default(),

@@ -1,5 +1,7 @@
 //! Eviction, and the release of unused leases.
 
+use std::sync::Arc;
+
 use stripefold_platform::Instant;
 use stripefold_protocol::FileKind;
 use stripefold_protocol::metadata::{LeaseKey, MAX_LEASES_PER_SESSION};
@@ -27,6 +29,10 @@ impl LeaseScope {
     pub(super) fn is_eviction_pending(&self) -> bool {
         self.last_used == Instant::default()
     }
+
+    fn is_retained(&self) -> bool {
+        self.retention.strong_count() > 0
+    }
 }
 
 impl ShardCache {
@@ -39,8 +45,19 @@ impl ShardCache {
         candidates.collect()
     }
 
+    /// Until the result is dropped, only a revocation ends the lease of `key`.
+    pub fn retain_scope(&mut self, key: LeaseKey) -> Arc<()> {
+        let scope = self.ensure_scope(key);
+        let retention = scope.retention.upgrade().unwrap_or_default();
+        scope.retention = Arc::downgrade(&retention);
+        retention
+    }
+
     /// Drops the items of `key` now, and its scope as soon as that is safe.
     pub fn evict_scope(&mut self, key: LeaseKey) {
+        if self.scopes.get(&key).is_some_and(LeaseScope::is_retained) {
+            return;
+        }
         self.forget_tree(key);
         if self.is_lease_implied(key) {
             self.abandon_lease(key);
@@ -103,7 +120,10 @@ impl ShardCache {
         unused_keys.into_iter().for_each(|key| self.evict_scope(key));
 
         if self.grant_count > LEASE_COUNT_TARGET {
-            let leased_scopes = self.scopes.iter().filter(|(_, scope)| scope.grant.is_some());
+            let leased_scopes = self
+                .scopes
+                .iter()
+                .filter(|(_, scope)| scope.grant.is_some() && !scope.is_retained());
             let mut keys: Vec<_> =
                 leased_scopes.map(|(key, scope)| (scope.last_used, *key)).collect();
             keys.sort_unstable();

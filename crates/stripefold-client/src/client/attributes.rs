@@ -211,7 +211,11 @@ impl Client {
         size.inspect(|_| self.0.quotas.record_usage_release());
         let size_changes = size.map(|size| FileChange::SetSize { size }).into_iter().collect();
         let attributes = self.0.metadata.context.clock.date_changes(changes, size.is_some());
-        self.commit_attributes(inode, size_changes, attributes).await
+        let reply = self.commit_attributes(inode, size_changes, attributes).await?;
+        if size == Some(0) {
+            self.0.files.remove_loss(inode);
+        }
+        Ok(reply)
     }
 
     /// Call before a truncation or a hole. A silent owner makes the shard refuse that commit, and each

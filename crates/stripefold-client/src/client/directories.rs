@@ -15,6 +15,7 @@ use stripefold_protocol::{
 
 use super::Client;
 use crate::cache::Partition;
+use crate::data::CompletingCall;
 use crate::metadata::{PartitionPage, list_subdirectories};
 use crate::open_files::DirectoryPin;
 use crate::{DirectoryEntry, DirectoryHandle, FIRST_ENTRY_COOKIE};
@@ -180,10 +181,11 @@ impl Client {
     }
 
     /// `fsync`. Saves all changes that this client has made under write leases, and its stores to closed
-    /// mappings below `directory`.
+    /// mappings below `directory`. Reports the losses below it.
     pub async fn sync_directory(&self, directory: InodeId) -> Result<()> {
         self.0.files.save_stores_below(directory).await?;
-        self.0.metadata.log.sync_logs().await
+        self.0.metadata.log.sync_logs().await?;
+        self.0.files.report_losses(CompletingCall::Sync, directory).await
     }
 
     /// Returns once the shard has the logged changes of and in `inode`, for a request that reads it there.
@@ -199,6 +201,7 @@ impl Client {
     ) -> Result<()> {
         if matches!(change, OwnershipChange::Release) {
             self.0.files.save_stores_below(directory).await?;
+            self.0.files.report_losses(CompletingCall::Release, directory).await?;
         }
         self.0.metadata.mutations.change_ownership(directory, change).await
     }

@@ -142,7 +142,7 @@ impl Client {
 
     /// Writes at the end of the file as the shard finds it (`O_APPEND`).
     pub async fn append(&self, handle: FileHandle, data: &[u8]) -> Result<()> {
-        self.0.open_files.get_writable_handle(handle)?.file.append(data).await
+        self.0.open_files.get_writable_handle(handle)?.file.append(None, data).await
     }
 
     /// `copy_file_range`. Each handle is paired with its offset. Returns the length that it has committed.
@@ -182,8 +182,7 @@ impl Client {
     pub async fn fsync(&self, handle: FileHandle) -> Result<()> {
         let handle = self.0.open_files.get_handle(handle)?;
         let result = self.save_after_logs(&handle, handle.file.sync()).await;
-        let has_loss = self.0.metadata.page_cache.replace_unreported_loss(handle.inode.id, false);
-        result.and(if has_loss { Err(Errno::Io.into()) } else { Ok(()) })
+        result.and(self.0.files.report_file_loss(handle.inode.id))
     }
 
     /// Runs `save`, and succeeds only if the logged changes that precede it are saved too.
@@ -198,7 +197,6 @@ impl Client {
         let other_marks = marks.iter().filter(|mark| mark.shard != inode.id.get_shard());
         other_marks.for_each(|mark| metadata.log.start_sending(*mark));
         let result = save.await;
-        inode.has_reported_failure.store(result.is_err(), Ordering::SeqCst);
         result.and(metadata.log.wait_for_marks(&marks).await)
     }
 

@@ -29,6 +29,8 @@ pub struct SavedClient {
     last_file_handle: u64,
     last_directory_handle: u64,
     last_failure: Option<Error>,
+    #[serde(default)]
+    unreported_losses: Vec<InodeId>,
     metadata: SavedMetadata,
     capabilities: Option<SavedCapabilities>,
 }
@@ -87,6 +89,7 @@ impl Client {
             last_file_handle: files.get_last_handle(),
             last_directory_handle: directories.get_last_id(),
             last_failure: self.0.files.get_failure(),
+            unreported_losses: self.0.files.list_unreported_losses(),
             metadata: self.0.metadata.sessions.save_state(
                 &self.0.metadata.page_cache,
                 &mappable_files,
@@ -109,6 +112,8 @@ impl Client {
         let _restoration = self.0.metadata.restoration.lock();
         self.0.metadata.sessions.restore_state(saved.metadata, &self.0.metadata.page_cache);
         self.0.files.set_failure(saved.last_failure);
+        self.0.files.restore_unreported_losses(saved.unreported_losses);
+        self.0.files.restore_unreported_losses(self.0.metadata.page_cache.take_unreported_losses());
         self.0.directory_handles.restore_last_id(saved.last_directory_handle);
         saved.kernel_pins.into_iter().for_each(|id| self.0.metadata.kernel_pins.add_kernel_pin(id));
         for (id, directory) in saved.directories {

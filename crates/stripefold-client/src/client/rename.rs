@@ -8,6 +8,7 @@ use stripefold_protocol::{Errno, FileKind, Inode, InodeId, Name, Result};
 
 use super::Client;
 use crate::LookupReply;
+use crate::data::CompletingCall;
 
 impl Client {
     pub async fn rename(
@@ -100,20 +101,27 @@ impl Client {
         OptionFuture::from(file.map(|entry| files.commit(entry.inode))).await.transpose()?;
         let moved_count = if mode == RenameMode::Exchange { 2 } else { 1 };
         let remaining_names = &names[usize::from(file.is_some())..moved_count];
-        if !remaining_names.is_empty() && files.has_unsaved_stores() {
+        if files.has_unreported_losses() {
+            Box::pin(self.save_moved_stores(&names[..moved_count])).await?;
+        } else if !remaining_names.is_empty() && files.has_unsaved_stores() {
             Box::pin(self.save_moved_stores(remaining_names)).await?;
         }
         Ok(())
     }
 
-    /// A moved file or directory appears under its new name with the stores to its closed mappings.
+    /// A moved file or directory appears under its new name with the stores to its closed mappings, and
+    /// without an unreported loss.
     async fn save_moved_stores(&self, names: &[(InodeId, &Name)]) -> Result<()> {
         for (directory, name) in names {
             if let LookupReply::Found(entry) = self.lookup(*directory, name).await? {
                 let Inode { id, kind, .. } = *entry.attributes.inode;
-                match kind {
-                    FileKind::Directory => self.0.files.save_stores_below(id).await?,
-                    _ => self.0.files.commit(id).await?,
+                let files = &self.0.files;
+                if kind == FileKind::Directory {
+                    files.save_stores_below(id).await?;
+                    files.report_losses(CompletingCall::Rename, id).await?;
+                } else {
+                    files.commit(id).await?;
+                    files.report_renamed_loss(id)?;
                 }
             }
         }

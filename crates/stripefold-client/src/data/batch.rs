@@ -34,6 +34,8 @@ pub(super) enum Change {
     Append {
         bytes: Range<usize>,
         expected_end: Option<u64>,
+        /// Where the kernel takes the bytes to end, if it takes them to be contiguous.
+        kernel_end: Option<u64>,
     },
     SetSize(u64),
     Extend(u64),
@@ -47,7 +49,9 @@ impl Change {
     pub fn apply_to_size(&self, size: u64) -> u64 {
         match self {
             Self::Write { offset, bytes, .. } => size.max(offset + bytes.len() as u64),
-            Self::Append { bytes, expected_end: None } => size.saturating_add(bytes.len() as u64),
+            Self::Append { bytes, expected_end: None, .. } => {
+                size.saturating_add(bytes.len() as u64)
+            }
             Self::Append { expected_end: Some(end), .. } | Self::Extend(end) => size.max(*end),
             Self::SetSize(new_size) => *new_size,
             Self::PunchHole(_) | Self::RemoveCapability | Self::RequireUnchanged(..) => size,
@@ -63,6 +67,22 @@ impl Change {
             Self::Extend(_) | Self::RemoveCapability | Self::RequireUnchanged(..) => 0..0,
             Self::PunchHole(range) => range.clone(),
         }
+    }
+}
+
+/// Where the bytes of a write go.
+#[derive(Clone, Copy)]
+pub(super) enum Position {
+    Offset(u64),
+    /// The kernel takes the end of the file to be at `kernel_offset`.
+    End {
+        kernel_offset: Option<u64>,
+    },
+}
+
+impl Position {
+    pub fn find_offset(self) -> Option<u64> {
+        if let Self::Offset(offset) = self { Some(offset) } else { None }
     }
 }
 
@@ -169,18 +189,19 @@ impl Batch {
         }
     }
 
-    /// Writes at `offset`, or appends if it is `None`. Requires an open batch.
+    /// Requires an open batch.
     pub fn add_data(
         &mut self,
-        offset: Option<u64>,
+        position: Position,
         data: &[u8],
         base: Option<WriteBase>,
         pool: &Arc<BufferPool>,
     ) {
         let Buffer::Open(buffer) = &mut self.buffer else { unreachable!("the batch is sealed") };
         if base.is_none()
-            && let Some(index) =
-                offset.and_then(|offset| locate_overwrite(&self.changes, offset, data))
+            && let Some(index) = position
+                .find_offset()
+                .and_then(|offset| locate_overwrite(&self.changes, offset, data))
         {
             return buffer.as_mut()[index..index + data.len()].copy_from_slice(data);
         }
@@ -188,15 +209,25 @@ impl Batch {
         pool.prepare(buffer, added.end);
         buffer.as_mut().extend_from_slice(data);
         // The bytes of the last change are at the end of the buffer.
-        match (self.changes.last_mut(), offset) {
-            (Some(Change::Append { bytes, .. }), None) => bytes.end = added.end,
-            (Some(Change::Write { offset: start, bytes, base: None }), Some(offset))
-                if base.is_none() && *start + bytes.len() as u64 == offset =>
-            {
+        let compute_end = |offset: Option<u64>| offset.map(|offset| offset + data.len() as u64);
+        match (self.changes.last_mut(), position) {
+            (Some(Change::Append { bytes, kernel_end, .. }), Position::End { kernel_offset }) => {
+                bytes.end = added.end;
+                *kernel_end = compute_end(kernel_offset.filter(|_| kernel_offset == *kernel_end));
+            }
+            (
+                Some(Change::Write { offset: start, bytes, base: None }),
+                Position::Offset(offset),
+            ) if base.is_none() && *start + bytes.len() as u64 == offset => {
                 bytes.end = added.end;
             }
-            (_, Some(offset)) => self.changes.push(Change::Write { offset, bytes: added, base }),
-            (_, None) => self.changes.push(Change::Append { bytes: added, expected_end: None }),
+            (_, Position::Offset(offset)) => {
+                self.changes.push(Change::Write { offset, bytes: added, base })
+            }
+            (_, Position::End { kernel_offset }) => {
+                let kernel_end = compute_end(kernel_offset);
+                self.changes.push(Change::Append { bytes: added, expected_end: None, kernel_end });
+            }
         }
     }
 }

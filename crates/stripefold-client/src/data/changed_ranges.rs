@@ -22,11 +22,7 @@ impl ChangedRanges {
         base_version: u64,
         range: Range<u64>,
     ) -> impl Iterator<Item = &ChangedRange> {
-        self.ranges.iter().filter(move |change| {
-            change.data_version > base_version
-                && change.range.start < range.end
-                && range.start < change.range.end
-        })
+        self.ranges.iter().filter(move |change| change.has_changed(base_version, &range))
     }
 
     pub fn can_have_changed(&self, base_version: u64, range: Range<u64>) -> bool {

@@ -44,6 +44,21 @@ struct Commit {
     needs_grant: bool,
 }
 
+impl FileState {
+    /// True if the first `batch_count` batches have appends, and their commit after `previous_version` has put
+    /// each where the kernel has.
+    fn are_appends_at_kernel_offsets(&self, batch_count: usize, previous_version: u64) -> bool {
+        let batches = self.batches.iter().take(batch_count);
+        let mut batches = batches.filter(|batch| batch.append_base_version.is_some()).peekable();
+        let is_misplaced = |change: &Change| matches!(change, Change::Append { expected_end, kernel_end, .. } if expected_end != kernel_end);
+        batches.peek().is_some()
+            && batches.all(|batch| {
+                batch.append_base_version == Some(previous_version)
+                    && !batch.changes.iter().any(is_misplaced)
+            })
+    }
+}
+
 impl File {
     /// Wakes no thread before the first batch is ready. The caller can hold the state's lock.
     pub(super) fn start_commit_task(self: &Arc<Self>) {
@@ -178,7 +193,8 @@ impl File {
     }
 
     /// Merges the write-backs that the shard refuses. A busy neighbor can outdate each merge, so from the
-    /// second refusal on, a lease delays its commits.
+    /// second refusal on, a lease delays its commits, and only the stored bytes are sent. Each refusal shows
+    /// that another commit has succeeded, so there is no deadline at which the stores would be dropped.
     async fn send_commit(&self, commit: &mut Commit) -> Result<Effects> {
         if commit.needs_grant {
             Box::pin(self.context.metadata.sessions.check_grant(self.id.get_shard())).await?;
@@ -186,7 +202,7 @@ impl File {
         let changes = commit.parts.iter().flat_map(|part| &part.changes);
         let claims = changes.filter_map(Change::find_claim).map(Claim::wait_for_grant);
         try_join_all(Vec::from_iter(claims)).await?;
-        let (deadline, mut refusal_count, mut lease) = (self.context.compute_deadline(), 0, None);
+        let (mut refusal_count, mut lease) = (0, None);
         loop {
             match self.send_parts(commit, lease.take()).await {
                 Err(Error::Posix(Errno::WouldBlock)) => refusal_count += 1,
@@ -198,13 +214,10 @@ impl File {
                 result => return result,
             }
             if refusal_count > 1 {
-                if self.context.runtime.now() >= deadline {
-                    return Err(Error::Timeout);
-                }
                 lease = Some(Box::pin(self.acquire_merge_lease(refusal_count)).await?);
             }
             // The refused stripes cannot be committed, so the next round stores the data again.
-            Box::pin(self.merge_write_backs(&mut commit.parts)).await.map_err(
+            Box::pin(self.merge_write_backs(&mut commit.parts, refusal_count > 1)).await.map_err(
                 |error| match error {
                     // A read fails so during a known outage, which must only delay the stores to a closed mapping.
                     Error::Posix(Errno::Io) => Error::Unavailable(format!(
@@ -286,6 +299,14 @@ impl File {
         let committed = effects.inodes.iter().rfind(|inode| inode.id == self.id);
         if let Some(inode) = committed {
             state.own_commits.record_commit(effects.previous_data_version, inode.data_version);
+            if state
+                .are_appends_at_kernel_offsets(commit.parts.len(), effects.previous_data_version)
+            {
+                self.context
+                    .metadata
+                    .page_cache
+                    .record_commit(inode, effects.previous_data_version);
+            }
         }
         // Before a deferred create the version is 0.
         if state.inode.size == 0
@@ -307,6 +328,9 @@ impl File {
         }
         self.record_verified_version(state);
         let changes = commit.parts.iter().flat_map(|part| &part.changes);
+        if changes.clone().any(|change| matches!(change, Change::SetSize(0))) {
+            self.context.unreported_losses.remove_loss(self.id);
+        }
         self.context.record_commit(&state.inode, previous_extent_count, changes);
     }
 
@@ -320,6 +344,7 @@ impl File {
     pub(super) fn count_failure(&self, state: &mut FileState, error: &Error) {
         state.failure_count += 1;
         *self.context.last_failure.lock() = Some(error.clone());
+        self.context.unreported_losses.record_loss(self.id);
         self.context.record_lost_write(self.id, error);
         if self.context.is_shutting_down.load(Ordering::Relaxed) {
             self.context.record_shutdown_error(error);

@@ -3,6 +3,7 @@
 use std::ops::Range;
 use std::sync::Arc;
 
+use scopeguard::ScopeGuard;
 use stripefold_protocol::metadata::{MAX_PAGE_LENGTH, Operation, SharedExtents};
 use stripefold_protocol::{Errno, Error, Extent, Result};
 
@@ -22,6 +23,9 @@ impl OpenFile {
         source.revalidate(&metadata.get_inode(source.id).await?);
         let end = range.end.min(source.state.lock().inode.size);
         compute_end(offset, end.saturating_sub(range.start))?;
+        // The kernel drops the pages of the copied range only after a successful reply.
+        let discard_pages =
+            scopeguard::guard((), |()| metadata.page_cache.discard_version(self.file.id));
         let mut length = 0;
         // Such a client cannot prove that it may refer to a stripe.
         let mut can_share = !metadata.get_cluster().get_rpc().get_scope().is_restricted();
@@ -35,7 +39,9 @@ impl OpenFile {
                 Ok(part_length) => length += part_length,
             }
         }
-        self.flush().await.map(|()| length)
+        self.flush().await?;
+        ScopeGuard::into_inner(discard_pages);
+        Ok(length)
     }
 
     async fn copy_part(
@@ -74,6 +80,11 @@ impl OpenFile {
         let operation = Operation::ShareExtents(Box::new(request));
         let effects = metadata.mutations.mutate(file.id.get_shard(), operation).await?;
         for inode in effects.inodes.into_iter().filter(|inode| inode.id == file.id) {
+            // A shard of release 0.5.0 reports 0.
+            if let previous_version @ 1.. = effects.previous_data_version {
+                metadata.page_cache.record_commit(&inode, previous_version);
+                file.state.lock().own_commits.record_commit(previous_version, inode.data_version);
+            }
             file.revalidate(&Arc::new(inode));
         }
         metrics::counter!("stripefold_client_shared_bytes_total").increment(length);

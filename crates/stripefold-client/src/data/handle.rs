@@ -8,7 +8,7 @@ use stripefold_protocol::metadata::AttributeChanges;
 use stripefold_protocol::{Errno, Error, Inode, MAX_FILE_SIZE, Result, SecurityXattr};
 
 use super::WriteBase;
-use super::batch::Change;
+use super::batch::{Change, Position};
 use super::delayed_stores::is_temporary;
 use super::file::{File, FileState};
 use crate::space::Demand;
@@ -108,7 +108,7 @@ impl OpenFile {
         compute_end(offset, data.len() as u64)?;
         for chunk in data.chunks(self.file.context.write_budget.batch_capacity) {
             let base = base.as_mut().map(|base| base.split_to(chunk.len()));
-            self.buffer_data(Some(offset), chunk, base, None).await?;
+            self.buffer_data(Position::Offset(offset), chunk, base, None).await?;
             offset += chunk.len() as u64;
         }
         Ok(())
@@ -125,13 +125,17 @@ impl OpenFile {
                 Err(error) => return Err(error),
             }
         }
-        self.buffer_data(Some(offset), data, None, Some(data_version)).await
+        self.buffer_data(Position::Offset(offset), data, None, Some(data_version)).await
     }
 
     /// `data` goes into one commit, so no other client's append comes between its bytes.
-    pub async fn append(&self, data: &[u8]) -> Result<()> {
+    pub async fn append(&self, kernel_offset: Option<u64>, data: &[u8]) -> Result<()> {
         compute_end(self.file.state.lock().inode.size, data.len() as u64)?;
-        if data.is_empty() { Ok(()) } else { self.buffer_data(None, data, None, None).await }
+        if data.is_empty() {
+            Ok(())
+        } else {
+            self.buffer_data(Position::End { kernel_offset }, data, None, None).await
+        }
     }
 
     /// Commits at once, unless `attributes` alone can join data that no close has flushed yet.
@@ -238,7 +242,7 @@ impl OpenFile {
 
     async fn buffer_data(
         &self,
-        offset: Option<u64>,
+        position: Position,
         data: &[u8],
         base: Option<WriteBase>,
         required_version: Option<u64>,
@@ -246,7 +250,8 @@ impl OpenFile {
         let file = &self.file;
         let outlasts_outage = base.is_some() && file.has_closed_mapping();
         let can_ignore = |error: &Error| outlasts_outage && is_temporary(error);
-        let quota_charge = match file.charge_quotas(offset, data.len() as u64).await {
+        let quota_charge = match file.charge_quotas(position.find_offset(), data.len() as u64).await
+        {
             Err(Error::Posix(Errno::QuotaExceeded)) if outlasts_outage => Default::default(),
             Err(error) if can_ignore(&error) => Default::default(),
             result => result?,
@@ -296,10 +301,10 @@ impl OpenFile {
         batch.is_acknowledged = true;
         batch.charge.merge(charge);
         batch.quota_charge.merge_charge(quota_charge);
-        if let Some((offset, data_version)) = offset.zip(required_version) {
+        if let Some((offset, data_version)) = position.find_offset().zip(required_version) {
             batch.require_unchanged(offset..offset + data.len() as u64, data_version);
         }
-        batch.add_data(offset, data, base, &file.context.batch_buffers);
+        batch.add_data(position, data, base, &file.context.batch_buffers);
         let total = Demand::for_data(batch.get_bytes().len(), batch.changes.len(), settings);
         batch.reservation.grow(reservation, total);
         if let Some(stored) = stored {

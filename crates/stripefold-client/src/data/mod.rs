@@ -29,6 +29,7 @@ mod readahead;
 mod sibling_files;
 mod staged_files;
 mod stored_data;
+mod unreported_losses;
 mod whole_files;
 mod write_watches;
 
@@ -58,6 +59,8 @@ pub(crate) use self::page_claim::Claim;
 pub(crate) use self::page_merge::{BaseContent, PAGE_LENGTH, WriteBase, align_to_pages};
 use self::readahead::Prefetches;
 use self::sibling_files::SiblingFiles;
+pub(crate) use self::unreported_losses::CompletingCall;
+use self::unreported_losses::UnreportedLosses;
 pub use self::write_watches::WriteWatch;
 use self::write_watches::WriteWatches;
 use crate::metadata::Metadata;
@@ -91,6 +94,7 @@ struct Context {
     /// Why acknowledged changes of any file were last lost.
     last_failure: Mutex<Option<Error>>,
     write_watches: WriteWatches,
+    unreported_losses: UnreportedLosses,
     /// See [`Files::stop_delaying_stores`].
     is_shutting_down: AtomicBool,
     /// The first loss that no descriptor has to report: of stores to a closed mapping, or in the shutdown.
@@ -131,6 +135,7 @@ impl Files {
             image_memory: ImageMemory::default(),
             last_failure: Mutex::default(),
             write_watches: WriteWatches::default(),
+            unreported_losses: UnreportedLosses::default(),
             is_shutting_down: false.into(),
             shutdown_error: OnceLock::new(),
             unnamed_files: Default::default(),

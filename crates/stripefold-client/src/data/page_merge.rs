@@ -25,6 +25,8 @@ use super::page_claim::Claim;
 pub(crate) const PAGE_LENGTH: usize = 4096;
 /// Doubles with each refusal. During it, each busy writer makes the one commit that waits for the lease.
 const MIN_MERGE_DELAY: Tunable = Tunable::from_millis(1);
+/// Each run adds up to two extents and two changes to a commit.
+const MAX_STORED_RUN_COUNT: usize = 512;
 
 /// What the bytes of a write-back were before the stores.
 #[derive(Clone, Debug)]
@@ -127,6 +129,19 @@ pub(super) fn apply_stores(
     state
 }
 
+/// The ranges in which `left` and `right` differ, unless there are more than `max_count`.
+fn list_differing_runs(left: &[u8], right: &[u8], max_count: usize) -> Option<Vec<Range<usize>>> {
+    let mut runs = Vec::<Range<usize>>::new();
+    for index in (0..left.len()).filter(|index| left[*index] != right[*index]) {
+        match runs.last_mut() {
+            Some(run) if run.end == index => run.end += 1,
+            _ => runs.push(index..index + 1),
+        }
+        (runs.len() <= max_count).then_some(())?;
+    }
+    Some(runs)
+}
+
 /// Until this is dropped, the next commit of each other client to the file does not return.
 pub(super) struct MergeLease<'a>(&'a File);
 
@@ -159,6 +174,20 @@ impl OpenFile {
     /// True if the bytes of `base` include the commits of other clients up to `data_version`.
     pub fn includes_version(&self, base: &WriteBase, data_version: u64) -> bool {
         self.file.state.lock().get_base_version(base) >= data_version
+    }
+
+    /// The page `index` of the current or an earlier version, if its bytes have `hash`.
+    pub async fn read_page_with_hash(&self, index: u64, hash: u64) -> Option<Vec<u8>> {
+        let check_hash = |page: Vec<u8>| (xxh3_64(&page) == hash).then_some(page);
+        let mut page = Vec::from(self.read(index * PAGE_LENGTH as u64, PAGE_LENGTH).await.ok()?);
+        page.resize(PAGE_LENGTH, 0);
+        if let Some(page) = check_hash(page) {
+            return Some(page);
+        }
+        let end_position = (self.file.state.lock().batches.len(), 0);
+        self.file
+            .search_outdated_pages(end_position, index, &ChangedRanges::default(), check_hash)
+            .await
     }
 
     pub fn record_doubtful_store(&self, reason: &str) {
@@ -201,7 +230,13 @@ impl File {
     }
 
     /// Rewrites the write-backs in `parts`, which are the first batches, after the shard has refused them.
-    pub(super) async fn merge_write_backs(&self, parts: &mut [Part]) -> Result<()> {
+    /// If `is_contended`, they omit the bytes that the file already has, and so conflict with no commit of those.
+    pub(super) async fn merge_write_backs(
+        &self,
+        parts: &mut [Part],
+        is_contended: bool,
+    ) -> Result<()> {
+        let mut max_run_count = if is_contended { MAX_STORED_RUN_COUNT } else { 0 };
         let inode = self.context.metadata.fetch_inode(self.id).await?;
         self.revalidate(&inode);
         let (min_version, range) = self.state.lock().find_write_back_span(parts.len());
@@ -242,6 +277,7 @@ impl File {
                     }
                     let mut saved = self.read_before(position, written.clone(), &changed).await?;
                     let own_ranges = self.list_own_ranges(position, &written);
+                    let unmerged = (max_run_count > 0).then(|| saved.clone());
                     let page_state = changed.apply_stores(
                         &mut saved,
                         (written, page),
@@ -255,6 +291,17 @@ impl File {
                     page[..saved.len()].copy_from_slice(&saved);
                     bytes.end = bytes.start + saved.len();
                     base.data_version = inode.data_version;
+                    if let Some(runs) = unmerged
+                        .and_then(|unmerged| list_differing_runs(&unmerged, &saved, max_run_count))
+                    {
+                        max_run_count -= runs.len();
+                        part.changes.extend(runs.into_iter().map(|run| Change::Write {
+                            offset: *offset + run.start as u64,
+                            bytes: bytes.start + run.start..bytes.start + run.end,
+                            base: Some(WriteBase { content: BaseContent::Unknown, ..base.clone() }),
+                        }));
+                        continue;
+                    }
                 }
                 part.changes.push(change);
             }

@@ -109,6 +109,15 @@ impl Metadata {
         })
     }
 
+    /// The last known result of [`Self::list_file_ancestors`], if all of it is cached.
+    pub fn find_cached_file_ancestors(&self, id: InodeId) -> Option<Vec<InodeId>> {
+        let inode = self
+            .find_last_known_inode(id)
+            .filter(|inode| inode.link_count > 0 && !inode.is_relinked)?;
+        Some(self.list_cached_ancestors(inode.parent))
+            .filter(|ids| ids.last() == Some(&InodeId::ROOT))
+    }
+
     /// `directory` and its last known ancestors, as far as they are cached.
     pub fn list_cached_ancestors(&self, directory: InodeId) -> Vec<InodeId> {
         let find_parent = |id: &InodeId| {

@@ -91,7 +91,10 @@ impl OpenFiles {
         inode.mappings.min_page_version.fetch_min(page_version.unwrap_or(0), SeqCst);
         *inode.mappings.doubtful_ranges.lock() = saved.doubtful_ranges;
         if saved.is_mappable {
-            inode.revalidation.restore_state(saved.grant_versions);
+            self.0.page_bases.add_file(inode.id);
+            inode
+                .revalidation
+                .restore_state(saved.grant_versions, self.retain_data_lease(inode.id));
         }
         if saved.has_readers {
             inode.readers.record_reader();

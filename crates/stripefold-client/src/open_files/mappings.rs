@@ -208,6 +208,7 @@ impl OpenFiles {
         let is_first = !handle.is_mappable.swap(true, SeqCst)
             && mappings.handle_count.fetch_add(1, SeqCst) == 0;
         if is_first {
+            self.0.page_bases.add_file(handle.inode.id);
             mappings.has_pages.store(false, SeqCst);
             handle.inode.readers.record_dropped_pages(handle.inode.readers.get_padded_count());
             mappings.min_page_version.fetch_max(handle.file.get_data_version(), SeqCst);
@@ -426,6 +427,11 @@ impl OpenFiles {
         let open = self.get_handle(handle)?;
         let data_version = open.file.get_data_version();
         open.inode.mappings.has_pages.store(true, SeqCst);
+        let partial_pages = &self
+            .0
+            .page_bases
+            .read_partial_pages((open.inode.id, &open.file), offset, data.len())
+            .await;
         self.get_writable_handle(handle)?.file.write(offset, data).await?;
         let (page_length, end) = (PAGE_LENGTH as u64, offset + data.len() as u64);
         let pages = offset.next_multiple_of(page_length)..end - end % page_length;
@@ -434,7 +440,7 @@ impl OpenFiles {
         }
         self.0.page_bases.record_write(
             open.inode.id,
-            PageWrite::Call { data_version },
+            PageWrite::Call { data_version, partial_pages },
             offset,
             data,
         );
@@ -444,7 +450,7 @@ impl OpenFiles {
     /// Like [`crate::Client::append`], for bytes that the kernel takes to be at `offset`.
     pub async fn append_at(&self, handle: FileHandle, offset: u64, data: &[u8]) -> Result<()> {
         let open = self.get_writable_handle(handle)?;
-        open.file.append(data).await?;
+        open.file.append(Some(offset), data).await?;
         if open.inode.readers.has_readers() {
             open.file.log_append(offset, data);
         }

@@ -4,6 +4,7 @@
 mod handover;
 mod mappings;
 mod page_bases;
+mod page_hashes;
 mod page_readers;
 mod pins;
 mod revalidation;
@@ -70,8 +71,6 @@ pub(crate) struct OpenInode {
     pub revalidation: Revalidation,
     pub writable_handle_count: AtomicUsize,
     pub capability_removal_version: AtomicU64,
-    /// The last `close` or `fsync` has failed.
-    pub has_reported_failure: AtomicBool,
 }
 
 /// Each open inode with its number of handles.
@@ -106,7 +105,6 @@ impl OpenInodes {
                     revalidation: Revalidation::new(inode),
                     writable_handle_count: 0.into(),
                     capability_removal_version: u64::MAX.into(),
-                    has_reported_failure: false.into(),
                 }),
             )
         });
@@ -267,7 +265,7 @@ impl OpenFiles {
                 true => {
                     open_files.get_runtime().spawn(open_files.clone().release_after_outage(handle))
                 }
-                false => open_files.finish_release(&handle, &result),
+                false => open_files.free_handle(&handle),
             }
             result
         };
@@ -275,20 +273,10 @@ impl OpenFiles {
     }
 
     async fn release_after_outage(self, handle: Arc<OpenHandle>) {
-        loop {
-            let result = handle.file.flush().await;
-            if !handle.file.has_delayed_stores() {
-                return self.finish_release(&handle, &result);
-            }
+        while handle.file.has_delayed_stores() {
+            drop(handle.file.flush().await);
         }
-    }
-
-    /// The kernel discards the `result` of a release.
-    fn finish_release(&self, handle: &OpenHandle, result: &Result<()>) {
-        if result.is_err() && !handle.inode.has_reported_failure.load(Ordering::SeqCst) {
-            self.0.metadata.page_cache.replace_unreported_loss(handle.inode.id, true);
-        }
-        self.free_handle(handle);
+        self.free_handle(&handle);
     }
 
     fn free_handle(&self, handle: &OpenHandle) {
@@ -298,7 +286,11 @@ impl OpenFiles {
         }
         inode.writable_handle_count.fetch_sub(handle.is_writable.into(), Ordering::SeqCst);
         if handle.is_mappable.load(Ordering::SeqCst) {
-            inode.mappings.handle_count.fetch_sub(1, Ordering::SeqCst);
+            // Orders this with the next first open, which drops all pages.
+            let _guard = inode.mappings.is_drop_pending.lock();
+            if inode.mappings.handle_count.fetch_sub(1, Ordering::SeqCst) == 1 {
+                self.0.page_bases.remove_file(inode.id);
+            }
         }
         if let Some(inode) = self.0.open_inodes.remove_handle(inode.id) {
             self.release_data_lease(&inode);

@@ -7,56 +7,43 @@ use std::sync::LazyLock;
 
 use bytes::Bytes;
 use parking_lot::Mutex;
-use quick_cache::UnitWeighter;
-use quick_cache::unsync::{Cache, DefaultLifecycle};
-use rustc_hash::{FxBuildHasher, FxHashMap};
+use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 use stripefold_protocol::InodeId;
 use xxhash_rust::xxh3::xxh3_64;
 
-use crate::data::{BaseContent, PAGE_LENGTH, WriteBase};
+use super::page_hashes::{PageHash, PageHashes, PageId};
+use crate::data::{BaseContent, OpenFile, PAGE_LENGTH, WriteBase};
 
 /// 64 MiB.
 const MAX_COPY_COUNT: usize = 1 << 14;
-/// For 2 GiB of pages.
-const MAX_HASH_COUNT: u64 = 1 << 19;
 
 static ZERO_PAGE_HASH: LazyLock<u64> = LazyLock::new(|| xxh3_64(&[0; PAGE_LENGTH]));
 
-/// An inode and the index of a page.
-type PageId = (InodeId, u64);
-
 /// Each page is paired with a data version, and includes the commits up to it.
+#[derive(Default)]
 struct Tables {
     copies: FxHashMap<PageId, (u64, Box<[u8; PAGE_LENGTH]>)>,
     /// The keys of `copies`, oldest first.
     queue: VecDeque<PageId>,
-    /// What remains of the evicted copies.
-    hashes: Cache<PageId, (u64, u64), UnitWeighter, FxBuildHasher>,
+    hashes: PageHashes,
 }
 
 #[derive(Clone, Copy)]
-pub(super) enum PageWrite {
-    /// The pages that it replaces whole get `data_version`.
-    Call { data_version: u64 },
+pub(super) enum PageWrite<'a> {
+    /// The pages that it replaces whole get `data_version`. See [`PageBases::read_partial_pages`].
+    Call { data_version: u64, partial_pages: &'a [Vec<u8>] },
     /// It keeps the versions. At the end of the file, the rest of its last page has zeros.
     WriteBack { is_at_end: bool },
 }
 
+#[derive(Default)]
 pub(super) struct PageBases(Mutex<Tables>);
 
 #[derive(Default, Serialize, Deserialize)]
 pub(crate) struct SavedPageBases {
     copies: Vec<(PageId, u64, Bytes)>,
-    hashes: Vec<(PageId, (u64, u64))>,
-}
-
-impl Default for PageBases {
-    fn default() -> Self {
-        let hashes =
-            Cache::with(MAX_HASH_COUNT, UnitWeighter, FxBuildHasher, DefaultLifecycle::default());
-        Self(Tables { copies: FxHashMap::default(), queue: VecDeque::new(), hashes }.into())
-    }
+    hashes: Vec<(PageId, PageHash)>,
 }
 
 impl Tables {
@@ -70,12 +57,12 @@ impl Tables {
             && let Some(id) = self.queue.pop_front()
             && let Some((data_version, bytes)) = self.copies.remove(&id)
         {
-            self.hashes.insert(id, (data_version, xxh3_64(&*bytes)));
+            self.hashes.insert_hash(id, || (data_version, xxh3_64(&*bytes)));
         }
     }
 
     fn find_version(&self, id: PageId) -> Option<u64> {
-        self.copies.get(&id).map(|copy| copy.0).or_else(|| Some(self.hashes.get(&id)?.0))
+        self.copies.get(&id).map(|copy| copy.0).or_else(|| Some(self.hashes.find_hash(id)?.0))
     }
 }
 
@@ -101,16 +88,13 @@ impl PageBases {
             let (data_version, bytes) = &tables.copies[id];
             (*id, *data_version, Bytes::copy_from_slice(&**bytes))
         });
-        let hashes = tables.hashes.iter().filter(|(id, _)| is_mappable(id.0));
-        SavedPageBases {
-            copies: copies.collect(),
-            hashes: hashes.map(|(id, hash)| (*id, *hash)).collect(),
-        }
+        let hashes = tables.hashes.iterate_hashes().filter(|(id, _)| is_mappable(id.0));
+        SavedPageBases { copies: copies.collect(), hashes: hashes.collect() }
     }
 
     pub fn restore_state(&self, saved: SavedPageBases) {
         let mut tables = self.0.lock();
-        saved.hashes.into_iter().for_each(|(id, hash)| tables.hashes.insert(id, hash));
+        saved.hashes.into_iter().for_each(|(id, hash)| tables.hashes.insert_hash(id, || hash));
         for (id, data_version, bytes) in saved.copies {
             tables.insert_copy(id, data_version, &bytes);
         }
@@ -123,11 +107,51 @@ impl PageBases {
         }
     }
 
+    /// Call when `inode` can be mapped writably, and [`Self::remove_file`] when that ends.
+    pub fn add_file(&self, inode: InodeId) {
+        self.0.lock().hashes.add_file(inode);
+    }
+
+    pub fn remove_file(&self, inode: InodeId) {
+        self.0.lock().hashes.remove_file(inode);
+    }
+
+    /// The bases of the pages that a write of `length` bytes at `offset` will replace in part. The hash of such a
+    /// page cannot be updated, so one without a copy is read from `file`.
+    pub async fn read_partial_pages(
+        &self,
+        (inode, file): (InodeId, &OpenFile),
+        offset: u64,
+        length: usize,
+    ) -> Vec<Vec<u8>> {
+        let mut pages = Vec::new();
+        for (index, ..) in
+            split_into_pages(offset, length).filter(|(_, range, _)| range.len() < PAGE_LENGTH)
+        {
+            let (copy, hash) = {
+                let (id, tables) = ((inode, index), self.0.lock());
+                (
+                    tables.copies.get(&id).map(|(_, bytes)| bytes.to_vec()),
+                    tables.hashes.find_hash(id),
+                )
+            };
+            pages.extend(match (copy, hash) {
+                (None, Some((_, hash))) if hash != *ZERO_PAGE_HASH => {
+                    Box::pin(file.read_page_with_hash(index, hash)).await
+                }
+                (copy, _) => copy,
+            });
+        }
+        pages
+    }
+
     /// The client has accepted `data` from the kernel's pages.
-    pub fn record_write(&self, inode: InodeId, write: PageWrite, offset: u64, data: &[u8]) {
-        let (data_version, is_at_end) = match write {
-            PageWrite::Call { data_version } => (Some(data_version), false),
-            PageWrite::WriteBack { is_at_end } => (None, is_at_end),
+    pub fn record_write(&self, inode: InodeId, write: PageWrite<'_>, offset: u64, data: &[u8]) {
+        let (data_version, partial_pages, is_at_end) = match write {
+            PageWrite::Call { data_version, partial_pages } => {
+                (Some(data_version), partial_pages, false)
+            }
+            PageWrite::WriteBack { is_at_end } => (None, &[][..], is_at_end),
         };
         for (index, page_range, data_range) in split_into_pages(offset, data.len()) {
             let (id, data, mut tables) = ((inode, index), &data[data_range], self.0.lock());
@@ -135,10 +159,12 @@ impl PageBases {
                 page_range.start == 0 && (is_at_end || page_range.end == PAGE_LENGTH);
             if !is_whole_page
                 && !tables.copies.contains_key(&id)
-                && let Some(&(version, hash)) = tables.hashes.get(&id)
-                && hash == *ZERO_PAGE_HASH
+                && let Some((version, hash)) = tables.hashes.find_hash(id)
+                && let Some(page) = (partial_pages.iter().map(Vec::as_slice))
+                    .chain([&[0; PAGE_LENGTH][..]])
+                    .find(|page| xxh3_64(page) == hash)
             {
-                tables.insert_copy(id, version, &[]);
+                tables.insert_copy(id, version, page);
             }
             if let Some((version, bytes)) = tables.copies.get_mut(&id) {
                 *version = data_version.filter(|_| is_whole_page).unwrap_or(*version);
@@ -148,7 +174,7 @@ impl PageBases {
             {
                 tables.insert_copy(id, version, data);
             } else {
-                tables.hashes.remove(&id);
+                tables.hashes.remove_hash(id);
             }
         }
     }
@@ -163,7 +189,8 @@ impl PageBases {
         length: usize,
     ) -> Vec<(Range<usize>, WriteBase)> {
         let tables = self.0.lock();
-        let find_hash = |index| tables.hashes.get(&(inode, index)).map(|(_, hash)| (index, *hash));
+        let find_hash =
+            |index| tables.hashes.find_hash((inode, index)).map(|(_, hash)| (index, hash));
         let find_copy = |index| match tables.copies.get(&(inode, index)) {
             Some((_, bytes)) => Some(&**bytes),
             None => (find_hash(index)?.1 == *ZERO_PAGE_HASH).then_some(&[0; PAGE_LENGTH]),

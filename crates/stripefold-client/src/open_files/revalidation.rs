@@ -44,8 +44,9 @@ struct DataLease {
     query_time: Instant,
     unchanged_query_count: u32,
     is_requested: bool,
-    /// Set once stores to mapped pages can depend on the lease. It then lasts until the last close.
-    protects_stores: bool,
+    /// Set once stores to mapped pages can depend on the lease. It then lasts until the last close, since the
+    /// cache does not evict it.
+    retention: Option<Arc<()>>,
     /// The file was opened before its create was confirmed, so no release of an earlier grant is in flight.
     is_first_open: bool,
 }
@@ -58,7 +59,7 @@ impl DataLease {
             RevalidationCause::Read => now - self.query_time >= min_interval,
             // The intervals double, since the directory of an unused file can stay busy for good.
             RevalidationCause::Timer => {
-                !self.protects_stores
+                self.retention.is_none()
                     && now - self.query_time >= min_interval.max(self.query_time - self.grant_time)
             }
         }
@@ -97,9 +98,9 @@ impl Revalidation {
         self.lease.lock().grant_versions.clone()
     }
 
-    pub fn restore_state(&self, grant_versions: GrantVersions) {
+    pub fn restore_state(&self, grant_versions: GrantVersions, retention: Arc<()>) {
         *self.lease.lock() = DataLease {
-            protects_stores: true,
+            retention: Some(retention),
             grant_versions,
             is_requested: true,
             ..Default::default()
@@ -204,7 +205,7 @@ impl OpenFiles {
         scopeguard::defer!(self.schedule_lease_release(id));
         {
             let mut lease = open.revalidation.lease.lock();
-            lease.protects_stores = true;
+            lease.retention.get_or_insert_with(|| self.retain_data_lease(id));
             if !std::mem::replace(&mut lease.is_requested, true)
                 && lease.is_first_open
                 && let Some((grant, inode)) = self.0.metadata.log.log_data_lease(id)
@@ -229,6 +230,25 @@ impl OpenFiles {
             open.revalidation.lease.lock().confirm_grant(grant, file.get_data_version());
         }
         Ok(())
+    }
+
+    /// Call for a revoked data lease of `id`. Returns true if no commit has caused that, and a new lease protects
+    /// the kernel's pages. Dropping them would lose the bytes of a direct read that is filling one.
+    pub async fn renew_unchanged_lease(&self, id: InodeId) -> bool {
+        let (metadata, files) = (&self.0.metadata, &self.0.files);
+        let is_current = |data_version| metadata.page_cache.has_current_pages(id, data_version);
+        let is_file_current =
+            || files.reopen(id).is_some_and(|file| is_current(file.get_data_version()));
+        let renewal = async {
+            is_file_current()
+                && metadata.fetch_inode(id).await.is_ok_and(|inode| is_current(inode.data_version))
+                && self.lease_file_data(id).await.is_ok()
+                && !self.lacks_page_lease(id)
+                && is_file_current()
+        };
+        // The pages must still be dropped before the revocation times out.
+        let timeout = self.get_cluster().get_settings().lease_term / 8;
+        self.get_runtime().run_with_timeout(timeout, renewal).await.unwrap_or(false)
     }
 
     /// A data version of `inode` that includes each commit of another client that has returned. It is
@@ -275,7 +295,9 @@ impl OpenFiles {
 
     /// Call it when the last handle of `inode` is freed.
     pub(super) fn release_data_lease(&self, inode: &OpenInode) {
-        if inode.revalidation.lease.lock().is_requested {
+        let mut lease = inode.revalidation.lease.lock();
+        lease.retention = None;
+        if lease.is_requested {
             self.evict_data_lease(inode.id);
         }
     }
@@ -284,7 +306,7 @@ impl OpenFiles {
     fn release_reader_lease(&self, inode: &OpenInode) {
         // The lock orders the eviction before the use of the lease for a mapping, which cancels it.
         let lease = inode.revalidation.lease.lock();
-        if lease.is_requested && !lease.protects_stores {
+        if lease.is_requested && lease.retention.is_none() {
             let key = LeaseKey::Contents(inode.id);
             self.0.metadata.cache.access_shard(inode.id.get_shard(), |cache| {
                 if cache.has_lease(key) {
@@ -292,6 +314,11 @@ impl OpenFiles {
                 }
             });
         }
+    }
+
+    pub(super) fn retain_data_lease(&self, id: InodeId) -> Arc<()> {
+        let key = LeaseKey::Contents(id);
+        self.0.metadata.cache.access_shard(id.get_shard(), |cache| cache.retain_scope(key))
     }
 
     /// The next sweep releases all such leases in one log entry.

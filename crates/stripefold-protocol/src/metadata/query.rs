@@ -241,6 +241,15 @@ pub struct ChangedRange {
     pub kind: RangeChange,
 }
 
+impl ChangedRange {
+    /// True if this change follows `data_version` and overlaps `range`.
+    pub fn has_changed(&self, data_version: u64, range: &Range<u64>) -> bool {
+        self.data_version > data_version
+            && self.range.start < range.end
+            && range.start < self.range.end
+    }
+}
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum RangeChange {
     /// A write, truncation or hole.

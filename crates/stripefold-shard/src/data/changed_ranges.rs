@@ -13,6 +13,7 @@ use stripefold_protocol::{CacheId, Inode, InodeId, Result};
 use self::RangeChange::{OwnWrite, Write, WriteBack};
 use crate::applier::Applier;
 use crate::data::commits::compute_new_size;
+use crate::namespace::inodes::InodeRecord;
 use crate::records::reader::Reader;
 use crate::records::store::define_tables;
 
@@ -110,15 +111,25 @@ pub(crate) fn record_changed_ranges(applier: &mut Applier, inode: &Inode, change
 impl Reader<'_> {
     /// Where the commits are forgotten or too many, the result covers more bytes than they have changed.
     pub fn list_changed_ranges(&self, request: &ListChangedRanges) -> Result<Vec<ChangedRange>> {
-        let record = self.get_inode(request.inode)?;
+        let ListChangedRanges { inode, cache, data_version, ref range } = *request;
+        self.list_ranges_since(&self.get_inode(inode)?, data_version, range.clone(), Some(cache))
+    }
+
+    /// Like [`Self::list_changed_ranges`]. Without `own_cache`, all commits count as those of other clients.
+    pub(crate) fn list_ranges_since(
+        &self,
+        record: &InodeRecord,
+        base_version: u64,
+        bounds: Range<u64>,
+        own_cache: Option<CacheId>,
+    ) -> Result<Vec<ChangedRange>> {
         let mut versions = BTreeMap::new();
         let mut add_range = |range: Range<u64>, kind: RangeChange, data_version: u64| {
-            let (start, end) =
-                (range.start.max(request.range.start), range.end.min(request.range.end));
-            if start < end && data_version > request.data_version {
+            let (start, end) = (range.start.max(bounds.start), range.end.min(bounds.end));
+            if start < end && data_version > base_version {
                 let key = match versions.len() < MAX_LISTED_COUNT {
                     true => (start, end, kind),
-                    false => (request.range.start, request.range.end, Write),
+                    false => (bounds.start, bounds.end, Write),
                 };
                 let version = versions.entry(key).or_insert(data_version);
                 *version = data_version.max(*version);
@@ -128,24 +139,24 @@ impl Reader<'_> {
         let (mut version, mut known_version) = (u64::MAX, record.inode.data_version);
         let changes = self.state.recent_commits.changes.values().rev();
         for recent in changes
-            .take_while(|recent| recent.change.data_version > request.data_version)
-            .filter(|recent| recent.inode == request.inode)
+            .take_while(|recent| recent.change.data_version > base_version)
+            .filter(|recent| recent.inode == record.inode.id)
         {
             let ChangedRange { range, data_version, kind } = recent.change.clone();
             if [version, known_version].contains(&data_version) {
                 (version, known_version) = (data_version, recent.previous_version);
                 match kind {
-                    _ if recent.cache != request.cache => add_range(range, kind, data_version),
+                    _ if Some(recent.cache) != own_cache => add_range(range, kind, data_version),
                     WriteBack => {}
                     _ => add_range(range, OwnWrite, data_version),
                 }
             }
         }
-        if known_version > request.data_version {
-            let Range { start, end } = request.range;
+        if known_version > base_version {
+            let Range { start, end } = bounds;
             add_range(start..end, Write, record.hole_version.min(known_version));
             let mut row_count = 0;
-            self.scan_extents(&record, start, end, |row| {
+            self.scan_extents(record, start, end, |row| {
                 row_count += 1;
                 let is_last = row_count == MAX_LISTED_COUNT;
                 let (end, version) =

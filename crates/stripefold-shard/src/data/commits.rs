@@ -46,20 +46,44 @@ pub(crate) fn commit_file(
         true => ReferenceChanges::default(),
         false => validate_changes(applier, session, &record.inode, &changes)?,
     };
-    for change in &changes {
-        if let FileChange::RequireUnchanged { offset, length, data_version, can_merge } = *change
-            && record.inode.data_version > data_version
-            && !is_range_unchanged(
-                applier,
-                &record,
-                offset..offset.saturating_add(length),
-                data_version,
-            )?
+    check_unchanged_ranges(applier, &record, &changes)?;
+    apply_commit(applier, record, changes, references, attributes)
+}
+
+/// Extents are coarser than commits, so for a write-back the recent commits decide where an extent is too new.
+fn check_unchanged_ranges(
+    applier: &Applier,
+    record: &InodeRecord,
+    changes: &[FileChange],
+) -> Result<()> {
+    let (mut conditions, mut min_version, mut start, mut end) = (Vec::new(), u64::MAX, u64::MAX, 0);
+    for change in changes {
+        let FileChange::RequireUnchanged { offset, length, data_version, can_merge } = *change
+        else {
+            continue;
+        };
+        let range = offset..offset.saturating_add(length);
+        if record.inode.data_version > data_version
+            && !is_range_unchanged(applier, record, range.clone(), data_version)?
         {
-            return Err(if can_merge { Errno::WouldBlock } else { Errno::Io }.into());
+            if !can_merge {
+                return Err(Errno::Io.into());
+            }
+            (min_version, start, end) =
+                (min_version.min(data_version), start.min(range.start), end.max(range.end));
+            conditions.push((range, data_version));
         }
     }
-    apply_commit(applier, record, changes, references, attributes)
+    if conditions.is_empty() {
+        return Ok(());
+    }
+    let changed = applier.get_reader().list_ranges_since(record, min_version, start..end, None)?;
+    for (range, data_version) in conditions {
+        if changed.iter().any(|change| change.has_changed(data_version, &range)) {
+            return Err(Errno::WouldBlock.into());
+        }
+    }
+    Ok(())
 }
 
 fn is_range_unchanged(

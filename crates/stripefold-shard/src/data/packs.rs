@@ -163,6 +163,11 @@ pub(crate) fn commit_pack(applier: &mut Applier, pack: PackCommit) -> Result<()>
 }
 
 fn switch_file(applier: &mut Applier, file: FileRanges, changes: &mut PackChanges) -> Result<()> {
+    // A mount that maps the file reads the bases of its pages from the sparse pack.
+    if file.window.is_none() && applier.get_reader().has_data_lease(file.inode) {
+        changes.has_conflict = true;
+        return Ok(());
+    }
     let mut record = applier.get_reader().find_inode(file.inode)?;
     if let Some(record) = &mut record {
         for extent in &file.extents {

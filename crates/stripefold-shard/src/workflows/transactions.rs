@@ -335,6 +335,8 @@ pub fn merge_effects(step_effects: impl IntoIterator<Item = Effects>) -> Effects
         merged.inodes.retain(|old| effects.inodes.iter().all(|new| new.id != old.id));
         merged.inodes.extend(effects.inodes);
         merged.entries.extend(effects.entries);
+        merged.previous_data_version =
+            merged.previous_data_version.max(effects.previous_data_version);
     }
     merged
 }

@@ -170,8 +170,7 @@ fn stores_outlast_a_failed_append_and_save_none_of_it() {
 }
 
 #[test]
-#[should_panic(expected = "the saved stores have failed an fsync")]
-fn known_issue_failed_append_fails_no_fsync_after_the_stores_are_saved() {
+fn lost_append_fails_the_next_fsync_although_the_stores_are_saved() {
     run_test(
         1,
         |_| {},
@@ -188,7 +187,7 @@ fn known_issue_failed_append_fails_no_fsync_after_the_stores_are_saved() {
             drop(client.release(handle).await);
             fixture.assert_content(inode, &data).await;
             let result = client.fsync(open_file(client, inode).await).await;
-            result.expect("the saved stores have failed an fsync");
+            assert_eq!(result, Err(Errno::Io.into()));
         },
     );
 }

@@ -1,5 +1,7 @@
 //! The client's data path against production nodes, in simulated time.
 
+#![recursion_limit = "256"]
+
 mod compression;
 mod delayed_stores;
 mod disjoint_stores;
@@ -8,6 +10,7 @@ mod failures;
 mod file_size;
 mod fixture;
 mod latency;
+mod lost_writes;
 mod mapped_pages;
 mod mount_restarts;
 mod overload;
@@ -20,4 +23,5 @@ mod saturation;
 mod semantics;
 mod slow_disks;
 mod space;
+mod unsaved_stores;
 mod whole_files;

@@ -11,14 +11,14 @@ use stripefold_protocol::{Errno, InodeId, NodeKind};
 
 use crate::fixture::*;
 
-async fn open_mappable_file(client: &Client, inode: InodeId) -> FileHandle {
+pub async fn open_mappable_file(client: &Client, inode: InodeId) -> FileHandle {
     let handle = open_file(client, inode).await;
     client.get_open_files().allow_mapping(handle).unwrap();
     handle
 }
 
 /// Returns a new sparse file, whose pages can replace the writer's copies of all others.
-async fn create_evicting_file(fixture: &Fixture) -> (InodeId, FileHandle) {
+pub async fn create_evicting_file(fixture: &Fixture) -> (InodeId, FileHandle) {
     let (inode, handle) = fixture.create_file().await;
     fixture.writer.get_open_files().allow_mapping(handle).unwrap();
     fixture.writer.set_attributes(inode, Some(1 << 30), Default::default()).await.unwrap();

@@ -297,20 +297,3 @@ pub fn repeat_until_panic(mut trigger: impl FnMut()) {
         trigger();
     }
 }
-
-/// Runs the test of an open bug that shows only sometimes. It passes if `test` succeeds or panics with
-/// a message that contains `symptom`. An open bug that always shows uses `#[should_panic]`.
-pub fn run_known_issue(symptom: &str, test: impl FnOnce()) {
-    match std::panic::catch_unwind(std::panic::AssertUnwindSafe(test)) {
-        Ok(()) => println!("the known issue did not show: {symptom}"),
-        Err(panic) => {
-            let message = panic.downcast_ref::<String>().map(String::as_str);
-            match message.or(panic.downcast_ref::<&str>().copied()) {
-                Some(message) if message.contains(symptom) => {
-                    println!("the known issue showed: {symptom}");
-                }
-                _ => std::panic::resume_unwind(panic),
-            }
-        }
-    }
-}

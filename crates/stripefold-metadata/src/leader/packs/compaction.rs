@@ -28,7 +28,9 @@ impl Leader {
         let list_extents = move |reader: Reader<'_>| reader.list_pack_extents(pack.id);
         let mut files = self.read_for_packing(list_extents).await?;
         // Most of these are closed soon. Repacking moves the others.
-        files.retain(|file| !file.is_unlinked);
+        self.read(|reader| {
+            files.retain(|file| !file.is_unlinked && !reader.has_data_lease(file.inode))
+        });
         let extents = Vec::from_iter(files.iter().flat_map(|file| &file.extents));
         let contents = self.load_extents(&extents).await;
         for (extent, content) in files.iter_mut().flat_map(|file| &mut file.extents).zip(contents) {

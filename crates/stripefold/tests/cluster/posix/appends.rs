@@ -14,9 +14,9 @@ use rustix::fs::OFlags;
 use rustix::io::ReadWriteFlags;
 
 use super::asynchronous_io::AioContext;
-use super::shared_mapping::{SharedMapping, is_accepted};
+use super::shared_mapping::{SharedMapping, SyncCheck, is_accepted, require_accepted};
 use super::support::*;
-use crate::harness::{TestCluster, run_command};
+use crate::harness::{TestCluster, repeat_until_panic, run_command};
 
 const RECORD_LENGTH: usize = 3000;
 
@@ -196,7 +196,7 @@ fn concurrent_appends_into_a_dirty_mapped_page_are_saved_once() {
             || (1..41).for_each(append_locally),
             || (41..81).for_each(append_remotely),
         );
-        is_accepted(files[0].sync_all());
+        files[0].sync_all().unwrap();
         let mut records = fs::read(&b).unwrap().split_off(1);
         records.sort();
         assert_eq!(records, Vec::from_iter(1..81), "lost record");
@@ -234,7 +234,11 @@ fn read_returns_a_cached_append_only_at_its_offset() {
 }
 
 /// Appends from each of `mount_indexes`, while the first mount stores to the page and writes it back.
-fn check_appends_during_write_backs(mount_indexes: &[usize], open_appender: fn(&Path) -> File) {
+fn check_appends_during_write_backs(
+    mount_indexes: &[usize],
+    open_appender: fn(&Path) -> File,
+    check_sync: SyncCheck,
+) {
     let cluster = TestCluster::start();
     let paths = cluster.get_mounts().map(|mount| mount.join("log"));
     for _ in 0..10 {
@@ -265,10 +269,7 @@ fn check_appends_during_write_backs(mount_indexes: &[usize], open_appender: fn(&
                 })
             })
         });
-        assert!(
-            is_accepted(file.sync_all()) || mount_indexes.len() > 1,
-            "one mount has refused a store"
-        );
+        check_sync(file.sync_all());
         let mut records = fs::read(&paths[1]).unwrap().split_off(1);
         records.sort();
         assert_eq!(records, Vec::from_iter(1..=40 * mount_indexes.len() as u8), "lost record");
@@ -277,15 +278,26 @@ fn check_appends_during_write_backs(mount_indexes: &[usize], open_appender: fn(&
 
 #[test]
 fn write_back_of_the_last_page_keeps_a_direct_append() {
-    check_appends_during_write_backs(&[0], |path| File::options().append(true).open(path).unwrap());
+    let open_appender = |path: &Path| File::options().append(true).open(path).unwrap();
+    check_appends_during_write_backs(&[0], open_appender, require_accepted);
+}
+
+fn open_cached_appender(path: &Path) -> File {
+    let file = open_read_write(path);
+    rustix::fs::fcntl_setfl(&file, OFlags::APPEND).unwrap();
+    file
 }
 
 #[test]
 fn write_back_of_the_last_page_keeps_the_cached_appends_of_two_mounts() {
-    check_appends_during_write_backs(&[0, 1], |path| {
-        let file = open_read_write(path);
-        rustix::fs::fcntl_setfl(&file, OFlags::APPEND).unwrap();
-        file
+    check_appends_during_write_backs(&[0, 1], open_cached_appender, is_accepted);
+}
+
+#[test]
+#[should_panic(expected = "a store to its own bytes was refused")]
+fn known_issue_stores_beside_cached_appends_of_two_mounts_are_saved() {
+    repeat_until_panic(|| {
+        check_appends_during_write_backs(&[0, 1], open_cached_appender, require_accepted)
     });
 }
 
@@ -417,7 +429,7 @@ fn change_of_attributes_keeps_the_appends_of_another_mount() {
             sleep(Duration::from_micros(200));
         };
         repeat_during(2, access_file, || (0..100).for_each(|_| append_and_close(&b, &[1])));
-        assert!(is_accepted(file.sync_all()) || index % 3 == 0, "`fchmod` has refused a store");
+        file.sync_all().unwrap();
         assert_eq!(fs::read(&b).unwrap(), [1; 101], "round {index}");
     }
 }
@@ -548,8 +560,7 @@ fn setxattr_does_not_wait_for_its_own_inode_lock_after_an_earlier_chmod() {
     assert!(!(0..10).all(waits_for_timeout), "each call has waited for 1 s");
 }
 
-#[test]
-fn remote_append_during_a_local_truncation_is_not_saved_as_zeros() {
+fn check_appends_during_local_truncations(check_sync: SyncCheck) {
     let cluster = TestCluster::start();
     let [a, b] = cluster.get_mounts().map(|mount| mount.join("log"));
     save_file(&a, [1; 64]).unwrap();
@@ -567,19 +578,30 @@ fn remote_append_during_a_local_truncation_is_not_saved_as_zeros() {
     repeat_during(3, access_file, || {
         for index in 0..150 {
             file.write_all_at(&[2; 200], 64).unwrap();
-            is_accepted(file.sync_all());
+            check_sync(file.sync_all());
             let append_record = || {
                 sleep(Duration::from_micros(index % 20 * 400));
                 (&appender).write_all(&[3; 32]).and_then(|()| appender.sync_all()).unwrap();
             };
             run_concurrently(append_record, || file.set_len(64).unwrap());
-            is_accepted(file.sync_all());
+            check_sync(file.sync_all());
             let mut content = [1; 512];
             appender.read_at(&mut content, 0).map(drop).unwrap();
             loss_count += usize::from(content.contains(&0));
         }
     });
     assert_eq!(loss_count, 0, "zeroed appends");
+}
+
+#[test]
+fn remote_append_during_a_local_truncation_is_not_saved_as_zeros() {
+    check_appends_during_local_truncations(is_accepted);
+}
+
+#[test]
+#[should_panic(expected = "a store to its own bytes was refused")]
+fn known_issue_stores_beside_local_truncations_and_remote_appends_are_saved() {
+    repeat_until_panic(|| check_appends_during_local_truncations(require_accepted));
 }
 
 #[test]

@@ -9,13 +9,16 @@ use std::time::Duration;
 use rustix::fs::{FallocateFlags, fallocate};
 
 use super::appends::append_and_close;
-use super::shared_mapping::{SharedMapping, is_accepted};
+use super::shared_mapping::{SharedMapping, SyncCheck, is_accepted, require_accepted};
 use super::support::*;
-use crate::harness::TestCluster;
+use crate::harness::{TestCluster, repeat_until_panic};
 
 /// Another mount appends 6,000 bytes to 100. `change_file` then runs while stores to the first page wait for
 /// its READ. It returns the size and the offset of the one zero that it leaves.
-fn check_change_beside_a_page_fault(change_file: impl Fn(&File) -> (usize, usize) + Sync) {
+fn check_change_beside_a_page_fault(
+    check_sync: SyncCheck,
+    change_file: impl Fn(&File) -> (usize, usize) + Sync,
+) {
     let cluster = TestCluster::start();
     for index in 0..40 {
         let [a, b] = cluster.get_mounts().map(|mount| mount.join(index.to_string()));
@@ -30,7 +33,7 @@ fn check_change_beside_a_page_fault(change_file: impl Fn(&File) -> (usize, usize
         let store_bytes = || [0, 200].map(|offset| mapping.store_bytes(offset, &[3]));
         let (size, zero_offset) = run_concurrently(store_bytes, change_after_delay).1;
         mapping.store_bytes(1, &[3]);
-        let (is_saved, content) = (is_accepted(mapping.sync_pages()), fs::read(&b).unwrap());
+        let (is_saved, content) = (check_sync(mapping.sync_pages()), fs::read(&b).unwrap());
         let mut expected = [&[3; 2][..], &[1; 98], &[2; 6000]].concat();
         expected.resize(size, 0);
         expected[zero_offset] = 0;
@@ -42,29 +45,51 @@ fn check_change_beside_a_page_fault(change_file: impl Fn(&File) -> (usize, usize
     }
 }
 
-#[test]
-fn extending_write_beside_a_page_fault_keeps_a_remote_append() {
-    check_change_beside_a_page_fault(|file| {
+fn check_extending_write(check_sync: SyncCheck) {
+    check_change_beside_a_page_fault(check_sync, |file| {
         file.write_all_at(&[0], 6100).map(|()| (6101, 6100)).unwrap()
     });
 }
 
 #[test]
-fn overwrite_beside_a_page_fault_keeps_a_remote_append() {
-    check_change_beside_a_page_fault(|file| {
+fn extending_write_beside_a_page_fault_keeps_a_remote_append() {
+    check_extending_write(is_accepted);
+}
+
+#[test]
+#[should_panic(expected = "a store to its own bytes was refused")]
+fn known_issue_stores_to_a_remote_append_beside_an_extending_write_are_saved() {
+    repeat_until_panic(|| check_extending_write(require_accepted));
+}
+
+fn check_overwrite(check_sync: SyncCheck) {
+    check_change_beside_a_page_fault(check_sync, |file| {
         file.write_all_at(&[0], 5000).map(|()| (6100, 5000)).unwrap()
     });
 }
 
 #[test]
+fn overwrite_beside_a_page_fault_keeps_a_remote_append() {
+    check_overwrite(is_accepted);
+}
+
+#[test]
+#[should_panic(expected = "a store to its own bytes was refused")]
+fn known_issue_stores_to_a_remote_append_beside_an_overwrite_are_saved() {
+    repeat_until_panic(|| check_overwrite(require_accepted));
+}
+
+#[test]
 fn extending_truncation_beside_a_page_fault_keeps_a_remote_append() {
-    check_change_beside_a_page_fault(|file| file.set_len(6101).map(|()| (6101, 6100)).unwrap());
+    check_change_beside_a_page_fault(require_accepted, |file| {
+        file.set_len(6101).map(|()| (6101, 6100)).unwrap()
+    });
 }
 
 #[test]
 fn fallocate_beside_a_page_fault_keeps_a_remote_append() {
     for flags in [FallocateFlags::empty(), FallocateFlags::ZERO_RANGE] {
-        check_change_beside_a_page_fault(|file| {
+        check_change_beside_a_page_fault(require_accepted, |file| {
             fallocate(file, flags, 6100, 1).map(|()| (6101, 6100)).unwrap()
         });
     }

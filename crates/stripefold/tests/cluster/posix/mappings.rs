@@ -9,9 +9,9 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 use rustix::fs::{FallocateFlags, SeekFrom};
 
-use super::shared_mapping::{SharedMapping, is_accepted};
+use super::shared_mapping::{SharedMapping, SyncCheck, is_accepted, require_accepted};
 use super::support::*;
-use crate::harness::{TestCluster, run_known_issue, wait_until};
+use crate::harness::{TestCluster, repeat_until_panic, wait_until};
 
 const PAGE_LENGTH: usize = 4096;
 
@@ -68,6 +68,22 @@ fn racing_records_of_two_mappings_mix_only_as_on_a_local_disk() {
     let [a, b] = cluster.get_mounts();
     let content = interleave_stores([&a, &b]);
     assert!(content.as_ref().is_none_or(|content| *content == expected), "{content:?}");
+}
+
+/// On a local disk, one of two stores to an aligned word wins whole.
+#[test]
+#[should_panic(expected = "the word is torn")]
+fn known_issue_racing_stores_of_two_mappings_to_an_aligned_word_do_not_mix() {
+    let cluster = TestCluster::start();
+    let (paths, words) = (cluster.get_mounts().map(|mount| mount.join("word")), [b"BAAA", b"AAAC"]);
+    repeat_until_panic(|| {
+        save_file(&paths[0], b"AAAA").unwrap();
+        let files = paths.each_ref().map(open_read_write);
+        let mappings = files.each_ref().map(|file| SharedMapping::new(file, 4, true).unwrap());
+        (0..2).for_each(|index| mappings[index].store_word(u32::from_ne_bytes(*words[index])));
+        let is_saved = files.each_ref().map(|file| is_accepted(file.sync_all())) == [true; 2];
+        assert!(!is_saved || fs::read(&paths[0]).unwrap() != b"BAAC", "the word is torn");
+    });
 }
 
 #[test]
@@ -243,8 +259,9 @@ fn growth_of_an_unused_last_page_keeps_the_pages_that_a_direct_read_is_filling()
 }
 
 #[test]
-fn known_issue_sometimes_ftruncate_keeps_the_pages_that_a_direct_read_is_filling() {
-    run_known_issue("the bytes of the read are lost", || {
+#[should_panic(expected = "the bytes of the read are lost")]
+fn known_issue_ftruncate_keeps_the_pages_that_a_direct_read_is_filling() {
+    repeat_until_panic(|| {
         read_directly_into_mapping(|_, file| {
             let size = file.metadata().unwrap().len();
             [size + 1, size].into_iter().for_each(|size| file.set_len(size).unwrap());
@@ -257,6 +274,32 @@ fn growth_by_whole_pages_keeps_the_pages_that_a_direct_read_is_filling() {
     read_directly_into_mapping(|_, file| {
         file.set_len(file.metadata().unwrap().len() + PAGE_LENGTH as u64).unwrap()
     });
+}
+
+#[test]
+fn completed_append_keeps_the_pages_that_a_direct_read_is_filling() {
+    let append_page =
+        |path: &Path, _: &File| super::appends::append_and_close(path, &[0; PAGE_LENGTH]);
+    check_direct_read(&TestCluster::start(), append_page, |_, _| {});
+}
+
+#[test]
+fn completed_copy_keeps_the_pages_that_a_direct_read_is_filling() {
+    let copy_to_end = |path: &Path, file: &File| {
+        let (source_path, length) = (path.with_extension("zeros"), 256 << 10);
+        save_file(&source_path, vec![0; length]).unwrap();
+        let (source, mut offset) =
+            (File::open(source_path).unwrap(), file.metadata().unwrap().len());
+        let result = rustix::fs::copy_file_range(&source, None, file, Some(&mut offset), length);
+        assert_eq!(result, Ok(length));
+    };
+    check_direct_read(&TestCluster::start(), copy_to_end, |_, _| {});
+}
+
+#[test]
+fn repacking_keeps_the_pages_that_a_direct_read_is_filling() {
+    let cluster = TestCluster::configure().with_setting("repack_age=200ms").start();
+    check_direct_read(&cluster, |_, file| file.sync_all().unwrap(), |_, _| {});
 }
 
 #[test]
@@ -331,13 +374,22 @@ fn each_stat_of_a_loop_shows_the_last_store_and_close_then_frees_the_lock() {
 
 /// Calls `access_target` with the path and a descriptor of the mapped file during the read.
 fn read_directly_into_mapping(access_target: impl Fn(&Path, &File)) {
-    let cluster = TestCluster::start();
+    check_direct_read(&TestCluster::start(), |_, _| {}, access_target);
+}
+
+/// Like [`read_directly_into_mapping`]. `prepare_target` precedes the read, and can add zeros to the file.
+fn check_direct_read(
+    cluster: &TestCluster,
+    prepare_target: impl Fn(&Path, &File),
+    access_target: impl Fn(&Path, &File),
+) {
     let ([a, b], content) = (cluster.get_mounts(), generate_content(0, 256 << 10));
     save_file(b.join("source"), &content).unwrap();
     // A cached descriptor with `O_DIRECT` can send a GETATTR before it pins the pages.
     let source = File::options().read(true).append(true).open(b.join("source")).unwrap();
     let (file, mapping) = create_mapped_file(&a.join("target"), content.len());
     mapping.store_bytes(0, &vec![1; content.len()]);
+    prepare_target(&a.join("target"), &file);
     // The read pins the pages, and then waits for the other mount.
     cluster.pause_process("mount-1");
     std::thread::scope(|scope| {
@@ -478,8 +530,7 @@ fn lock_of_another_file_refreshes_a_read_only_mapping() {
     }
 }
 
-#[test]
-fn truncations_of_a_file_that_two_mounts_map_do_not_wait_for_each_other() {
+fn check_concurrent_truncations(check_sync: SyncCheck) {
     let configuration = TestCluster::configure().with_setting("lease_term=60s");
     let cluster = configuration.with_setting("session_timeout=120s").start();
     let paths = cluster.get_mounts().map(|mount| mount.join("file"));
@@ -492,12 +543,22 @@ fn truncations_of_a_file_that_two_mounts_map_do_not_wait_for_each_other() {
         run_concurrently(|| truncate_file(0), || truncate_file(1));
         assert!(start.elapsed().as_secs() < 30, "a revocation has timed out");
     }
-    files.iter().for_each(|(file, _)| _ = is_accepted(file.sync_all()));
+    files.iter().for_each(|(file, _)| _ = check_sync(file.sync_all()));
     assert_eq!(fs::read(&paths[0]).unwrap()[..2], [20, 20]);
 }
 
 #[test]
-fn truncation_does_not_wait_for_a_page_fault_that_another_mount_has_made_short() {
+fn truncations_of_a_file_that_two_mounts_map_do_not_wait_for_each_other() {
+    check_concurrent_truncations(is_accepted);
+}
+
+#[test]
+#[should_panic(expected = "a store to its own bytes was refused")]
+fn known_issue_stores_beside_truncations_of_two_mounts_are_saved() {
+    repeat_until_panic(|| check_concurrent_truncations(require_accepted));
+}
+
+fn check_truncations_beside_page_faults(check_sync: SyncCheck) {
     let configuration = TestCluster::configure().with_setting("request_timeout=120s");
     let cluster = configuration.start();
     let paths = cluster.get_mounts().map(|mount| mount.join("file"));
@@ -519,8 +580,19 @@ fn truncation_does_not_wait_for_a_page_fault_that_another_mount_has_made_short()
             assert!(start.elapsed().as_secs() < 100, "a READ has timed out");
         }
     });
-    files.iter().for_each(|(file, _)| _ = is_accepted(file.sync_all()));
+    files.iter().for_each(|(file, _)| _ = check_sync(file.sync_all()));
     assert_eq!(fs::read(&paths[0]).unwrap()[PAGE_LENGTH..][..2], [100, 100]);
+}
+
+#[test]
+fn truncation_does_not_wait_for_a_page_fault_that_another_mount_has_made_short() {
+    check_truncations_beside_page_faults(is_accepted);
+}
+
+#[test]
+#[should_panic(expected = "a store to its own bytes was refused")]
+fn known_issue_stores_beside_page_faults_and_truncations_of_two_mounts_are_saved() {
+    repeat_until_panic(|| check_truncations_beside_page_faults(require_accepted));
 }
 
 #[test]
@@ -648,18 +720,16 @@ while not select.select([0], [], [], 0.0001)[0]: mapping[0]";
 }
 
 #[test]
-fn known_issue_sometimes_extending_write_succeeds_beside_an_idle_writer_and_remote_truncations() {
+fn extending_write_succeeds_beside_an_idle_writer_and_remote_truncations() {
     let cluster = TestCluster::start();
     let [a, b] = cluster.get_mounts().map(|mount| mount.join("log"));
     save_file(&a, [1; 5000]).unwrap();
     let (file, remote_file) = (open_read_write(&a), open_read_write(&b));
     let reader = File::open(&a).unwrap();
     let _idle_writer = File::options().write(true).open(&a).unwrap();
-    run_known_issue("failed call", || {
-        repeat_during(
-            2,
-            |_, _| drop(reader.read_at(&mut vec![0; 1 << 16], 0)),
-            || extend_during_remote_truncations(&file, &remote_file).expect("failed call"),
-        );
-    });
+    repeat_during(
+        2,
+        |_, _| drop(reader.read_at(&mut vec![0; 1 << 16], 0)),
+        || extend_during_remote_truncations(&file, &remote_file).expect("failed call"),
+    );
 }

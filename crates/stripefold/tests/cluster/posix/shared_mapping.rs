@@ -3,13 +3,21 @@
 use std::fs::File;
 use std::io;
 use std::os::fd::AsRawFd;
-use std::sync::atomic::{AtomicU8, Ordering::Relaxed};
+use std::sync::atomic::{AtomicU8, AtomicU32, Ordering::Relaxed};
 
 use rustix::mm::{MapFlags, MsyncFlags, ProtFlags};
 
 /// Returns false if `result` is the `EIO` that reports a store which has raced with another mount's change.
 pub fn is_accepted(result: io::Result<()>) -> bool {
     result.inspect_err(|error| assert_eq!(error.raw_os_error(), Some(libc::EIO))).is_ok()
+}
+
+/// [`is_accepted`], or [`require_accepted`] for the strict form of a test.
+pub type SyncCheck = fn(io::Result<()>) -> bool;
+
+pub fn require_accepted(result: io::Result<()>) -> bool {
+    assert!(is_accepted(result), "a store to its own bytes was refused");
+    true
 }
 
 pub struct SharedMapping(&'static [AtomicU8]);
@@ -34,6 +42,12 @@ impl SharedMapping {
 
     pub fn store_bytes(&self, offset: usize, data: &[u8]) {
         self.0[offset..].iter().zip(data).for_each(|(byte, value)| byte.store(*value, Relaxed));
+    }
+
+    /// Replaces the first 4 bytes with one instruction.
+    pub fn store_word(&self, value: u32) {
+        // SAFETY: the mapping is aligned and has a whole page, and no thread accesses single bytes meanwhile.
+        unsafe { AtomicU32::from_ptr(self.0.as_ptr().cast_mut().cast()) }.store(value, Relaxed);
     }
 
     /// Fills the mapping with one `read` from the start of `source`.

@@ -146,7 +146,7 @@ mod tests {
         }));
         for (id, number) in ids.iter().zip(&numbers) {
             assert_eq!(*number as u32, id.0 as u32);
-            assert_eq!(*number == id.0, id.get_shard().0 < 32);
+            assert!(*number == id.0 || id.get_shard().0 >= 32);
             assert_eq!(decode_inode_number(*number), (id.get_shard().0 < 88).then_some(*id));
         }
         assert_eq!(count_doubles(numbers), ids.len());

@@ -8,3 +8,5 @@
 Recursive listings show these keys, because a client such as pyarrow removes a tree by deleting what it has listed. Directories of 0.5.0 and of mounts have no mark.
 
 **Test.** `delete_of_a_directory_key_keeps_the_other_keys`.
+
+**Regression.** Its tester found that a listing omitted the key that equals its prefix, so deleting all listed keys left it. The test now lists that prefix too.

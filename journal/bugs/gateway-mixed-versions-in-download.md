@@ -8,3 +8,7 @@
 whether the range has changed, and fails if so. Failing for each new version would have ended the download of any growing log.
 
 **Test.** `download_fails_if_its_remaining_bytes_are_overwritten_but_not_after_an_append`.
+
+**Regression.** Its tester found that the download of a file that had only grown was cut after 32,768 other changes in its shard, because each chunk asked for the changes since the
+first version. A download now asks about its whole rest, and continues from the version that it has verified. A client that stalls for that many changes after an append is still cut off.
+The test is `download_of_an_appended_file_outlasts_the_recent_changes_of_its_shard`.

@@ -3,6 +3,8 @@
 
 use std::ops::Range;
 use std::sync::Arc;
+use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::Relaxed;
 
 use bytes::Bytes;
 use futures::{FutureExt, Stream};
@@ -21,6 +23,8 @@ pub struct OpenFile {
     handle: FileHandle,
     /// As of the open, or of the last call that takes `&mut self`.
     pub inode: Arc<Inode>,
+    /// The rest of a download has the bytes of `inode` in this data version too.
+    verified_version: AtomicU64,
 }
 
 impl Tree {
@@ -33,7 +37,12 @@ impl Tree {
         self.check_access(inode, READ_ACCESS)?;
         let inode = &self.store_inode(inode.clone()).await?;
         let handle = self.client.open(inode.id, OpenOptions::default()).await?.handle;
-        let mut file = OpenFile { client: self.client.clone(), handle, inode: inode.clone() };
+        let mut file = OpenFile {
+            client: self.client.clone(),
+            handle,
+            inode: inode.clone(),
+            verified_version: 0.into(),
+        };
         file.update_inode();
         Ok(file)
     }
@@ -43,7 +52,12 @@ impl Tree {
         self.check_writable(directory)?;
         let inode = self.describe_inode(FileKind::Regular, mode);
         let (inode, reply) = self.client.create_unlinked(directory.id, inode).await?;
-        Ok(OpenFile { client: self.client.clone(), handle: reply.handle, inode })
+        Ok(OpenFile {
+            client: self.client.clone(),
+            handle: reply.handle,
+            inode,
+            verified_version: 0.into(),
+        })
     }
 
     /// See [`Client::create_whole_file`].
@@ -109,19 +123,26 @@ impl OpenFile {
         if data.len() == length { Ok(data) } else { Err(Errno::Stale.into()) }
     }
 
-    /// Call it after a read of `range`. Fails with `Stale` unless that has returned the bytes of `inode`.
-    pub async fn verify_unchanged(&self, range: Range<u64>) -> Result<()> {
-        match self.client.has_changed_bytes(self.inode.id, self.inode.data_version, range).await? {
+    /// Call it after a read of `range`. Fails with `Stale` unless that has returned the bytes of `data_version`.
+    async fn verify_unchanged(&self, data_version: u64, range: Range<u64>) -> Result<()> {
+        match self.client.has_changed_bytes(self.inode.id, data_version, range).await? {
             true => Err(Errno::Stale.into()),
             false => Ok(()),
         }
     }
 
-    /// Like [`Self::read_chunk`], but it also fails if the bytes have been overwritten.
+    /// Like [`Self::read_chunk`], but it also fails with `Stale` if another client has overwritten a part
+    /// of `range`. The next range must be within that one.
     pub async fn read_unchanged_chunk(&self, range: &mut Range<u64>) -> Result<Bytes> {
-        let start = range.start;
+        let (whole_range, id) = (range.clone(), self.inode.id);
         let data = self.read_chunk(range).await?;
-        self.verify_unchanged(start..range.start).await.map(|()| data)
+        let known_version =
+            self.client.get_open_attributes(id).map(|reply| reply.inode.data_version);
+        let version = self.verified_version.load(Relaxed).max(self.inode.data_version);
+        self.verify_unchanged(version, whole_range).await?;
+        // The shard knows the exact ranges only of its recent changes.
+        self.verified_version.fetch_max(known_version.unwrap_or(version), Relaxed);
+        Ok(data)
     }
 
     pub fn into_stream(self, range: Range<u64>) -> impl Stream<Item = Result<Bytes>> + Send {
@@ -153,7 +174,7 @@ impl OpenFile {
             }
             (range.start, offset) = (range.start + length, offset + length);
         }
-        source.verify_unchanged(whole_range).await
+        source.verify_unchanged(source.inode.data_version, whole_range).await
     }
 
     /// For a file that this request has created. It also sets the mode. Durable on return.

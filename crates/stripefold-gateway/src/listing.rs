@@ -153,9 +153,16 @@ impl Lister {
             }
             key_prefix += key;
         }
+        let has_key = request.max_count > 0
+            && key_prefix == request.prefix
+            && key_prefix > walk.position
+            && skip_unreachable(tree.has_key(&location.inode).await)? == Some(true);
+        let mut entries =
+            Vec::from_iter(has_key.then(|| (key_prefix.clone(), Some(location.clone()))));
         walk.enter_directory(location, key_prefix).await?;
+        entries.iter().for_each(|(key, _)| walk.position.clone_from(key));
 
-        let (mut entries, mut next_marker) = (Vec::new(), None);
+        let mut next_marker = None;
         while request.max_count > 0
             && let Some((key, directory)) = walk.find_next_entry().await?
         {

@@ -254,6 +254,32 @@ fn download_fails_if_its_remaining_bytes_are_overwritten_but_not_after_an_append
 }
 
 #[test]
+fn download_of_an_appended_file_outlasts_the_recent_changes_of_its_shard() {
+    let fixture = Fixture::start();
+    let gateway = fixture.start_gateway(&[]);
+    let [path, other_path] = ["file", "other"].map(|name| fixture.root.join("bucket").join(name));
+    let content = generate_bytes(1, 64 << 20);
+    fs::write(&other_path, "other").unwrap();
+    fs::write(&path, &content).unwrap();
+    let [file, other] =
+        [path, other_path].map(|path| fs::File::options().write(true).open(path).unwrap());
+    let mut command = gateway.create_curl_command("/bucket/file");
+    let mut curl =
+        command.args(["--user", "owner:owner-secret"]).stdout(Stdio::piped()).spawn().unwrap();
+    curl.stdout.as_mut().unwrap().read_exact(&mut [0]).unwrap();
+    file.write_all_at(b"appended", content.len() as u64).unwrap();
+    file.sync_all().unwrap();
+    gateway.send_http("owner", "HEAD /bucket/file", b"").expect_status(200);
+    // More than the buffers hold, so the gateway reads after the append.
+    const READ_LENGTH: usize = 32 << 20;
+    curl.stdout.as_mut().unwrap().read_exact(&mut vec![0; READ_LENGTH]).unwrap();
+    (0..40_000).for_each(|index| other.write_all_at(b"x", 2 * index).unwrap());
+    other.sync_all().unwrap();
+    let output = curl.wait_with_output().unwrap();
+    assert!(output.stdout == content[1 + READ_LENGTH..], "{} bytes", output.stdout.len());
+}
+
+#[test]
 fn follow_ends_at_the_hole_of_an_extension() {
     let fixture = Fixture::start();
     let (gateway, path) = (fixture.start_gateway(&[]), fixture.root.join("bucket/log"));

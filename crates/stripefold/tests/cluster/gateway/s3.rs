@@ -311,6 +311,7 @@ fn delete_of_a_directory_key_keeps_the_other_keys() {
     keys.iter().for_each(|key| drop(send(&format!("PUT /bucket/{key}")).expect_status(200)));
     for page_length in [1, 1000] {
         assert_eq!(list_keys(&gateway, "", "", page_length), keys);
+        assert_eq!(list_keys(&gateway, "job/b/", "", page_length), keys[2..]);
     }
     assert_eq!(send("GET /bucket").list_elements("Size"), ["0"; 4]);
     for key in ["job/b/", "job/b/file", "job/"] {

@@ -33,6 +33,8 @@ const ATTEMPTS_PER_DOUBLING: f64 = 8.0;
 /// A decode is late after this multiple of the median latency.
 const LATE_FACTOR: u32 = 2;
 const MAX_INITIAL_MEDIAN: Duration = Duration::from_millis(500);
+/// If a receiver's own link makes all its batches late, each hedge only adds its bytes to that link.
+const HEDGE_CONCURRENCY: usize = 2;
 const HEDGE_CHECK_INTERVAL: Duration = Duration::from_millis(20);
 
 /// Pulls the stripes and returns the fragments in `target` that could be decoded.
@@ -53,6 +55,7 @@ pub struct Decoders {
     /// An estimate over the answers of all decoders.
     median_latency: QuantileEstimate,
     permits: Semaphore,
+    hedge_permits: Semaphore,
 }
 
 impl Decoders {
@@ -61,6 +64,7 @@ impl Decoders {
             loads: SourceLoads::default(),
             median_latency: QuantileEstimate::new(0.5, MAX_INITIAL_MEDIAN),
             permits: Semaphore::new(DECODE_CONCURRENCY),
+            hedge_permits: Semaphore::new(HEDGE_CONCURRENCY),
         }
     }
 
@@ -80,6 +84,7 @@ pub async fn decode_remotely(
     let mut candidates: BTreeSet<_> =
         sources.map(|source| source.node).filter(|id| *id != node.id).collect();
     let (mut calls, mut refusal_counts) = (FuturesUnordered::new(), BTreeMap::<_, u32>::new());
+    let mut hedge_permit = None;
     for attempt_count in 1..=MAX_ATTEMPT_COUNT {
         // A slow node refuses at once, so by its latency it would get most attempts and use up the limit.
         let estimate = |id: &&NodeId| {
@@ -115,7 +120,13 @@ pub async fn decode_remotely(
                 }
                 Ok(None) => break,
                 Ok(Some(Err(_))) if !candidates.is_empty() => break,
-                Err(_) if calls.len() == 1 && !candidates.is_empty() && should_hedge() => break,
+                Err(_) if calls.len() == 1 && !candidates.is_empty() && should_hedge() => {
+                    hedge_permit =
+                        hedge_permit.or_else(|| decoders.hedge_permits.try_acquire().ok());
+                    if hedge_permit.is_some() {
+                        break;
+                    }
+                }
                 _ => {}
             }
         }

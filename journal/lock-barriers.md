@@ -36,3 +36,6 @@ A client with locks renews once more after each session that it opens, which hap
 ## Left
 
 Reads. Checking each new version of a file with a renewal would add a round trip to each file that a job reads under a lock.
+
+A tester then found that a barrier fenced a healthy mount of 0.5.0, at any time after a partition in which its return of an idle grant was lost. The sessions of such mounts are now exempt
+(`barrier_stops_the_sessions_of_its_client_that_are_not_exempt`). Only the leader's memory knows them, because `restart-mount` changes a session's release.

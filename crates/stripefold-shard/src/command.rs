@@ -163,7 +163,8 @@ pub enum Command {
     RecordPolicyClocks(Vec<(InodeId, u64, PolicyClock)>),
     RecordCloneTimes(Vec<stripefold_protocol::image::PinId>),
     ExpireFiles(Box<ExpiryBatch>),
-    RaiseChangeBarriers(Vec<stripefold_protocol::ClientId>),
+    /// With the sessions that get none.
+    RaiseChangeBarriers(Vec<stripefold_protocol::ClientId>, std::collections::BTreeSet<SessionId>),
     /// With the log index of the barrier.
     LiftChangeBarrier(SessionId, u64),
 }

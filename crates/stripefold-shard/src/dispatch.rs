@@ -25,7 +25,9 @@ pub(crate) fn dispatch_command(applier: &mut Applier, command: Command) -> Resul
         }
         Command::PrepareEviction(client) => evictions::fence_client(applier, client),
         Command::EvictClient(client) => evictions::evict_client(applier, client),
-        Command::RaiseChangeBarriers(clients) => barriers::raise_barriers(applier, clients),
+        Command::RaiseChangeBarriers(clients, exempt_sessions) => {
+            barriers::raise_barriers(applier, clients, &exempt_sessions)
+        }
         Command::LiftChangeBarrier(id, index) => barriers::lift_barrier(applier, id, index),
         Command::CloseSession { session } => sessions::close_session(applier, session, false)?,
         Command::ExpireSession { session } => replay::expire_session(applier, session)?,

@@ -31,7 +31,10 @@ async fn renew_sessions(
     let renew_session = async |renewal: RenewalRequest| {
         let leader = shards.wait_for_election(renewal.session.shard).await?;
         leader.observe_client(peer);
-        leader.renew_session(renewal, peer.certificate_id, request.traffic).await
+        let id = renewal.session.id;
+        let reply = leader.renew_session(renewal, peer.certificate_id, request.traffic).await?;
+        leader.record_session_release(id, peer);
+        Ok(reply)
     };
     let mut renewals = Vec::new();
     for session in request.sessions {

@@ -15,7 +15,9 @@ pub fn add_session_routes(routes: &mut Routes<'_>) {
         |request: &OpenSession| request.shard,
         |leader, peer, request| async move {
             leader.observe_client(peer);
-            leader.open_session(peer.certificate_id, request.client).await
+            let terms = leader.open_session(peer.certificate_id, request.client).await?;
+            leader.record_session_release(terms.session.id, peer);
+            Ok(terms)
         },
     );
     routes.add(

@@ -37,11 +37,15 @@ impl Reader<'_> {
     }
 }
 
-pub(crate) fn raise_barriers(applier: &mut Applier, clients: Vec<ClientId>) {
+pub(crate) fn raise_barriers(
+    applier: &mut Applier,
+    clients: Vec<ClientId>,
+    exempt_sessions: &BTreeSet<SessionId>,
+) {
     let (clients, sessions) = (BTreeSet::from_iter(clients), &mut applier.state.sessions);
     let open_ids = sessions.clients.find_keys(|_, identity| clients.contains(&identity.id));
     let expired_ids = sessions.expired_logs.find_keys(|_, log| clients.contains(&log.client));
-    for id in open_ids.into_iter().chain(expired_ids) {
+    for id in open_ids.into_iter().chain(expired_ids).filter(|id| !exempt_sessions.contains(id)) {
         sessions.barriers.insert(applier.store, id, applier.index);
     }
 }

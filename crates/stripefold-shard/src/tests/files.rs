@@ -328,3 +328,15 @@ fn commit_of_a_write_that_precedes_a_chmod_raises_the_ctime() {
     assert!(write_time < previous.ctime && previous.ctime < written.ctime, "{written:?}");
     assert_eq!(written.mtime, write_time);
 }
+
+#[test]
+fn barrier_stops_the_sessions_of_its_client_that_are_not_exempt() {
+    let mut cluster = TestCluster::new(1, 100);
+    cluster.apply(SHARD, Command::RaiseChangeBarriers(vec![ClientId(0)], [SESSIONS[0]].into()));
+    let results = [0, 1].map(|client| {
+        let name = Name::new(format!("file-{client}").as_bytes()).unwrap();
+        let create = crate::tests::cluster::build_create(InodeId::ROOT, name, FileKind::Regular);
+        cluster.mutate(SHARD, client, create).map(drop)
+    });
+    assert_eq!(results, [Ok(()), Err(Error::SessionExpired)]);
+}

@@ -266,12 +266,14 @@ impl<'a> Copier<'a> {
     /// False if `target` cannot be kept as the copy of `source`. Its other names can be outside the
     /// tree, so a file with several is never changed.
     fn claim_target(&self, source: &OpenInode, target: &OpenInode) -> Result<bool> {
-        let (link_count, version) = (target.metadata.nlink(), FileVersion::from(&source.metadata));
-        Ok(link_count == 1
-            || link_count <= source.metadata.nlink()
-                && self.caller.has_equal_attributes(source, target)?
-                && *self.claimed_targets.lock().entry(target.get_id()).or_insert(version)
-                    == version)
+        let link_count = target.metadata.nlink();
+        if link_count == 1 {
+            return Ok(true);
+        }
+        let version = FileVersion::new(&source.file, &source.metadata);
+        Ok(link_count <= source.metadata.nlink()
+            && self.caller.has_equal_attributes(source, target)?
+            && *self.claimed_targets.lock().entry(target.get_id()).or_insert(version) == version)
     }
 
     /// Returns the id of the copy.
@@ -321,7 +323,7 @@ impl<'a> Copier<'a> {
         target: Option<OpenInode>,
         path: &Path,
     ) -> Result<()> {
-        let version = FileVersion::from(&source.metadata);
+        let version = FileVersion::new(&source.file, &source.metadata);
         let linked_copy = self.linked_copies.lock().entry(version).or_default().clone();
         let mut linked_copy = linked_copy.lock();
         let Some((first_path, id)) = &*linked_copy else {

@@ -59,25 +59,57 @@ impl OpenInode {
     }
 }
 
+/// The handles of local file systems and of NFS are shorter.
+const MAX_HANDLE_LENGTH: usize = 64;
+
 /// Tells a closed file from a later one that has reused its inode number.
 #[derive(Clone, Copy, PartialEq, Eq, Hash)]
-pub struct FileVersion {
-    id: (u64, u64),
-    size: u64,
-    mtime: (i64, i64),
-    /// The birth time, or the ctime on a file system without one.
-    origin: Result<SystemTime, (i64, i64)>,
+pub enum FileVersion {
+    /// With the inode's generation, so it stays the same while the file changes.
+    Handle { id: (u64, u64), handle: [u8; MAX_HANDLE_LENGTH] },
+    /// For a file system without handles.
+    Attributes {
+        id: (u64, u64),
+        size: u64,
+        mtime: (i64, i64),
+        /// The birth time, or the ctime on a file system without one.
+        origin: Result<SystemTime, (i64, i64)>,
+    },
 }
 
-impl From<&Metadata> for FileVersion {
-    fn from(metadata: &Metadata) -> Self {
-        Self {
-            id: (metadata.dev(), metadata.ino()),
-            size: metadata.len(),
-            mtime: (metadata.mtime(), metadata.mtime_nsec()),
-            origin: metadata.created().map_err(|_| (metadata.ctime(), metadata.ctime_nsec())),
+impl FileVersion {
+    pub fn new(file: &File, metadata: &Metadata) -> Self {
+        let id = (metadata.dev(), metadata.ino());
+        match read_file_handle(file) {
+            Some(handle) => Self::Handle { id, handle },
+            None => Self::Attributes {
+                id,
+                size: metadata.len(),
+                mtime: (metadata.mtime(), metadata.mtime_nsec()),
+                origin: metadata.created().map_err(|_| (metadata.ctime(), metadata.ctime_nsec())),
+            },
         }
     }
+}
+
+fn read_file_handle(file: &File) -> Option<[u8; MAX_HANDLE_LENGTH]> {
+    /// `struct file_handle`: the capacity, the type and the bytes.
+    #[repr(C)]
+    struct FileHandle(u32, i32, [u8; MAX_HANDLE_LENGTH]);
+
+    let (mut handle, mut mount_id) = (FileHandle(MAX_HANDLE_LENGTH as u32, 0, [0; _]), 0);
+    // SAFETY: The kernel writes at most the stated capacity. No safe library has this call.
+    let result = unsafe {
+        let handle = (&raw mut handle).cast();
+        libc::name_to_handle_at(
+            file.as_raw_fd(),
+            c"".as_ptr(),
+            handle,
+            &mut mount_id,
+            libc::AT_EMPTY_PATH,
+        )
+    };
+    (result == 0).then_some(handle.2)
 }
 
 /// True if `name` in `directory` still leads to the open inode with `metadata`.

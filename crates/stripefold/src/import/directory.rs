@@ -61,7 +61,7 @@ impl Walk<'_> {
     fn read_inode(&mut self, file: &File, metadata: &Metadata) -> Result<()> {
         if !metadata.is_dir() && metadata.nlink() > 1 {
             let path = Bytes::copy_from_slice(&self.path);
-            match self.linked_paths.entry(metadata.into()) {
+            match self.linked_paths.entry(FileVersion::new(file, metadata)) {
                 Entry::Vacant(entry) => drop(entry.insert_entry(path)),
                 Entry::Occupied(entry) => {
                     return self

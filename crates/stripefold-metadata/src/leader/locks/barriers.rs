@@ -1,12 +1,12 @@
 //! Stops the changes of a lock's former holders in all shards before the lock passes on.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use futures::future::join_all;
 use stripefold_platform::Worker;
 use stripefold_protocol::metadata::BarrierStatus;
-use stripefold_protocol::{ClientId, InodeId, Result, SessionId, ShardId};
+use stripefold_protocol::{ClientId, InodeId, Peer, Result, SessionId, ShardId};
 use stripefold_shard::Command;
 
 use crate::leader::{Leader, SHARD_CALL_TIMEOUT};
@@ -23,6 +23,9 @@ pub struct Barriers {
     /// True once all shards have confirmed the barrier.
     confirmations: BTreeMap<FormerHolder, bool>,
     unsent_holders: Vec<FormerHolder>,
+    /// Their mounts are of release 0.5.0. Those cannot lift a barrier, and would be fenced by one for a
+    /// lock that they have released long ago.
+    exempt_sessions: BTreeSet<SessionId>,
 }
 
 impl Barriers {
@@ -79,8 +82,21 @@ impl Leader {
         join_all(calls).await;
     }
 
+    /// Call it for a request with which `peer` has opened or renewed the session `id`.
+    pub fn record_session_release(&self, id: SessionId, peer: Peer) {
+        let live_count = self.read(|reader| reader.state.sessions.get_count());
+        let sessions = &mut self.locks.queues.lock().barriers.exempt_sessions;
+        if !peer.is_previous_release {
+            sessions.remove(&id);
+        } else if sessions.insert(id) && sessions.len() > 2 * live_count + MAX_BARRIER_COUNT {
+            // The live ones return with their next renewal.
+            sessions.clear();
+        }
+    }
+
     pub async fn raise_barriers(self: Arc<Self>, clients: Vec<ClientId>) -> Result<()> {
-        self.propose(Command::RaiseChangeBarriers(clients)).await?;
+        let exempt_sessions = self.locks.queues.lock().barriers.exempt_sessions.clone();
+        self.propose(Command::RaiseChangeBarriers(clients, exempt_sessions)).await?;
         self.wait_for_transactions(self.read(|reader| reader.list_stopped_transactions())).await
     }
 

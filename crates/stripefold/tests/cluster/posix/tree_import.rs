@@ -235,3 +235,24 @@ with tarfile.open("links.tar", "w", format=tarfile.PAX_FORMAT) as archive:
     let script = format!("mount={:?}; exec 8> lock; flock 8; {script}", cluster.get_mountpoint(0));
     assert_eq!(run_cli_script(local.path(), &script), "mount's memory\n64");
 }
+
+#[test]
+fn import_keeps_the_links_of_a_growing_file() {
+    let cluster = TestCluster::configure().with_storage_nodes(6).with_mounts(1).start();
+    let script = "mkdir source; cd source; echo > log
+        for index in {1..20}; do mkdir $index; ln log $index/log; head -c 1M /dev/urandom > $index/data; done
+        (while [ ! -e ../done ]; do echo >> log; done) &
+        stripefold tree import . ../copy > /dev/null || true; touch ../done; wait
+        stat -c %i ../copy/{.,{1..20}}/log | uniq -c | tr -s ' ' | cut -d ' ' -f 2";
+    assert_eq!(run_cli_script(&cluster.get_mountpoint(0), script), "21");
+}
+
+#[test]
+fn update_fills_the_shared_directory_of_another_user_needs_root() {
+    require_root();
+    let cluster = TestCluster::configure().with_storage_nodes(6).with_mounts(1).start();
+    let script = "mkdir -m 755 source; install -m 644 /dev/null source/file; install -d -m 2775 -o 1001 -g 1000 target
+        ! setpriv --reuid 1000 --regid 1000 --clear-groups stripefold tree import --update source target 2> /dev/null
+        ls target";
+    assert_eq!(run_cli_script(&cluster.get_mountpoint(0), script), "file");
+}

@@ -300,14 +300,23 @@ pub(crate) fn raise_link_count(applier: &mut Applier, mut record: InodeRecord) -
 
 pub(crate) fn drop_link(applier: &mut Applier, id: InodeId) -> Result<()> {
     let mut record = applier.get_reader().get_inode(id)?;
-    let inode = &mut record.inode;
+    // A marked file without a name tells its users that a pass has removed it.
+    if record.inode.is_expiring() && record.inode.link_count <= 1 {
+        record.inode.device = 0;
+    }
+    drop_record_link(applier, record);
+    Ok(())
+}
+
+/// Like [`drop_link`], but keeps the mark of an expiring file.
+pub(crate) fn drop_record_link(applier: &mut Applier, mut record: InodeRecord) {
+    let (id, inode) = (record.inode.id, &mut record.inode);
     inode.link_count =
         if inode.kind == FileKind::Directory { 0 } else { inode.link_count.saturating_sub(1) };
     if inode.link_count == 0 {
         garbage_queues::enqueue_unlinked_inode(applier, id);
     }
     update_inode(applier, record);
-    Ok(())
 }
 
 pub(crate) fn check_inode_state(

@@ -373,7 +373,8 @@ fn drop_expired_link(
 
 fn drop_checked_link(applier: &mut Applier, id: InodeId, times: Option<FileTimes>) -> Result<()> {
     times.inspect(|times| file_uses::preserve_use_times(applier, id, *times));
-    inodes::drop_link(applier, id)
+    inodes::drop_record_link(applier, applier.get_reader().get_inode(id)?);
+    Ok(())
 }
 
 /// Returns the times of the file if it has other links.

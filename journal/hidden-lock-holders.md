@@ -49,3 +49,14 @@ such waits can add up. If the holder is hidden, the name has changed and the gue
 
 That guess, in `is_likely_lock_holder`, can also pick an `fstat`, which then gets `ESTALE`. In that seed it picked a thread whose change had just returned,
 probably because a second revocation had marked its waiting GETATTR. The reverted option would exclude those, but must then keep the count of a holder that is marked twice.
+
+**Later.** Those waits added up to 508 ms on a default seed of `hidden_callers_in_an_owned_tree_wait_for_no_timeout`, whose limit is 500 ms. Three mounts changed two
+directories, and the change of each waited for a revocation that another's lock delayed. The wait is now 75 ms. That shortens the chain and does not remove it.
+
+| Wait | Seeds | 500 ms or more | Longest call |
+|---|---|---|---|
+| 100 ms | 188 | 2 | 526 ms |
+| **75 ms** | 200 | 0 | 432 ms |
+| 60 ms | 60 | 0 | 397 ms |
+
+A shorter wait leaves a reply unconfirmed more often where the lock's holder is only slow. That cost was not measured on real mounts.

@@ -39,7 +39,7 @@ would return. The complete fix is a replay whose operations are transactions bet
 |---|---|---|
 | `killed_metadata_node_causes_one_stall_…` | 5 of 40, and none of 40 after the fix | [Fixed](bugs/transfer-delayed-unleased-files.md) |
 | `missing_knowledge_of_calls_…` | 6 of 36 | Each is an `ESTALE` within 120 ms, with `NoSystemCalls`. See below |
-| `hidden_callers_in_an_owned_tree_…` | None of about 27 | Its earlier failure was the same guess |
+| `hidden_callers_in_an_owned_tree_…` | 1 of about 50 with that `ESTALE`, and 2 of 20 with a call of over 500 ms | The second is [made rarer](hidden-lock-holders.md#what-remains) |
 | `slow_receiver_does_not_limit_a_rebuild` | 1 of 60, later 3 of 14, and none of 50 after the fix | [Fixed](bugs/slow-receiver-hedged-every-batch.md) |
 | `slow_node_loses_its_shards_…` | None of 150 | The cause of its earlier failures remains: a node whose transfers time out has no samples |
 | The tests of slow links | None of 60 | The earlier failure is not traced |

@@ -15,8 +15,8 @@ use crate::directory::{Hazard, HazardKind, Sequence};
 use crate::state::{SentReply, State, Thread};
 use crate::{Coherence, KernelId, ThreadId};
 
-/// The holder of the lock can be waiting for the revocation.
-const MAX_REVOCATION_DELAY: Tunable = Tunable::from_millis(100);
+/// The holder of the lock can be waiting for the revocation, and one call for several such delays in turn.
+const MAX_REVOCATION_DELAY: Tunable = Tunable::from_millis(75);
 
 /// The part of an own rename in one directory.
 pub struct LastRename {

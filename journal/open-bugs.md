@@ -31,15 +31,39 @@ The [manual](../docs/known-issues.md) lists the open bugs with their tests. This
 | `status` says [`unavailable`](bugs/status-unavailable-during-a-leadership-transfer.md) during transfers | Count a group as leaderless only after 1 s without a report |
 | Streams on 400 nodes were [written 28% more slowly](full-size.md#after-the-changes) after the changes to hot stripes and exclusions | Sample long writes for the exclusion of slow storage nodes |
 | The rebuild's [rate and p99 on 400 nodes](rebuild.md#a-minute-on-400-nodes) | Reassign the slots of a receiver whose disk stalls, which [caused its tail](rebuild.md#what-the-logs-of-those-runs-show) |
+| A shard keeps [all step results](bugs/step-results-exceeded-an-entry.md) behind one waiting transaction | Not attempted. The coordinator sends its few running numbers beside the watermark; `repair` must discard that table |
+| `status` is `ok` while a shard refuses a command with a value above 12 MiB, or any oversized one before version 6 | Not attempted. A count of refusals needs a successor of `LeaderReport` |
+| `RWF_APPEND` in containers without ptrace | The conditional write of `io_uring` gave them a false `EIO` at the model's second seed. Give their writable handles the lease of the size first |
+| `sendfile` and read-only mappings lag without a lock | The lease of the size would do, but triples remote commits and needs an entry per open |
+| Appends of a hidden caller tear inside a page, or if the writer starves for 2 s between parts; a moved mount trusts a reply from before an open | Not attempted, and no tests. Helpers could find a moved mount through `mountinfo` |
+| False `EPERM` for `unlink`, `rename` and `link` after a remote `chown` | The kernel refuses without a request. A name must not outlast the lease of its inode's attributes |
+| A lock holder with stopped clocks [reads the next holder's writes](lock-barriers.md#left) | Reads that name their session, so that a barrier refuses them |
+| A live mount returns a lock 22.5 s after a rename with an unknown outcome; a killed hidden caller's change outlasts its lock | Not attempted, and no tests. The returning client could raise barriers for itself |
+| File times stop after a jump back of under 11 minutes; `maintenance_end` is a wall time | Slew shards and mounts at half speed |
+| A mount that returns late misses a rollback | Not attempted. A restored group reaches the same term, so each term needs a random token in the replies |
+| A copy of the metadata disks loses repacked files | Not attempted. Storage nodes could keep each move for as long as the new stripe lives, for `repair` to follow |
+| A metadata node does not start with a corrupt journal or manifest, or a corrupt record of its last minute | Not attempted, and no test. It could start as a passive copy |
+| An `fallocate` between the free space and the capacity purges garbage | Not attempted, and no test |
+| [Stores to closed mappings](unreported-losses.md) are lost without an error on other mounts | Not attempted. That page has the cost of a mark in the inode |
+| Two mappings tear one word | Not attempted. Refusing it would also refuse stores to adjacent bytes, which send the same requests |
+| Expiry misses the last reads of a dead mount, and keeps its setter's groups | Announce the reads of clones every 5 s. The cluster has no user database |
+| [`ESTALE` in an overlay](bugs/overlay-file-is-stale-after-memory-pressure.md) after memory pressure | One attempt failed, because the kernel sends no request. The report has two more |
+| A returning owner is fenced by a split | Not attempted. Defer the split with a record per directory, or replay through transactions |
+| A copy of an S3 object keeps stale headers; metadata of a directory key is dropped with status 200 | Store size and mtime in the record, and compare them for copies. Refusing the second would break s3fs |
+| A reader takes the owner's snapshot names | Not attempted. Letting the path's present owner delete them would let whoever recreates a removed path delete its only copies, so the shard has to compare the source's inode |
+| A restricted mount ignores the quota of an outer link | Not attempted. Permit `FindQuota` for the ancestors of each name, or refuse the growth |
+| A [hidden name of `files put`](bugs/files-put-left-staged-file.md) can stay where no temporary tree fits; the lock file of an update needs one free inode | Do not charge either to the quota |
+| `restart-mount` from 0.5.0 changes the inode numbers of 1 in 512 clones | Mark the new prefixes, instead of recognizing the old ones by their size |
 
 ## Tests that have failed without a known cause
 
 | Test | Failures |
 |---|---|
-| `slow_receiver_does_not_limit_a_rebuild` | [1 of about 60 other seeds](rebuild.md#a-slow-receiver-that-decodes), by 4% of its rate |
 | `slow_node_loses_its_shards_…` | 2 of 100 seed offsets at `a868226f`, both traced. Late heartbeats cost the node its shards in an election, and the transfers back to it time out. It then has no samples, so it is never excluded. The test should require the exclusion only with an `election_timeout` that rules elections out, and a failed transfer should count as a sample |
 | `missing_knowledge_of_calls_…` | A stale mode, once in 40 seeds, on a schedule that only the mutant `skip-cached-source` gives. Threads starved for up to 3 s, for which the manual permits one such race. Not traced |
-| `node_does_not_join_a_cluster_whose_previous_upgrade_is_incomplete`, which only `scripts/check-upgrade` runs | 1 of 4 runs under load printed "request timed out" instead of the refused version. Probably the last attempt's timeout replaces the earlier error |
+| `kernel_without_expiry_gives_no_stale_answer` | A stale answer in 1 of 236 other seeds. In a split directory after a remote `rmdir`, a helper's revalidation is cancelled, a later one returns the removed directory, and walks use that dentry. The cause is not found |
+| `missing_knowledge_of_calls_…`, again | A wrong `ESTALE` in 6 of 36 seed offsets, from the guess of a lock's holder |
+| `read_during_remote_truncations_…` | One `EIO` at a load average of 110, during repeated elections. Not traced |
 | The simulator's slow-link test | 1 of about 58 other seeds; none of 90 with the window for short uploads, and none of 60 more |
 | `a_log_is_clustered_despite_crashes_…` | One schedule before its likely cause was fixed; none of 40 seeds since, whose runs had 2.5 to 2.8 fragments against a limit of 2 |
 | [Seed 466](bugs/untraced-seeds.md) | Its scenario passes, and its cause was never traced |
@@ -51,14 +75,12 @@ The [manual](../docs/known-issues.md) lists the open bugs with their tests. This
 |---|---|
 | The healthy test of the kernel model does not require a repeated change, which only 1 of 12 seeds has | [Two other tests](bugs/weakened-checks.md) require one |
 | Random seeds no longer catch `apply-late-operation` and `skip-refused-operation`; only scenario tests do | Longer faults in the seeds with owned trees |
-| The `Trees` workload syncs each `chown` in an owned tree, so it no longer requires that other mounts see an unsynced one | Sync only in seeds whose faults can lose the log |
 | `other_nodes_share_the_reads_of_a_hot_stripe_of_256_kib` was written for links of 10 MB/s, failed there, and runs at 100 MB/s. Two expected-failure tests keep the slower links | Fix the amplification of short reads |
-| The simulator ends a fault with flipped bits once the fragments of all linked files are intact, but omits those of snapshots. [Seed 1857](long-test-runs.md#the-searches-for-050) fails for that | Audit the stripes of images too |
-| Since 0.4.0, four tests in `posix/appends.rs`, three `…beside_a_page_fault_…` tests and two tests of truncations in `posix/mappings.rs` accept `EIO` from a sync. They still check the bytes | End the false `EIO`s, and require success again |
 | Six tests in `posix/permissions.rs` accept a first `ESTALE` for hidden callers, and one of them any error | Fix the first `fchmod` of a hidden caller |
-| `directory_that_is_moved_during_the_removal_…` allows 19 `ESTALE`s in 60 rounds, where 0.4.0 allowed none. `moved_directory_keeps_its_entries_beside_lookups` has half its rounds in one parent, and holds no child open | Restore both |
-| `close_fails_if_another_mount_has_created_the_name` and `source_is_absent_once_the_target_is_visible_…` have lost a deadline. `open_file_is_saved_and_the_idle_lease_is_released` allows 7 s instead of 1 s | Bound the takeover and the visibility again |
-| Upgrade seeds with owned trees sync each new name, also before the upgrade | Sync only after the activation |
+| Six tests of mapped stores beside appends and truncations accept `EIO` from a sync | Each has its strict form as an expected failure |
+| `known_issue_repair_finishes_on_full_…` is ignored, because it shows in 2 of 9 rounds. Its substitute enlarges the disks first | One round in CI that accepts only that timeout |
+| Three tests of late renames no longer take a lock while a shard is down, which [barriers](lock-barriers.md#cost) forbid | Let a holder register the shards that it changes |
+| No deliberate bug has been run since the barriers, which can mask `unfenced-lock-grant` | `scripts/check-mutants` |
 | `kernel-files` gives half of its steps to shared files | Run both kinds per step |
 | No test checks the cleanup after `SIGTERM` with callers in another PID namespace | A test beside the one with `SIGKILL` |
 
@@ -74,7 +96,6 @@ history without those commits. [The write-back rule](write-back-rule.md#what-rem
 |---|---|
 | Writes on a full cluster with `repack_age` at 2 s stall for up to 57 s | With the default, none exceeded 25 s |
 | `resolve_load` keeps a base that differs from its reply | Known only by reading |
-| The compaction of a pack ignores data leases, so a mapping that has dropped its copy of a page can lack the base for a merge, and fail `fsync` | Known only by reading |
 | A lookup that fails in an outage detaches the mounts below it | Linux 7.3 keeps them. By their source, older kernels do not |
 | A slow receiver holds all snapshot permits of a sender | Two empty nodes of five, one at 0.6 or 2 Mbit/s: the other had its snapshots within about 15 s |
 | A leader that reaches only some storage nodes fails reads of images | With three of six cut off, changes took at most 4.1 s |

@@ -16,7 +16,7 @@ use crate::data::extent_generations::MAX_DELETED_EXTENT_COUNT;
 use crate::data::staging::MAX_WINDOW_COUNT;
 use crate::namespace::splits::MAX_SPLIT_ENTRY_COUNT;
 use crate::records::keys::{Prefix, build_prefix_end};
-use crate::tests::cluster::{OWNER, SESSIONS, TestCluster};
+use crate::tests::cluster::{OWNER, SESSIONS, TestCluster, build_create};
 use crate::tests::files::{commit, create_file, write_extents};
 use crate::{Command, Configuration, ExecuteStep, LockChange, PackCommit, Reply, Step, StepId};
 
@@ -206,6 +206,43 @@ fn results_behind_a_slow_transaction_are_deleted_in_several_entries() {
         count_keys(&cluster, Prefix::StepResults)
     });
     assert!(counts[0] > 1 && counts[2] == 1, "{counts:?}");
+}
+
+#[test]
+#[should_panic(expected = "results stay behind a waiting transaction")]
+fn known_issue_results_are_deleted_while_a_transaction_waits_for_another_shard() {
+    const COORDINATOR: ShardId = ShardId(1);
+    const UNAVAILABLE_SHARD: ShardId = ShardId(2);
+    let mut cluster = TestCluster::new(3, 8192);
+    let list_names = |directory, shard: ShardId| {
+        let names = (0..).map(|index| Name::new(index.to_string().as_bytes()).unwrap());
+        names.filter(move |name| name.compute_hash(directory) % 3 == u64::from(shard.0))
+    };
+    let name = list_names(InodeId::ROOT, COORDINATOR).next().unwrap();
+    let create = build_create(InodeId::ROOT, name, FileKind::Directory);
+    cluster.mutate(SHARD, 0, create).unwrap();
+    let parent = cluster.list_entries(InodeId::ROOT)[0].1.inode;
+    // Another client than the creator of `parent`, so that each name selects its shard.
+    let start_mkdir = |cluster: &mut TestCluster, name| {
+        let create = build_create(parent, name, FileKind::Directory);
+        let request = cluster.build_request(COORDINATOR, 1, create);
+        assert!(cluster.submit(&request).is_none());
+    };
+    let mut names = list_names(parent, SHARD);
+    let mut make_directories = |cluster: &mut TestCluster| {
+        let waiting_count = cluster.list_transactions().len();
+        for name in names.by_ref().take(100) {
+            start_mkdir(cluster, name);
+            while let Some(&(shard, number)) = cluster.list_transactions().get(waiting_count) {
+                cluster.advance_transaction(shard, number);
+            }
+        }
+        count_keys(cluster, Prefix::StepResults)
+    };
+    assert!(make_directories(&mut cluster) < 10);
+    start_mkdir(&mut cluster, list_names(parent, UNAVAILABLE_SHARD).next().unwrap());
+    let result_count = make_directories(&mut cluster);
+    assert!(result_count < 10, "{result_count} results stay behind a waiting transaction");
 }
 
 fn count_keys(cluster: &TestCluster, prefix: Prefix) -> usize {

@@ -50,7 +50,6 @@ such waits can add up. If the holder is hidden, the name has changed and the gue
 That guess, in `is_likely_lock_holder`, can also pick an `fstat`, which then gets `ESTALE`. In that seed it picked a thread whose change had just returned,
 probably because a second revocation had marked its waiting GETATTR. The reverted option would exclude those, but must then keep the count of a holder that is marked twice.
 
-<<<<<<< Updated upstream
 **Later.** Those waits added up to 508 ms on a default seed of `hidden_callers_in_an_owned_tree_wait_for_no_timeout`, whose limit is 500 ms. Three mounts changed two
 directories, and the change of each waited for a revocation that another's lock delayed. The wait is now 75 ms. That shortens the chain and does not remove it.
 
@@ -61,21 +60,3 @@ directories, and the change of each waited for a revocation that another's lock 
 | 60 ms | 60 | 0 | 397 ms |
 
 A shorter wait leaves a reply unconfirmed more often where the lock's holder is only slow. That cost was not measured on real mounts.
-=======
-### Waits that add up to 509 ms
-
-In an owned tree, seed 3 of `UnknownSystemCalls` has a call of 509 ms, against the limit of 500 ms. It passed at ee8ff08f, and later commits changed its schedule.
-No answer is wrong. `STRIPEFOLD_SIM_LOG=stripefold_sim=debug` shows three consecutive waits on `mount-2`:
-
-| Simulated time | Duration | Pending request |
-|---|---|---|
-| 4.600 s | 202 ms | An RMDIR holds the lock of one directory. A lock probe of the other is blocked, and its revocation waits the full 100 ms |
-| 4.802 s | 161 ms | A GETATTR of the other directory, which ends with `ESTALE`. The threads that were queued for the locks continue only then |
-| 4.977 s | 131 ms | The GETATTRs of two of those threads. They end with the purge, which is queued behind other holders, such as a RENAME of 86 ms |
-
-The log has no lock events, so the queues are inferred from the order of the requests. No fix was tried. A lower `MAX_REVOCATION_DELAY` leaves more replies unconfirmed,
-which risks the stall of two lease terms. Next, try to confirm a LOOKUP's reply without the lock, and measure it on the 600 seeds.
-
-`known_issue_call_behind_several_hidden_lock_holders_does_not_stall` keeps the limit for that seed as an expected failure. The ordinary test still runs
-all ten seeds with their checks of answers, and the other nine with the limit.
->>>>>>> Stashed changes

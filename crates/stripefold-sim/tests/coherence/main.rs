@@ -69,45 +69,25 @@ fn healthy_mounts_wait_for_no_timeout_and_answer_from_the_kernel() {
 
 #[test]
 fn hidden_callers_wait_for_no_timeout() {
-    check_hidden_callers(HEALTHY, None);
+    check_hidden_callers(HEALTHY);
 }
-
-/// The run in which bounded waits add up to more than the limit of `check_longest_call`.
-const KNOWN_STALL: (Visibility, u64) = (Visibility::UnknownSystemCalls, 3);
 
 #[test]
 fn hidden_callers_in_an_owned_tree_wait_for_no_timeout() {
-    check_hidden_callers(Plan { is_owned: true, ..HEALTHY }, Some(KNOWN_STALL));
+    check_hidden_callers(Plan { is_owned: true, ..HEALTHY });
 }
 
-#[test]
-#[should_panic(expected = "[stall]")]
-fn known_issue_call_behind_several_hidden_lock_holders_does_not_stall() {
-    let (visibility, seed) = KNOWN_STALL;
-    let kernel = KernelOptions { visibility, ..HEALTHY.kernel };
-    for statistics in run_seed_range(seed..seed + 1, Plan { kernel, is_owned: true, ..HEALTHY }) {
-        check_longest_call(&statistics, visibility);
-    }
-}
-
-/// The run `known_stall` gets all checks except `check_longest_call`.
-fn check_hidden_callers(plan: Plan, known_stall: Option<(Visibility, u64)>) {
+fn check_hidden_callers(plan: Plan) {
     use Visibility::*;
     for (visibility, seed_count) in [(UnknownSystemCalls, 6), (Mixed, 4)] {
         let kernel = KernelOptions { visibility, ..plan.kernel };
-        for (seed, statistics) in (0..).zip(run_seeds(seed_count, Plan { kernel, ..plan })) {
-            if known_stall != Some((visibility, seed)) {
-                check_longest_call(&statistics, visibility);
-            }
+        for Statistics { longest_call, .. } in run_seeds(seed_count, Plan { kernel, ..plan }) {
+            assert!(
+                longest_call < LEASE_TERM / 4,
+                "[stall] a call took {longest_call:?} with {visibility:?}"
+            );
         }
     }
-}
-
-fn check_longest_call(&Statistics { longest_call, .. }: &Statistics, visibility: Visibility) {
-    assert!(
-        longest_call < LEASE_TERM / 4,
-        "[stall] a call took {longest_call:?} with {visibility:?}"
-    );
 }
 
 #[test]

@@ -8,7 +8,7 @@ use stripefold_protocol::Error;
 
 use crate::identity::restore_identity;
 use crate::node::Node;
-use crate::store::check_segment_lengths;
+use crate::store::check_segment_files;
 
 const MAX_INTERVAL: Duration = Duration::from_secs(60);
 const MAX_INDEX_SCRUB_INTERVAL: Duration = Duration::from_secs(3600);
@@ -21,9 +21,7 @@ pub async fn check_files(node: Arc<Node>, platform: NodePlatform) {
     loop {
         node.runtime.sleep(interval.min(MAX_INTERVAL)).await;
         restore_identity(&platform, node.cluster.get_config().cluster_id, node.id).await;
-        // An open segment stays readable after its deletion, so the scrub does not notice that.
-        let mut result = (store.segments.check_presence())
-            .and_then(|()| check_segment_lengths(&store.segments, &store.index));
+        let mut result = check_segment_files(&store.segments, &store.index);
         if node.runtime.now() >= index_scrub_time {
             index_scrub_time = node.runtime.now() + interval.min(MAX_INDEX_SCRUB_INTERVAL);
             result = result.and_then(|()| store.index.scrub_files());

@@ -15,7 +15,7 @@ use tokio::sync::Notify;
 use super::fetch::{Pull, pull_and_store};
 use super::source::list_sources;
 use crate::node::{Node, find_slot};
-use crate::store::FragmentKey;
+use crate::store::{FragmentKey, check_segment_files};
 
 /// Further reports are dropped. The next read or scrub repeats them.
 const MAX_QUEUE_LENGTH: usize = 1 << 16;
@@ -154,6 +154,13 @@ async fn repair_fragment(node: &Node, key: FragmentKey) -> Result<Outcome> {
     // The rebuild restores what an incomplete slot lacks.
     if slot.holder != node.id || (is_absent && !slot.is_complete) {
         return Ok(Outcome::Resolved);
+    }
+    // A repair into a deleted segment that is still open would hide the loss of the files.
+    if !is_absent && !node.reports.get_verifications().is_disk_suspect {
+        let result = node.store.run_reader(|item| check_segment_files(item.segments, item.index));
+        if let Err(error @ Error::Corrupt(_)) = result.await {
+            return Err(node.store.index.fail(error));
+        }
     }
     let is_new = node.damage.suspects.lock().get(&key).is_some_and(|item| !item.is_confirmed);
     if is_new && !is_absent && !error.is_environment_failure() {

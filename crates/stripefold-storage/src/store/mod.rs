@@ -25,7 +25,7 @@ pub use digests::ShardDigests;
 pub use index::Index;
 pub use reader::{Reader, StoredPayload};
 pub use record::{Fragment, FragmentKey, IndexEntry, Record, SlotId};
-pub use recovery::{check_segment_lengths, replace_damage_marker};
+pub use recovery::{check_segment_files, replace_damage_marker};
 pub use scheduler::{DiskScheduler, Priority};
 pub use space::{MAX_LIVE_SHARE_WHEN_FULL, SpaceLimits};
 pub use summary::SegmentUsage;

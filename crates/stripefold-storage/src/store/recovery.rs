@@ -56,8 +56,15 @@ fn has_damage_marker(disk: &dyn Disk) -> Result<bool> {
     Ok(disk.list_files()?.iter().any(|name| name == DAMAGE_MARKER_NAME))
 }
 
+/// Fails with `Corrupt` if a segment was deleted or truncated. Blocks on the disk.
+pub fn check_segment_files(segments: &Segments, index: &Index) -> Result<()> {
+    // An open segment stays readable after its deletion, so no read notices that.
+    segments.check_presence()?;
+    check_segment_lengths(segments, index)
+}
+
 /// Fails with `Corrupt` if a segment with live records is shorter than was written. Blocks on the disk.
-pub fn check_segment_lengths(segments: &Segments, index: &Index) -> Result<()> {
+fn check_segment_lengths(segments: &Segments, index: &Index) -> Result<()> {
     let usages = index.lock_summary().segments.clone();
     for (number, usage) in usages {
         let length = segments.get_file_length(number);

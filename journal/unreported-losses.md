@@ -17,3 +17,6 @@ once the file is removed. Until then each `fsync` of a directory above it, each 
 
 **Cost.** A program that has seen its `close` fail, and repairs the file without truncating it, gets one more `EIO` from `fsync`. While the table has an entry, a rename looks up
 its source. An entry has about 100 bytes and is never evicted. Its last known ancestors select the calls that look at it, so that an outage of its shard stops no others. So a directory that another mount later moves it into does not report it.
+
+**Replaced test.** `lost_append_fails_the_next_fsync_although_the_stores_are_saved` replaces `known_issue_failed_append_fails_no_fsync_after_the_stores_are_saved`,
+which expected no error from that `fsync`. The append was acknowledged and is lost, so the rule requires one `EIO`. The new test asserts it, and that a second `fsync` succeeds.

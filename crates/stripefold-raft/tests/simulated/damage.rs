@@ -3,10 +3,11 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use stripefold_protocol::{Error, Settings};
-use stripefold_sim_platform::{SimulatedDisk, Simulation, World};
+use stripefold_protocol::{Error, Role, Settings};
+use stripefold_sim_platform::{Machine, Simulation, World};
 
 use crate::cluster::{CONVERGENCE_TIMEOUT, Cluster, GROUP};
+use crate::ledger::create_command;
 
 async fn wait_for_damage_report(cluster: &Cluster, index: usize) {
     assert!(
@@ -60,17 +61,23 @@ fn a_rollback_is_found_when_the_witness_returns() {
     });
 }
 
+/// Flips one bit in the log entry that holds `command`.
+fn corrupt_entry(machine: &Machine, command: &[u8]) {
+    let disk = machine.get_disk();
+    let name = disk.list_files().into_iter().find(|name| name.starts_with("raft-log")).unwrap();
+    let file = machine.start(Role::Node).disk.open_file(&name).unwrap();
+    let content = file.read_at(0, file.get_length().unwrap() as usize).unwrap();
+    let offset = content.windows(command.len()).position(|window| window == command).unwrap();
+    disk.flip_bit(&name, (offset + command.len() / 2) as u64);
+}
+
 #[test]
 fn an_empty_or_corrupt_disk_is_reported() {
-    let damages: [fn(&SimulatedDisk); 3] = [
-        |disk| disk.wipe(),
-        |disk| disk.corrupt_stores(),
-        |disk| {
-            let name =
-                disk.list_files().into_iter().find(|name| name.starts_with("raft-log")).unwrap();
-            // No checkpoint covers these entries yet.
-            (200..1200).step_by(50).for_each(|offset| disk.flip_bit(&name, offset));
-        },
+    let damages: [fn(&Machine); 3] = [
+        |machine| machine.get_disk().wipe(),
+        |machine| machine.get_disk().corrupt_stores(),
+        // No checkpoint covers this entry yet.
+        |machine| corrupt_entry(machine, &create_command(5, 100)),
     ];
     for damage in damages {
         Simulation::new(3).run(|world| async move {
@@ -78,7 +85,7 @@ fn an_empty_or_corrupt_disk_is_reported() {
             cluster.write_many(GROUP, 10, 100).await;
             cluster.check_convergence(GROUP).await;
             cluster.machines[1].kill();
-            damage(cluster.machines[1].get_disk());
+            damage(&cluster.machines[1]);
             cluster.start_node(1);
             wait_for_damage_report(&cluster, 1).await;
             cluster.write_many(GROUP, 1, 8).await;

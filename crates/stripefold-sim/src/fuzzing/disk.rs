@@ -12,7 +12,7 @@ use stripefold_protocol::{InodeId, Result, Role};
 
 use super::Inputs;
 use super::fixture::{FILE_COUNT, Fixture};
-use crate::create_location;
+use crate::{SimulatedMount, create_location};
 
 const READ_TIMEOUT: Duration = Duration::from_secs(3);
 const RAFT_TRAILER_LENGTH: usize = 12;
@@ -154,17 +154,22 @@ pub async fn recover_records(fixture: &Fixture, inputs: Inputs<'_>) -> usize {
         let platform = fixture.nodes[node_index].machine.start(Role::Node);
         write_input(&platform, &layouts[node_index], &input[1..]).await.expect("the disk works");
         fixture.nodes.iter().for_each(|node| node.start());
-        // The removal waits for the lease that the killed mount took when it last opened the file.
-        let timeout = READ_TIMEOUT + fixture.cluster.get_settings().lease_term;
-        let reads = fixture.world.get_runtime().run_with_timeout(timeout, read_files(fixture));
-        success_count += usize::from(matches!(reads.await, Ok(Ok(()))));
+        success_count += usize::from(read_and_remove_files(fixture).await.is_ok());
         fixture.mount.machine.kill();
         fixture.nodes.iter().for_each(|node| node.machine.kill());
     }
     success_count
 }
 
-async fn read_files(fixture: &Fixture) -> Result<()> {
+async fn read_and_remove_files(fixture: &Fixture) -> Result<()> {
+    let runtime = fixture.world.get_runtime();
+    let mount = runtime.run_with_timeout(READ_TIMEOUT, read_files(fixture)).await??;
+    // The removal waits for the lease that the killed mount took when it last opened the file.
+    let timeout = READ_TIMEOUT + fixture.cluster.get_settings().lease_term;
+    runtime.run_with_timeout(timeout, mount.unlink(&create_location(InodeId::ROOT, "b"))).await?
+}
+
+async fn read_files(fixture: &Fixture) -> Result<SimulatedMount> {
     let mount = fixture.cluster.start_mount(&fixture.mount.machine).await?;
     mount.list_directory(InodeId::ROOT).await?;
     for index in 0..FILE_COUNT {
@@ -174,5 +179,5 @@ async fn read_files(fixture: &Fixture) -> Result<()> {
         mount.client.read(file.handle, 0, 4096).await?;
         file.close().await?;
     }
-    mount.unlink(&create_location(InodeId::ROOT, "b")).await
+    Ok(mount)
 }

@@ -186,8 +186,9 @@ fn lost_append_fails_the_next_fsync_although_the_stores_are_saved() {
             fixture.world.sleep(fixture.cluster.get_settings().request_timeout).await;
             drop(client.release(handle).await);
             fixture.assert_content(inode, &data).await;
-            let result = client.fsync(open_file(client, inode).await).await;
-            assert_eq!(result, Err(Errno::Io.into()));
+            let new_handle = open_file(client, inode).await;
+            assert_eq!(client.fsync(new_handle).await, Err(Errno::Io.into()));
+            assert_eq!(client.fsync(new_handle).await, Ok(()), "the loss is reported twice");
         },
     );
 }

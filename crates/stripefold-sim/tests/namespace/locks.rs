@@ -440,15 +440,15 @@ impl FailureDomain {
         self.nodes.iter().for_each(SimulatedNode::start);
     }
 
-    /// Starts the nodes after `takeover`, or once it waits although the holder's session has expired.
+    /// Asserts that `takeover` outlasts the holder's session, and ends once the nodes have started.
     async fn start_nodes_after(&self, scenario: &Scenario, takeover: impl Future<Output = ()>) {
         let (runtime, mut takeover) = (scenario.b.client.get_runtime(), pin!(takeover));
         let timeout = scenario.cluster.get_settings().session_timeout + 2 * LEASE_TERM;
         let result = runtime.run_with_timeout(timeout, &mut takeover).await;
+        assert!(result.is_err(), "the takeover has not waited for the stopped shard");
         self.start_nodes();
-        if result.is_err() {
-            takeover.await;
-        }
+        let result = runtime.run_with_timeout(2 * LEASE_TERM, takeover).await;
+        assert!(result.is_ok(), "the takeover has not ended within 2 * LEASE_TERM of the start");
     }
 }
 

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use futures::{StreamExt, stream};
-use stripefold_protocol::{InodeId, NodeKind};
+use stripefold_protocol::{InodeId, NodeKind, Role};
 use stripefold_sim::{ClusterOptions, SimulatedCluster, create_location};
 use stripefold_sim_platform::Simulation;
 
@@ -11,6 +11,7 @@ use crate::TIMEOUT;
 
 const FILE_LENGTH: usize = 64 << 10;
 const OBSERVED_DURATION: Duration = Duration::from_secs(10);
+const PROBE_TIMEOUT: Duration = Duration::from_millis(100);
 
 /// Means over the storage nodes, in bytes.
 #[derive(Debug)]
@@ -60,15 +61,27 @@ fn measure_restart(file_count: usize) -> RestartCost {
         // The nodes cannot join yet, and so verify nothing.
         let [_, read_before] = sum_counters();
         nodes.iter().for_each(|node| node.machine.get_disk().corrupt_stores());
-        nodes.iter().for_each(|node| world.get_network().isolate_machine(&node.machine));
+        let [storage_machines, metadata_machines] =
+            [NodeKind::Storage, NodeKind::Metadata].map(|kind| {
+                Vec::from_iter(cluster.get_nodes(kind).into_iter().map(|node| node.machine))
+            });
+        world.get_network().partition_machines(&storage_machines, &metadata_machines);
         restart_all();
         world.sleep(OBSERVED_DURATION).await;
+        // A node listens only after its recovery. Its handshakes then wait only for a cluster map.
+        let network = world.add_machine("probe").start(Role::Node).network;
+        for node in cluster.get_admin().get_map().nodes.values() {
+            let connection = network.connect(&node.address);
+            let result = world.get_runtime().run_with_timeout(PROBE_TIMEOUT, connection).await;
+            let error = result.ok().and_then(Result::err);
+            assert!(error.is_none(), "{} has not finished its recovery: {error:?}", node.name);
+        }
         let read_without_index = sum_counters()[1] - read_before;
         let [_, read_after_join] = measure_fault(&|| world.get_network().heal_partitions()).await;
         let recovered_usage = cluster.get_status().await.unwrap().usage;
         assert_eq!(recovered_usage.fragment_count, usage.fragment_count);
         let stored = usage.stored_bytes / nodes.len() as u64;
-        assert!(read_after_join >= stored, "{read_after_join} of {stored}");
+        assert!((stored..2 * stored).contains(&read_after_join), "{read_after_join} of {stored}");
         let cost = RestartCost { stored, sent: sent - idle_sent, read, read_without_index };
         let fragment_count = usage.fragment_count / nodes.len() as u64;
         println!("{fragment_count} fragments per node: {cost:?}");

@@ -365,7 +365,7 @@ fn read_hard_links_on_full_disks() {
 }
 
 #[test]
-#[should_panic(expected = "No space left on device")]
+#[should_panic(expected = "the fsck or the listing of the clone has got ENOSPC")]
 fn known_issue_large_changed_clone_is_listed_on_full_metadata_disks_needs_root() {
     repeat_until_panic(list_changed_clone_on_full_disks);
 }
@@ -383,8 +383,18 @@ fn list_changed_clone_on_full_disks() {
     fill_directory(&cluster, "first", write_file_with_xattr);
     fill_directory(&cluster, "second", write_file_with_xattr);
     fs::remove_file(cluster.get_mountpoint(1).join("target/0")).unwrap();
-    run_command(&mut cluster.create_command(&["admin", "fsck"]));
-    assert_eq!(fs::read_dir(&target).unwrap().map(Result::unwrap).count(), 999);
+    let reject_enospc = |text: &str| {
+        let has_enospc = text.contains("No space left on device");
+        assert!(!has_enospc, "the fsck or the listing of the clone has got ENOSPC: {text}");
+    };
+    let fsck = cluster.create_command(&["admin", "fsck"]).output().unwrap();
+    if !fsck.status.success() {
+        reject_enospc(&String::from_utf8_lossy(&[&fsck.stdout[..], &fsck.stderr].concat()));
+        panic!("the fsck has failed: {fsck:?}");
+    }
+    let listing = fs::read_dir(&target).and_then(Iterator::collect::<io::Result<Vec<_>>>);
+    let entries = listing.inspect_err(|error| reject_enospc(&error.to_string())).unwrap();
+    assert_eq!(entries.len(), 999);
 }
 
 #[test]

@@ -2,6 +2,7 @@
 
 use std::fs;
 use std::io::Read;
+use std::time::{Duration, Instant};
 
 use super::support::*;
 use super::workspaces::run_fixture;
@@ -111,6 +112,37 @@ fn files_that_an_update_has_just_imported_are_not_unused() {
         stripefold policy set cache --max-bytes 5 > /dev/null
         stripefold policy run cache > /dev/null; find cache -type f -mtime +29";
     assert_eq!(run_cli_script(&cluster.get_mountpoint(0), script), "cache/import/file");
+}
+
+#[test]
+fn unused_file_expires_but_a_new_clone_and_a_new_import_stay() {
+    const CLOCK_TOLERANCE: Duration = Duration::from_secs(1);
+    let cluster = TestCluster::start();
+    // On a slow machine the new files can reach the age too. The next attempt then doubles it.
+    for age_seconds in (3..).map(|exponent| 1 << exponent) {
+        let age = Duration::from_secs(age_seconds);
+        let directory = cluster.get_mountpoint(0).join(age_seconds.to_string());
+        fs::create_dir(&directory).unwrap();
+        let script = "mkdir cache cloned imported; echo data | tee cache/old {cloned,imported}/file
+            touch -d '30 days ago' {cloned,imported}/file";
+        run_script(&directory, script);
+        std::thread::sleep(age + CLOCK_TOLERANCE);
+
+        let start = Instant::now();
+        let script = format!(
+            "stripefold tree clone cloned cache/clone
+            stripefold tree import imported cache/import --update
+            stripefold policy set cache --expire-unused {age_seconds}s"
+        );
+        run_cli_script(&directory, &script);
+        wait_until("the unused file expires", || !fs::exists(directory.join("cache/old")).unwrap());
+        run_cli_script(&directory, "stripefold policy run cache; stripefold policy remove cache");
+        if start.elapsed() + CLOCK_TOLERANCE < age {
+            let files = run_script(&directory.join("cache"), LIST_FILES);
+            assert_eq!(files, "./clone/file\n./import/file");
+            break;
+        }
+    }
 }
 
 #[test]

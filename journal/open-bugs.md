@@ -45,6 +45,8 @@ The [manual](../docs/known-issues.md) lists the open bugs with their tests. This
 | A metadata node does not start with a corrupt journal or manifest, or a corrupt record of its last minute | Not attempted, and no test. It could start as a passive copy |
 | An `fallocate` between the free space and the capacity purges garbage | Not attempted, and no test |
 | [Stores to closed mappings](unreported-losses.md) are lost without an error on other mounts | Not attempted. That page has the cost of a mark in the inode |
+| A page [loaded over an own write](bugs/page-loaded-over-own-write-loses-stores.md) loses stores | Not attempted. Keep a view after each own commit, or do not evict that copy |
+| The [report of a loss](bugs/loss-report-outlasts-its-file.md) outlasts its file, and misses new ancestors | Not attempted. The report has a remedy for each case |
 | Two mappings tear one word | Not attempted. Refusing it would also refuse stores to adjacent bytes, which send the same requests |
 | Expiry misses the last reads of a dead mount, and keeps its setter's groups | Announce the reads of clones every 5 s. The cluster has no user database |
 | [`ESTALE` in an overlay](bugs/overlay-file-is-stale-after-memory-pressure.md) after memory pressure | One attempt failed, because the kernel sends no request. The report has two more |
@@ -95,6 +97,7 @@ history without those commits. [The write-back rule](write-back-rule.md#what-rem
 | Report | Attempt |
 |---|---|
 | Writes on a full cluster with `repack_age` at 2 s stall for up to 57 s | With the default, none exceeded 25 s |
+| `close` gives `EIO` after stores of two mounts beside `pwrite`, `fallocate` and a copy | Once in 940 random sequences, and not in two replays |
 | `resolve_load` keeps a base that differs from its reply | Known only by reading |
 | A lookup that fails in an outage detaches the mounts below it | Linux 7.3 keeps them. By their source, older kernels do not |
 | A slow receiver holds all snapshot permits of a sender | Two empty nodes of five, one at 0.6 or 2 Mbit/s: the other had its snapshots within about 15 s |

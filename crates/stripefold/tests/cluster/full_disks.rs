@@ -193,9 +193,27 @@ fn disk_with_foreign_data_limits_changes_while_another_replica_is_down_needs_roo
 /// Calls `change_file` on the files of 16 clones on full metadata disks, in each clone until it fails.
 /// Returns the errors, and panics if a majority of the disks has no reserve left.
 fn change_clones_on_full_disks(change_file: fn(&Path) -> io::Result<()>) -> Vec<io::Error> {
+    change_clones_with_limit(TestCluster::configure(), u64::MAX, change_file)
+}
+
+/// Like [`change_clones_on_full_disks`], for changes that free no space. A disk is completely full only
+/// until its failed write is removed, so this also compares the materialized files with the reserves.
+fn grow_clones_on_full_disks(change_file: fn(&Path) -> io::Result<()>) {
+    /// The log, the grants, the deletions and the local file system reserve 3/16 of a disk.
+    const RESERVE_BYTES: u64 = (64 << 20) / 16 * 3;
+    // A mount pins a file that has been open for half of that time.
+    let builder = TestCluster::configure().with_setting("garbage_retention=2s");
+    change_clones_with_limit(builder, RESERVE_BYTES / XATTR_LENGTH as u64, change_file);
+}
+
+fn change_clones_with_limit(
+    builder: ClusterBuilder,
+    max_materialized_count: u64,
+    change_file: fn(&Path) -> io::Result<()>,
+) -> Vec<io::Error> {
     const FILE_COUNT: u64 = 100;
     require_root();
-    let cluster = TestCluster::configure().with_storage_nodes(3).start();
+    let cluster = builder.with_storage_nodes(3).start();
     let disks = move_to_small_disks(&cluster, &METADATA_NODES.map(|name| (name, 64)));
     let source = cluster.get_mountpoint(0).join("source");
     fs::create_dir(&source).unwrap();
@@ -220,6 +238,12 @@ fn change_clones_on_full_disks(change_file: fn(&Path) -> io::Result<()>) -> Vec<
             statistics.f_bavail * statistics.f_frsize >= 2 << 20
         };
         assert!(disks.iter().filter(has_space).count() >= 2, "the reserve is exhausted");
+        let metric = "stripefold_metadata_materialized_records_total";
+        let counts = METADATA_NODES.map(|name| cluster.read_metric(name, metric) as u64);
+        assert!(
+            counts.iter().sum::<u64>() <= max_materialized_count,
+            "the reserve is exhausted: the nodes have materialized {counts:?} files"
+        );
     }
     threads.into_iter().filter_map(|thread| thread.join().unwrap().err()).collect()
 }
@@ -239,7 +263,7 @@ fn chmod_in_clones_leaves_the_metadata_reserve_needs_root() {
 #[should_panic(expected = "the reserve is exhausted")]
 fn known_issue_open_files_of_clones_leave_the_metadata_reserve_needs_root() {
     repeat_until_panic(|| {
-        change_clones_on_full_disks(|path| {
+        grow_clones_on_full_disks(|path| {
             if path.ends_with("0") {
                 let entries = fs::read_dir(path.parent().unwrap())?;
                 let files = entries.map(|entry| File::open(entry?.path()));
@@ -256,7 +280,7 @@ fn known_issue_open_files_of_clones_leave_the_metadata_reserve_needs_root() {
 #[should_panic(expected = "the reserve is exhausted")]
 fn known_issue_truncations_in_clones_leave_the_metadata_reserve_needs_root() {
     repeat_until_panic(|| {
-        change_clones_on_full_disks(|path| File::options().write(true).open(path)?.set_len(0));
+        grow_clones_on_full_disks(|path| File::options().write(true).open(path)?.set_len(0));
     });
 }
 

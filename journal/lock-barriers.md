@@ -22,8 +22,8 @@ Only the last one was built.
 ## Cost
 
 A takeover waits while any shard has no majority. Without a clock, a shard that is down looks like one that only the lock's leader
-cannot reach. Three tests had taken a dead holder's lock during such an outage. They now end the outage when the lock has passed or
-has waited 10 s beyond the session's expiry, and assert the same results.
+cannot reach. Three tests had taken a dead holder's lock during such an outage. They now end the outage when the lock
+has waited beyond the session's expiry, and assert the same results. Their earlier forms are the expected failures `known_issue_lock_passes_during_an_outage_…`.
 
 A client with locks renews once more after each session that it opens, which happens mostly in its first seconds.
 

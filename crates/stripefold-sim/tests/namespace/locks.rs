@@ -431,6 +431,13 @@ struct FailureDomain {
     nodes: Vec<SimulatedNode>,
 }
 
+/// When the next holder has to get the lock.
+#[derive(Clone, Copy)]
+enum TakeoverEnd {
+    DuringOutage,
+    AfterOutage,
+}
+
 impl FailureDomain {
     fn kill_nodes(&self) {
         self.nodes.iter().for_each(|node| node.machine.kill());
@@ -440,11 +447,20 @@ impl FailureDomain {
         self.nodes.iter().for_each(SimulatedNode::start);
     }
 
-    /// Asserts that `takeover` outlasts the holder's session, and ends once the nodes have started.
-    async fn start_nodes_after(&self, scenario: &Scenario, takeover: impl Future<Output = ()>) {
+    /// Starts the nodes once `takeover` has ended or has outlasted the holder's session, and asserts which.
+    async fn start_nodes_after(
+        &self,
+        scenario: &Scenario,
+        expected_end: TakeoverEnd,
+        takeover: impl Future<Output = ()>,
+    ) {
         let (runtime, mut takeover) = (scenario.b.client.get_runtime(), pin!(takeover));
         let timeout = scenario.cluster.get_settings().session_timeout + 2 * LEASE_TERM;
         let result = runtime.run_with_timeout(timeout, &mut takeover).await;
+        if let TakeoverEnd::DuringOutage = expected_end {
+            result.expect("the takeover has waited for the stopped shard");
+            return self.start_nodes();
+        }
         assert!(result.is_err(), "the takeover has not waited for the stopped shard");
         self.start_nodes();
         let result = runtime.run_with_timeout(2 * LEASE_TERM, takeover).await;
@@ -491,6 +507,16 @@ async fn start_blocked_call(mount: &SimulatedMount, call: impl Future) {
 
 #[test]
 fn rename_of_a_dead_holder_replaces_no_file_of_the_next_holder() {
+    check_rename_of_a_dead_holder(TakeoverEnd::AfterOutage);
+}
+
+#[test]
+#[should_panic(expected = "the takeover has waited for the stopped shard")]
+fn known_issue_lock_passes_during_an_outage_after_the_death_of_its_holder() {
+    check_rename_of_a_dead_holder(TakeoverEnd::DuringOutage);
+}
+
+fn check_rename_of_a_dead_holder(expected_end: TakeoverEnd) {
     for mode in [RenameMode::Replace, RenameMode::Exchange] {
         run_with_failure_domains(Duration::from_secs(30), async |scenario, domains| {
             let Scenario { a, b, .. } = scenario;
@@ -510,7 +536,7 @@ fn rename_of_a_dead_holder_replaces_no_file_of_the_next_holder() {
                 b.client.write(file.handle, 0, b"second holder").await.unwrap();
                 file.close().await.unwrap();
             };
-            domains[0].start_nodes_after(scenario, takeover).await;
+            domains[0].start_nodes_after(scenario, expected_end, takeover).await;
             scenario.sleep(AFTER_SESSION_TIMEOUT).await;
             for (location, content) in [(&target, "second holder"), (&source, "first holder")] {
                 let inode = b.lookup(location).await.unwrap().expect("the name exists");
@@ -638,7 +664,7 @@ fn killed_caller_delays_only_the_local_locks_that_were_held_at_its_death() {
 
 /// Runs `end_holder` while a rename of the holder `a` waits for another shard. Returns true if it
 /// takes effect after `b` has got the lock.
-fn is_rename_late(end_holder: impl AsyncFnOnce(&Scenario)) -> bool {
+fn is_rename_late(expected_end: TakeoverEnd, end_holder: impl AsyncFnOnce(&Scenario)) -> bool {
     let mut is_late = false;
     run_with_failure_domains(Duration::from_secs(120), async |scenario, [live, failing]| {
         let Scenario { a, b, .. } = scenario;
@@ -651,7 +677,7 @@ fn is_rename_late(end_holder: impl AsyncFnOnce(&Scenario)) -> bool {
         start_blocked_call(a, a.rename(&source, &target, RenameMode::Replace)).await;
         end_holder(scenario).await;
         let takeover = set_lock(b, &successor, LockClass::Flock, LockMode::Exclusive);
-        failing.start_nodes_after(scenario, takeover.map(Result::unwrap)).await;
+        failing.start_nodes_after(scenario, expected_end, takeover.map(Result::unwrap)).await;
         scenario.sleep(AFTER_SESSION_TIMEOUT).await;
         is_late = b.lookup(&source).await.unwrap().is_none();
     });
@@ -660,12 +686,33 @@ fn is_rename_late(end_holder: impl AsyncFnOnce(&Scenario)) -> bool {
 
 #[test]
 fn rename_takes_no_effect_after_the_shutdown_of_its_mount_has_freed_its_lock() {
-    assert!(!is_rename_late(async |scenario| drop(scenario.a.client.shut_down().await)));
+    check_rename_after_shutdown(TakeoverEnd::AfterOutage);
+}
+
+#[test]
+#[should_panic(expected = "the takeover has waited for the stopped shard")]
+fn known_issue_lock_passes_during_an_outage_after_the_shutdown_of_its_holder() {
+    check_rename_after_shutdown(TakeoverEnd::DuringOutage);
+}
+
+fn check_rename_after_shutdown(expected_end: TakeoverEnd) {
+    let shut_down = async |scenario: &Scenario| drop(scenario.a.client.shut_down().await);
+    assert!(!is_rename_late(expected_end, shut_down));
 }
 
 #[test]
 fn rename_takes_no_effect_after_an_eviction_has_freed_its_lock() {
-    let is_late = is_rename_late(async |Scenario { cluster, a, .. }| {
+    check_rename_after_eviction(TakeoverEnd::AfterOutage);
+}
+
+#[test]
+#[should_panic(expected = "the takeover has waited for the stopped shard")]
+fn known_issue_lock_passes_during_an_outage_after_the_eviction_of_its_holder() {
+    check_rename_after_eviction(TakeoverEnd::DuringOutage);
+}
+
+fn check_rename_after_eviction(expected_end: TakeoverEnd) {
+    let is_late = is_rename_late(expected_end, async |Scenario { cluster, a, .. }| {
         let inspector = evictions::create_inspector(cluster);
         let eviction = inspector.evict_client(a.client.get_id());
         // The shard of the target does not answer.

@@ -28,3 +28,4 @@ arrive during step 2. Extended attributes did not show the bug; the repair does 
 In 20 runs, the repair stalled in 6. In one more it exited with `request timed out` while a node's compactions failed, and in another with
 `node is not the leader`. By reading, a call that finds no leader until its deadline returns the error of its last attempt, which can be
 a follower's refusal. Why that shard had no leader is not traced. The test expects only the stall, and [CI does not run it](../restored-tests.md#bugs-that-need-a-race).
+CI runs steps 2 to 4 on the store alone, where they need no race: `known_issue_overwrites_after_a_failed_compaction_return_their_space_needs_root`.

@@ -1,6 +1,7 @@
 //! Deleted space, and a full disk.
 
 use std::io::{ErrorKind, Write};
+use std::sync::atomic::Ordering::Relaxed;
 
 use lsm_tree::compaction::MoveDown;
 use rustix::fs::{FallocateFlags, fallocate};
@@ -86,6 +87,36 @@ fn overwrites_leave_the_space_that_their_compaction_needs_needs_root() {
         store.write(batch.into_iter().map(|(key, _)| (key, None)).collect()).unwrap();
     }
     wait_until(|| disk.get_available_bytes() > 15 << 20);
+}
+
+/// A `repair` rewrites all inodes, and can do so just after a compaction has found the disk full.
+#[test]
+#[should_panic(expected = "level 0 has outgrown the free space")]
+fn known_issue_overwrites_after_a_failed_compaction_return_their_space_needs_root() {
+    const KEY_COUNT: u32 = 6000;
+    const BATCH_COUNT: u32 = 15;
+    let disk = SmallDisk::mount();
+    let random = &mut StdRng::seed_from_u64(11);
+    let mut generate_pair = |number| (format_key(number), generate_value(random, 1000));
+    let memtable_bytes = choose_memtable_bytes(measure_space(disk.0.path()).unwrap());
+    let batch = (0..KEY_COUNT).map(&mut generate_pair).collect();
+    let path = disk.0.path().join("store");
+    // The engine keeps the input of its last compaction until it is closed.
+    drop(create_compacted_engine(&path, memtable_bytes, batch));
+    let engine = Engine::open(&path, memtable_bytes).unwrap();
+    engine.is_drain_stalled.store(true, Relaxed);
+    for start in 0..BATCH_COUNT {
+        let numbers = (start..KEY_COUNT).step_by(BATCH_COUNT as usize);
+        if let Err(error) = engine.ingest_batch(numbers.map(&mut generate_pair).collect()) {
+            assert_eq!(error.kind(), ErrorKind::StorageFull);
+        }
+    }
+    drop(engine);
+
+    let store = disk.open_store();
+    let is_compacted = || store.get_disk_bytes() < u64::from(KEY_COUNT) * 1500;
+    wait_until(|| is_compacted() || store.engine.is_drain_stalled.load(Relaxed));
+    assert!(is_compacted(), "level 0 has outgrown the free space");
 }
 
 #[test]

@@ -54,6 +54,8 @@ pub struct Observation {
     pub verifications: Option<Verifications>,
     pub has_damaged_files: bool,
     led_groups: Vec<LeaderReport>,
+    /// The last report of each group that has left `led_groups` within [`DOWN_TIMEOUT`], and the time since.
+    former_groups: Vec<(LeaderReport, Duration)>,
     pub metadata_space: Option<HostSpace>,
     /// A time and the node's `rebuilt_bytes` at that time.
     rate_sample: Option<(Instant, u64)>,
@@ -186,7 +188,19 @@ impl Observations {
     }
 
     pub fn record_led_groups(&mut self, id: NodeId, led_groups: Vec<LeaderReport>) {
-        self.record_contact(id).led_groups = led_groups;
+        let observation = self.record_contact(id);
+        let mut reports = std::mem::replace(&mut observation.led_groups, led_groups);
+        reports.retain(|old| observation.led_groups.iter().all(|new| new.group != old.group));
+        observation.former_groups.extend(reports.into_iter().map(|old| (old, Duration::ZERO)));
+    }
+
+    /// The groups whose leader has just stepped down, and which have a live quorum to elect the next.
+    pub fn list_changing_groups(&self, is_live: impl Fn(NodeId) -> bool) -> BTreeSet<RaftGroupId> {
+        let has_quorum = |LeaderReport { members, .. }: &LeaderReport| {
+            2 * members.voters.iter().filter(|id| is_live(**id)).count() > members.voters.len()
+        };
+        let reports = self.0.values().flat_map(|observation| &observation.former_groups);
+        reports.filter(|(report, _)| has_quorum(report)).map(|(report, _)| report.group).collect()
     }
 
     /// The node has sent a heartbeat to this leader recently.
@@ -296,6 +310,10 @@ impl Observations {
         for node in state.map.nodes.values() {
             let observation = self.0.entry(node.id).or_default();
             observation.silence += elapsed;
+            observation.former_groups.retain_mut(|(_, age)| {
+                *age += elapsed;
+                *age < DOWN_TIMEOUT
+            });
             if !is_member(node) {
                 observation.downtime = Duration::ZERO;
             }

@@ -124,10 +124,15 @@ impl StatusBuilder<'_> {
         let map = &self.state.map;
         let (mut leaderless_count, mut degraded_count, mut small_count, mut moving_count) =
             (0, 0, 0, 0);
-        let mut incomplete_count = 0;
+        let (mut incomplete_count, mut changing_count) = (0, 0);
+        let changing_groups =
+            self.observations.list_changing_groups(|id| self.live_ids.contains(&id));
         for group in replicas::iterate_group_ids(map).take(usize::from(map.shard_count) + 1) {
             let Some((_, report)) = reports.get(&group) else {
-                leaderless_count += 1;
+                match changing_groups.contains(&group) {
+                    true => changing_count += 1,
+                    false => leaderless_count += 1,
+                }
                 continue;
             };
             let voters = &report.members.voters;
@@ -142,6 +147,7 @@ impl StatusBuilder<'_> {
         }
         let starting_count = map.raft_groups.len() - 1 - usize::from(map.shard_count);
         self.add_count(Health::Unavailable, "Raft groups without a leader", leaderless_count);
+        self.add_count(Health::Degraded, "Raft groups that change their leader", changing_count);
         self.add_count(
             Health::Degraded,
             "Raft groups with a replica down or behind",

@@ -121,8 +121,7 @@ fn slow_node_loses_its_shards_and_regains_them_later() {
 }
 
 #[test]
-#[should_panic(expected = "the status is unavailable")]
-fn known_issue_status_stays_available_during_leadership_transfers() {
+fn status_stays_available_during_leadership_transfers() {
     run_default_scenario(async |scenario @ Scenario { cluster, .. }| {
         let node = cluster.add_node(NodeKind::Metadata);
         scenario.sleep(LEASE_TERM).await;

@@ -128,6 +128,24 @@ fn wait_with_a_client_certificate_notices_a_stopped_node() {
 }
 
 #[test]
+fn status_stays_available_during_many_leadership_transfers() {
+    let builder = TestCluster::configure().with_mounts(0).with_storage_nodes(3);
+    let cluster = builder.with_metadata_nodes(4).with_setting("shard_count=128").start();
+    cluster.wait_for_health(Health::Ok);
+    let check_status = |_, _| {
+        let output = cluster.create_command(&["status"]).output().unwrap().stdout;
+        let output = String::from_utf8_lossy(&output);
+        assert!(!output.contains("groups without a leader"), "status was unavailable: {output}");
+    };
+    repeat_during(2, check_status, || {
+        for action in ["drain", "resume"].repeat(4) {
+            run_admin(&cluster, &[action, "metadata-3"]);
+            std::thread::sleep(std::time::Duration::from_millis(1500));
+        }
+    });
+}
+
+#[test]
 fn nodes_are_added_drained_and_removed_without_losing_data() {
     let cluster = TestCluster::start();
     let contents = generate_bytes(1, 20 << 20);

@@ -121,6 +121,15 @@ pub struct LeaderWork {
     pub read_count: u64,
 }
 
+/// The mean time by which a metadata node's machine woke a thread late, since the node's last report.
+/// Needs `Feature::WakeupDelays`.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ReportWakeupDelay {
+    pub node: NodeId,
+    pub delay: Duration,
+}
+define_request!(7810, ReportWakeupDelay => (), Role::NODE);
+
 /// Asks a metadata node which process answers it at this address.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct ProbeAddress(pub Address);

@@ -18,6 +18,7 @@ mod runtime;
 mod system;
 mod thread_start;
 mod timers;
+mod wakeup_delay;
 mod worker;
 
 use std::sync::Arc;
@@ -34,6 +35,7 @@ pub use polling::is_readable;
 pub use runtime::*;
 pub use system::FATAL_LOG_TARGET;
 pub use thread_start::start_thread_with_retries;
+pub use wakeup_delay::watch_wakeup_delays;
 pub use worker::Worker;
 
 /// The platform of one metadata or storage node.

@@ -51,6 +51,11 @@ pub trait Scheduler: Send + Sync + 'static {
         None
     }
 
+    /// A simulated thread cannot block, so it sleeps like any task.
+    fn block_thread(&self, duration: Duration) -> BoxFuture<'static, ()> {
+        self.sleep_until(self.now() + duration)
+    }
+
     // The remaining methods only choose the thread that polls a task.
     fn spawn_inline(&self, task: BoxFuture<'static, ()>) {
         self.spawn(task);
@@ -215,6 +220,11 @@ impl Runtime {
 
     pub fn sleep_until(&self, deadline: Instant) -> BoxFuture<'static, ()> {
         self.0.sleep_until(deadline)
+    }
+
+    /// Like [`Self::sleep`], but needs no other thread of the process. Only for a task of [`Self::spawn_thread`].
+    pub fn block_thread(&self, duration: Duration) -> BoxFuture<'static, ()> {
+        self.0.block_thread(duration)
     }
 
     /// Fails with [`Error::Timeout`] if `future` does not complete within `timeout`.

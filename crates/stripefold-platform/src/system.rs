@@ -112,6 +112,10 @@ impl Scheduler for SystemScheduler {
         Box::pin(self.0.get_timers().sleep_until(deadline))
     }
 
+    fn block_thread(&self, duration: Duration) -> BoxFuture<'static, ()> {
+        Box::pin(async move { std::thread::sleep(duration) })
+    }
+
     fn generate_u64(&self) -> u64 {
         rand::random()
     }

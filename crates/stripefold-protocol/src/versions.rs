@@ -22,6 +22,8 @@ pub enum Feature {
     SplitWriteSets,
     /// Heartbeats that report pending verifications, `ReadStoredFragment` and `AnnounceRevocations`.
     Verifications,
+    /// `ReportWakeupDelay`.
+    WakeupDelays,
 }
 
 impl Feature {

@@ -115,7 +115,9 @@ impl ControlLoop<'_> {
         let reports = leader.observations.lock().collect_leader_reports(|id| state.is_up(id));
         let reports = reports.into_iter().map(|(group, (_, report))| (group, report)).collect();
         let node_versions = state.iterate_nodes(NodeKind::Metadata).map(|node| node.version);
-        let slow_ids = leader.slow_nodes.lock().update_exclusions(&state.map, self.last_tick_time);
+        let now = self.last_tick_time;
+        let mut slow_ids = leader.slow_nodes.lock().update_exclusions(&state.map, now);
+        leader.starved_nodes.lock().add_exclusions(&state.map, &mut slow_ids, now);
         let slow_ids = self.pace_exclusions(&state.map, slow_ids);
         let inputs =
             (node_versions.fold(state.map.replica_plan.version, u64::max), reports, slow_ids);

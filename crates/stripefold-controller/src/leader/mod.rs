@@ -13,6 +13,7 @@ mod settings;
 mod shard_loads;
 mod slow_nodes;
 mod space;
+mod starved_nodes;
 mod status;
 mod versions;
 
@@ -34,6 +35,7 @@ use self::observations::Observations;
 use self::rebuild_failures::RebuildFailures;
 use self::rebuild_rate::RebuildRate;
 use self::slow_nodes::SlowNodes;
+use self::starved_nodes::StarvedNodes;
 use crate::planning::slots::move_epochs_to_timeline;
 use crate::state::{ClusterState, ControllerMachine};
 
@@ -60,6 +62,7 @@ struct Leader {
     /// Locked after `observations`.
     rebuild_failures: Mutex<RebuildFailures>,
     slow_nodes: Mutex<SlowNodes>,
+    starved_nodes: Mutex<StarvedNodes>,
     rebuild_rate: Mutex<RebuildRate>,
     /// When a node last joined or returned, or this term began.
     last_join_time: Mutex<Instant>,
@@ -160,6 +163,7 @@ impl Leader {
             refusals: Mutex::default(),
             rebuild_failures: Mutex::default(),
             slow_nodes: Mutex::new(slow_nodes),
+            starved_nodes: Mutex::default(),
             rebuild_rate: Mutex::default(),
             edit_lock: tokio::sync::Mutex::default(),
             last_probe: tokio::sync::Mutex::default(),

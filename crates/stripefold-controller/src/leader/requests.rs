@@ -15,7 +15,7 @@ use stripefold_rpc::Router;
 use super::status::build_status;
 use super::{Controller, Leader};
 use crate::member::wait_for_newer_map;
-use crate::messages::{FollowClusterMap, HeartbeatWithDamagedFiles};
+use crate::messages::{FollowClusterMap, HeartbeatWithDamagedFiles, ReportWakeupDelay};
 use crate::planning::{administration, obstacles};
 use crate::state::ClusterState;
 
@@ -54,6 +54,11 @@ pub(super) fn add_routes(controller: &Controller, router: &mut Router) {
     add_route(controller, router, |leader, _, ReportLatencies(samples)| async move {
         leader.observations.lock().record_client_traffic(&samples);
         Ok(leader.slow_nodes.lock().record_report(samples, leader.cluster.get_runtime().now()))
+    });
+    add_route(controller, router, |leader, _, ReportWakeupDelay { node, delay }| async move {
+        let (state, now) = (leader.get_state(), leader.cluster.get_runtime().now());
+        leader.starved_nodes.lock().record_report(&state.map, node, delay, now);
+        Ok(())
     });
 
     let controller = controller.clone();

@@ -22,6 +22,7 @@ use super::identity::{IdentityDisk, run_disk_job};
 use super::map_cache::{follow_controller, wait_for_map_change, write_map};
 use super::reachability::Reachability;
 use super::replica::{AnyReplica, Replica};
+use super::wakeup_delays::report_wakeup_delays;
 use super::witnesses::Witnesses;
 use super::{Member, MemberState};
 use crate::messages::{
@@ -213,6 +214,7 @@ impl<S: StateMachine> Incarnation<S> {
             result = self.persist_maps() => result,
             result = self.remove_obsolete_data() => result,
             never = self.reachability.run_checks(cluster, self.node_id, address) => match never {},
+            never = report_wakeup_delays(cluster, self.node_id) => match never {},
             never = follow_controller(cluster) => match never {},
         }
     }

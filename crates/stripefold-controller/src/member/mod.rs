@@ -11,6 +11,7 @@ mod recovery_routes;
 mod refusals;
 mod replica;
 mod supervisor;
+mod wakeup_delays;
 mod witnesses;
 
 use std::collections::BTreeMap;

@@ -45,6 +45,7 @@ mod settings;
 mod shared_quotas;
 mod snapshot_quotas;
 mod snapshots;
+mod starved_leaders;
 mod sticky_directories;
 mod tail_latency;
 mod temporary_trees;

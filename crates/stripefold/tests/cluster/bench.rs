@@ -49,11 +49,12 @@ fn whole_job_passes_on_two_mounts_and_leaves_nothing() {
 }
 
 /// Requests that a timer causes, so that their number depends on the machine's speed.
-const PERIODIC_METHODS: [&str; 9] = [
+const PERIODIC_METHODS: [&str; 10] = [
     "RenewSessions",
     "PollRevocations",
     "PollLeaders",
     "ReportLatencies",
+    "ReportWakeupDelay",
     "ProbeMetadata",
     "GetLeaderWork",
     "GetClusterStatus",

@@ -78,6 +78,7 @@ impl CallTimer<'_> {
     pub fn record_end(&mut self, end: Instant, error: Option<&Error>) {
         self.is_finished = true;
         let Self { method, address, start, .. } = *self;
+        tracing::trace!(method, %address, duration = ?(end - start), ?error, "call ended");
         if end - start >= MIN_SLOW_CALL_DURATION
             || error.is_some_and(|error| error.is_transient() && *error != Error::Timeout)
         {

@@ -167,6 +167,11 @@ impl RpcClient {
         connection.is_some_and(|connection| connection.get_last_receive_time() > time)
     }
 
+    /// True if a connection to `address` is open or opening.
+    pub fn has_connection(&self, address: &Address) -> bool {
+        self.find_connection(address).is_some_and(|connection| !connection.is_closed())
+    }
+
     /// Closes the connections to servers with these certificates and refuses new ones.
     pub fn set_revoked_certificates(&self, certificate_ids: &[u64]) {
         let dialer = &self.0.dialer;

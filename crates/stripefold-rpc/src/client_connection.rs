@@ -124,6 +124,10 @@ impl ClientConnection {
         self.output.lock().is_none() && self.state.lock().closure.is_none()
     }
 
+    pub fn is_closed(&self) -> bool {
+        self.state.lock().closure.is_some()
+    }
+
     pub fn needs_replacement(&self) -> bool {
         let state = self.state.lock();
         state.closure.as_ref().is_some_and(|closure| self.runtime.now() >= closure.reconnect_time)

@@ -92,6 +92,11 @@ impl ClusterClient {
         &self.state.runtime
     }
 
+    /// A random number.
+    pub fn get_process_id(&self) -> u64 {
+        self.state.process_id
+    }
+
     pub fn get_rpc(&self) -> &RpcClient {
         &self.state.rpc
     }

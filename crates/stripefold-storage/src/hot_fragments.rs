@@ -36,7 +36,8 @@ const MAX_COUNTED_FRAGMENT_COUNT: usize = 16_384;
 /// A cache node fetches only the chunks that are read, so that a short read waits for few other bytes.
 const BLOCKS_PER_CHUNK: u32 = 16;
 const MAX_CACHED_FRAGMENT_COUNT: usize = 128;
-const CACHE_IDLE_TIMEOUT: Duration = Duration::from_secs(10);
+/// Outlasts the pause between two waves of jobs, whose readers would wait for the fetches again.
+const CACHE_IDLE_TIMEOUT: Duration = Duration::from_secs(600);
 /// A fetch queues behind the holder's other responses. A silent connection ends it earlier.
 const FETCH_TIMEOUT: Duration = Duration::from_secs(120);
 

@@ -27,7 +27,7 @@ pub trait CaptureContext: Sync {
 
     fn choose_time(&self) -> Timestamp;
 
-    fn query_shard<T: Send, R: Request<Response = Versioned<T>>>(
+    fn query_shard<T: Send, R: Request<Response = Versioned<T>> + Clone>(
         &self,
         shard: ShardId,
         request: R,

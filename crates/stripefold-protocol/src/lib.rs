@@ -7,6 +7,7 @@ pub mod access;
 pub mod acknowledgement;
 pub mod clients;
 pub mod compact_map;
+pub mod confirmation;
 pub mod controller;
 pub mod history;
 pub mod image;

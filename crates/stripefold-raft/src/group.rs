@@ -7,6 +7,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use parking_lot::{Mutex, RwLock};
+use stripefold_protocol::confirmation::LeadershipClaim;
 use stripefold_protocol::{Error, NodeId, RaftGroupId, Result};
 use tokio::sync::{oneshot, watch};
 
@@ -170,6 +171,15 @@ impl<M: StateMachine> Group<M> {
             Some(receiver) => receive_result(receiver).await,
             None => Ok(()),
         }
+    }
+
+    /// Like [`Self::confirm_leadership`], but leaves the confirmation of the result to the client.
+    pub async fn claim_leadership(&self) -> Result<LeadershipClaim> {
+        let (claim, receiver) = self.core.replica.lock().start_unconfirmed_read(&self.node)?;
+        if let Some(receiver) = receiver {
+            receive_result(receiver).await?;
+        }
+        Ok(claim)
     }
 
     /// Returns once this replica, leader or not, has applied the entry at `index`.

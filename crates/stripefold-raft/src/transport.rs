@@ -9,6 +9,7 @@ use futures::stream::FuturesUnordered;
 use parking_lot::Mutex;
 use stripefold_platform::Task;
 use stripefold_protocol::acknowledgement::Acknowledgement;
+use stripefold_protocol::confirmation::GetFollowedTerm;
 use stripefold_protocol::{Address, Error, NodeId, RaftGroupId, Request, Result};
 use stripefold_rpc::Router;
 use tokio::sync::Notify;
@@ -363,7 +364,13 @@ pub(crate) fn add_routes(node: &Arc<Node>, router: &mut Router) {
     add_route(node, router, snapshot::receive_chunk_with_changes);
     add_route(node, router, comparison::receive_message);
     let node = Arc::downgrade(node);
-    let ticket_node = node.clone();
+    let (ticket_node, term_node) = (node.clone(), node.clone());
+    router.route(move |_, GetFollowedTerm(group)| {
+        let term = term_node.upgrade().and_then(|node| {
+            Some((node.id, node.find_group(group)?.replica.lock().find_followed_term(&node)?))
+        });
+        std::future::ready(term.ok_or(Error::NotLeader { leader: None }))
+    });
     router.route(move |_, request| {
         let node = ticket_node.upgrade().ok_or(Error::WrongNode);
         let acknowledgement = node.and_then(|node| node.wait_for_acknowledgement(request));

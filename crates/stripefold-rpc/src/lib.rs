@@ -10,6 +10,7 @@ mod client;
 mod client_connection;
 mod clock;
 mod cluster;
+mod confirmation;
 mod congestion;
 mod dialer;
 mod failed_nodes;

@@ -44,11 +44,21 @@ impl Default for QuorumCalls {
     }
 }
 
-struct CallGuard<'a>(&'a QuorumCalls);
+pub(crate) struct CallGuard<'a> {
+    calls: &'a QuorumCalls,
+    /// The calls that were outstanding when this one began.
+    earlier_count: usize,
+}
+
+impl QuorumCalls {
+    pub fn count_call(&self) -> CallGuard<'_> {
+        CallGuard { calls: self, earlier_count: self.outstanding_count.fetch_add(1, Relaxed) }
+    }
+}
 
 impl Drop for CallGuard<'_> {
     fn drop(&mut self) {
-        self.0.outstanding_count.fetch_sub(1, Relaxed);
+        self.calls.outstanding_count.fetch_sub(1, Relaxed);
     }
 }
 
@@ -102,14 +112,8 @@ impl ClusterClient {
         deadline: Instant,
     ) -> Result<R::Response> {
         let (group, calls) = (RaftGroupId::from(shard), &self.state.quorum_calls);
-        let (call_count, _guard) =
-            (calls.outstanding_count.fetch_add(1, Relaxed), CallGuard(calls));
-        let route = self.get_route(group);
-        let is_worthwhile = call_count < MAX_CONCURRENT_CALL_COUNT
-            && self.is_leader_distant(group)
-            && !self.get_leader_hint(group).is_some_and(|leader| self.is_node_congested(leader))
-            // An early reply would bypass the authorizer.
-            && !self.get_rpc().get_scope().is_restricted()
+        let (route, guard) = (self.get_route(group), calls.count_call());
+        let is_worthwhile = self.can_call_replicas(group, &guard)
             && route.ticket_backoff.admit_call(session_rank, self.get_runtime().now());
         let ticket = is_worthwhile.then(|| Ticket(self.get_runtime().generate_u64()));
         let request = build_request(ticket);
@@ -132,6 +136,15 @@ impl ClusterClient {
             if is_early { &calls.early_replies } else { &calls.ordinary_replies }.increment(1);
         }
         result
+    }
+
+    /// True if a shorter latency of `call` is worth messages to the followers.
+    pub(crate) fn can_call_replicas(&self, group: RaftGroupId, call: &CallGuard<'_>) -> bool {
+        call.earlier_count < MAX_CONCURRENT_CALL_COUNT
+            && self.is_leader_distant(group)
+            && !self.get_leader_hint(group).is_some_and(|leader| self.is_node_congested(leader))
+            // Their replies would bypass the authorizer.
+            && !self.get_rpc().get_scope().is_restricted()
     }
 
     fn is_leader_distant(&self, group: RaftGroupId) -> bool {

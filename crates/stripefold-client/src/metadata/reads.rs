@@ -42,8 +42,8 @@ impl Metadata {
         add_lease: fn(R) -> L,
     ) -> Result<Versioned<(T, Option<Instant>)>>
     where
-        R: Request<Response = Versioned<T>>,
-        L: Request<Response = Versioned<(T, bool)>>,
+        R: Request<Response = Versioned<T>> + Clone,
+        L: Request<Response = Versioned<(T, bool)>> + Clone,
     {
         let is_busy = |directory| {
             let (key, is_split) =

@@ -60,7 +60,7 @@ impl Sessions {
         request: &R,
     ) -> Result<Versioned<T>>
     where
-        R: Request<Response = Versioned<T>>,
+        R: Request<Response = Versioned<T>> + Clone,
     {
         // A fenced client still loads the pages of open files, since a failure would be a `SIGBUS`.
         let check_fence =
@@ -71,7 +71,7 @@ impl Sessions {
         check_fence()?;
         let (mut deadline, seen_index) =
             (self.context.create_deadline(), self.cache.get_seen_index(shard));
-        let query = |deadline| self.context.cluster.call_leader(shard, request, deadline);
+        let query = |deadline| self.context.cluster.query_leader(shard, request, deadline);
         let result = retry_after_pauses(self.context.get_runtime(), &mut deadline, query).await;
         // A refusal has no index that would show a rollback.
         if let Err(Error::Posix(_)) = &result {
@@ -92,7 +92,7 @@ impl Sessions {
         request: &R,
     ) -> Result<Versioned<T>>
     where
-        R: Request<Response = Versioned<T>>,
+        R: Request<Response = Versioned<T>> + Clone,
     {
         self.context.wait_for_silent_owner(|| self.query_shard(shard, request)).await
     }

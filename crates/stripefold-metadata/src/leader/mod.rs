@@ -193,7 +193,9 @@ impl Leader {
 
     /// Returns once every mutation that was acknowledged before the call is visible to `read`.
     pub async fn confirm_leadership(&self) -> Result<()> {
-        self.group.confirm_leadership().await?;
+        if !self.is_term_confirmed_by_client() {
+            self.group.confirm_leadership().await?;
+        }
         self.check_configured()
     }
 

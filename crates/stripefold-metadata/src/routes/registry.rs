@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+use stripefold_protocol::confirmation::Unconfirmed;
 use stripefold_protocol::image::GetImageExtents;
 use stripefold_protocol::metadata::*;
 use stripefold_protocol::{Error, Peer, Request, Result, Role, ShardId};
@@ -28,22 +29,55 @@ impl Routes<'_> {
     ) where
         F: Future<Output = Result<R::Response>> + Send + 'static,
     {
-        let context = Arc::new((self.shards.clone(), handle));
-        // The method decides and not the peer, because a mount can have a certificate of any role.
-        let requires_repaired_shard =
-            R::ROLES.contains(&Role::Client) && !METHODS_BEFORE_REPAIR.contains(&R::METHOD);
-        self.router.route(move |peer, request: R| {
-            let context = context.clone();
-            async move {
-                let (shards, handle) = &*context;
-                let leader = shards.wait_for_election(get_shard(&request)).await?;
-                if requires_repaired_shard {
-                    leader.check_repaired()?;
+        let route = Arc::new(Route { shards: self.shards.clone(), get_shard, handle });
+        if Unconfirmed::<R>::IS_SUPPORTED {
+            let route = route.clone();
+            self.router.route(move |peer, Unconfirmed(request): Unconfirmed<R>| {
+                let route = route.clone();
+                async move {
+                    let leader = route.find_leader(&request).await?;
+                    leader.serve_unconfirmed_read(route.serve_request(&leader, peer, request)).await
                 }
-                let result = handle(leader.clone(), peer, request).await;
-                result.map_err(|error| leader.redirect_after_damage(error))
+            });
+        }
+        self.router.route(move |peer, request: R| {
+            let route = route.clone();
+            async move {
+                let leader = route.find_leader(&request).await?;
+                route.serve_request(&leader, peer, request).await
             }
         });
+    }
+}
+
+struct Route<R, H> {
+    shards: Arc<Shards>,
+    get_shard: fn(&R) -> ShardId,
+    handle: H,
+}
+
+impl<R: Request, H, F> Route<R, H>
+where
+    H: Fn(Arc<Leader>, Peer, R) -> F,
+    F: Future<Output = Result<R::Response>>,
+{
+    async fn find_leader(&self, request: &R) -> Result<Arc<Leader>> {
+        let leader = self.shards.wait_for_election((self.get_shard)(request)).await?;
+        // The method decides and not the peer, because a mount can have a certificate of any role.
+        if R::ROLES.contains(&Role::Client) && !METHODS_BEFORE_REPAIR.contains(&R::METHOD) {
+            leader.check_repaired()?;
+        }
+        Ok(leader)
+    }
+
+    async fn serve_request(
+        &self,
+        leader: &Arc<Leader>,
+        peer: Peer,
+        request: R,
+    ) -> Result<R::Response> {
+        let result = (self.handle)(leader.clone(), peer, request).await;
+        result.map_err(|error| leader.redirect_after_damage(error))
     }
 }
 

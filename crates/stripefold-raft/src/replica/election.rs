@@ -214,6 +214,17 @@ impl Replica {
         )
     }
 
+    /// The term of the leader whose heartbeat this replica would answer with `Following`. One that has
+    /// restarted has none until that leader has checked its log counter (I8).
+    pub fn find_followed_term(&self, node: &Node) -> Option<u64> {
+        let is_following = self.is_participating(node)
+            && self.get_leader().is_some()
+            && self.may_follow(self.raft.term)
+            && !self.is_empty()
+            && !self.trust.is_divergent();
+        is_following.then_some(self.raft.term)
+    }
+
     /// A failed connection usually means a dead process, so the election timeout is skipped.
     pub fn suspect_leader(&mut self, node: &Node, peer: NodeId) {
         if self.get_leader() == Some(peer) {

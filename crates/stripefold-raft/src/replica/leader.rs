@@ -8,6 +8,7 @@ use metrics::counter;
 use raft::StateRole;
 use raft::eraftpb::MessageType;
 use stripefold_platform::Instant;
+use stripefold_protocol::confirmation::LeadershipClaim;
 use stripefold_protocol::{Error, NodeId, Result};
 use tokio::sync::oneshot;
 
@@ -67,6 +68,8 @@ pub(super) struct LeaderState {
     proposals: VecDeque<Proposal>,
     proposal_size: usize,
     reads: VecDeque<Read>,
+    /// They must not queue behind the reads that wait for a heartbeat.
+    unconfirmed_reads: VecDeque<Read>,
     pub read_count: u64,
     pub tickets: Tickets,
     pub fanout: Fanout,
@@ -93,7 +96,7 @@ impl Replica {
             for proposal in leader.proposals {
                 (proposal.complete)(Err(error.clone()));
             }
-            for read in leader.reads {
+            for read in leader.reads.into_iter().chain(leader.unconfirmed_reads) {
                 let _ = read.sender.send(Err(error.clone()));
             }
         }
@@ -270,13 +273,39 @@ impl Replica {
         Ok(())
     }
 
-    /// Returns `None` if the read can proceed at once.
-    pub fn start_read(&mut self, node: &Node) -> Result<Option<oneshot::Receiver<Result<()>>>> {
+    /// Returns the index that a read has to wait for.
+    fn count_read(&mut self) -> Result<u64> {
         self.check_trusted()?;
         let Some(leader) = &mut self.leader else { return Err(self.create_not_leader_error()) };
         leader.read_count += 1;
         let index = self.raft.raft_log.committed.max(leader.first_index);
-        let index = index.max(leader.tickets.early_index);
+        Ok(index.max(leader.tickets.early_index))
+    }
+
+    /// Like [`Self::start_read`], for a read whose client confirms the returned claim.
+    pub fn start_unconfirmed_read(
+        &mut self,
+        node: &Node,
+    ) -> Result<(LeadershipClaim, Option<oneshot::Receiver<Result<()>>>)> {
+        let index = self.count_read()?;
+        let voters = self.members.voters.iter().copied().collect();
+        let claim = LeadershipClaim { leader: node.id, term: self.raft.term, voters };
+        if index <= self.applied_index {
+            return Ok((claim, None));
+        }
+        let leader = self.leader.as_mut().expect("only a leader counts a read");
+        if leader.unconfirmed_reads.len() >= MAX_PENDING_READ_COUNT {
+            return Err(Error::Busy);
+        }
+        let (sender, receiver) = oneshot::channel();
+        leader.unconfirmed_reads.push_back(Read { round: 0, index, sender });
+        Ok((claim, Some(receiver)))
+    }
+
+    /// Returns `None` if the read can proceed at once.
+    pub fn start_read(&mut self, node: &Node) -> Result<Option<oneshot::Receiver<Result<()>>>> {
+        let index = self.count_read()?;
+        let leader = self.leader.as_mut().expect("only a leader counts a read");
         // The followers can have other settings, such as the defaults of an earlier release.
         let has_lease = !node.timing.granted_lease.is_zero()
             && leader.transfer_deadline.is_none()
@@ -300,11 +329,14 @@ impl Replica {
     }
 
     pub(super) fn complete_reads(&mut self) {
-        let Some(LeaderState { reads, confirmed_round, .. }) = &mut self.leader else { return };
-        let is_ready =
-            |read: &mut Read| read.round <= *confirmed_round && read.index <= self.applied_index;
-        while let Some(read) = reads.pop_front_if(is_ready) {
-            let _ = read.sender.send(Ok(()));
+        let Some(leader) = &mut self.leader else { return };
+        let is_ready = |read: &mut Read| {
+            read.round <= leader.confirmed_round && read.index <= self.applied_index
+        };
+        for reads in [&mut leader.reads, &mut leader.unconfirmed_reads] {
+            while let Some(read) = reads.pop_front_if(is_ready) {
+                let _ = read.sender.send(Ok(()));
+            }
         }
     }
 

@@ -1,4 +1,4 @@
-//! Mutations that return on the replicas' acknowledgements.
+//! Mutations that return on the replicas' acknowledgements, and reads whose client confirms the term.
 
 use stripefold_protocol::NodeKind;
 use stripefold_sim_platform::Machine;
@@ -110,5 +110,61 @@ fn mutation_that_revokes_a_lease_waits_for_its_holder() {
         scenario.cluster.get_world().get_network().isolate_machine(&scenario.b.machine);
         create_in_root(scenario, "file").await;
         assert_eq!(lookup_locally(&scenario.b.client, &location), None);
+    });
+}
+
+/// The duration of a read that no lease can answer.
+async fn measure_uncached_lookup(scenario: &Scenario, name: &str) -> (Option<InodeId>, Duration) {
+    let (directory, name) = create_location(ROOT, name);
+    let lookup = scenario.b.client.lookup_uncached(directory, &name);
+    match scenario.measure_duration(lookup).await {
+        (Ok(LookupReply::Found(reply)), duration) => (Some(reply.attributes.inode.id), duration),
+        (result, duration) => (result.map(|_| None).unwrap(), duration),
+    }
+}
+
+/// Connects mount `b` to each replica, and waits for the end of its request for a lease.
+async fn prepare_reader(scenario: &Scenario) {
+    measure_uncached_lookup(scenario, "file").await;
+    scenario.sleep(PROPAGATION_DELAY).await;
+}
+
+#[test]
+fn read_takes_one_round_trip_while_a_follower_is_paused() {
+    run_with_latency(LATENCY, async |scenario| {
+        prepare_reader(scenario).await;
+        get_leader_and_followers(scenario).1[0].pause();
+        let (_, duration) = measure_uncached_lookup(scenario, "file").await;
+        assert!(duration < 3 * LATENCY, "{duration:?}");
+    });
+}
+
+#[test]
+fn read_succeeds_for_a_client_that_reaches_only_the_leader() {
+    run_with_latency(LATENCY, async |scenario| {
+        let (inode, _) = create_in_root(scenario, "file").await;
+        prepare_reader(scenario).await;
+        let (network, followers) =
+            (scenario.cluster.get_world().get_network(), get_leader_and_followers(scenario).1);
+        network.partition_machines(std::slice::from_ref(&scenario.b.machine), &followers);
+        let (found, duration) = measure_uncached_lookup(scenario, "file").await;
+        assert_eq!(found, Some(inode));
+        assert!(duration < 12 * LATENCY, "{duration:?}");
+    });
+}
+
+#[test]
+fn client_rejects_the_reply_of_a_leader_that_was_replaced_while_its_clock_stopped() {
+    run_with_latency(LATENCY, async |scenario| {
+        let (leader, followers) = get_leader_and_followers(scenario);
+        let network = scenario.cluster.get_world().get_network();
+        network.partition_machines(std::slice::from_ref(&leader), &followers);
+        let (cluster, group) = (scenario.b.client.get_cluster(), ROOT.get_shard().into());
+        let leader_id = cluster.get_leader_hint(group).unwrap();
+        let mut inode = None;
+        let create = async { inode = Some(create_in_root(scenario, "file").await.0) };
+        leader.pause_with_stopped_clocks(create).await;
+        cluster.note_leader(group, leader_id);
+        assert_eq!(measure_uncached_lookup(scenario, "file").await.0, inode);
     });
 }

@@ -400,7 +400,7 @@ impl CaptureContext for PausingContext {
         CaptureContext::choose_time(&self.client)
     }
 
-    async fn query_shard<T: Send, R: Request<Response = Versioned<T>>>(
+    async fn query_shard<T: Send, R: Request<Response = Versioned<T>> + Clone>(
         &self,
         shard: ShardId,
         request: R,

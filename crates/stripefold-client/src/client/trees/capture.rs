@@ -66,7 +66,7 @@ impl CaptureContext for Client {
         self.0.metadata.context.clock.choose_time()
     }
 
-    async fn query_shard<T: Send, R: Request<Response = Versioned<T>>>(
+    async fn query_shard<T: Send, R: Request<Response = Versioned<T>> + Clone>(
         &self,
         shard: ShardId,
         request: R,

@@ -17,7 +17,7 @@ impl Trees<'_> {
     async fn query_policy<T>(
         self,
         directory: InodeId,
-        request: &impl Request<Response = Versioned<T>>,
+        request: &(impl Request<Response = Versioned<T>> + Clone),
     ) -> Result<Versioned<T>> {
         self.client.drain_inode_log(directory).await?;
         self.client.0.metadata.sessions.query_shard(directory.get_shard(), request).await

@@ -97,7 +97,7 @@ impl Trees<'_> {
 
     async fn list_registry<T, R>(self, create_request: fn(Option<u64>) -> R) -> Result<Vec<T>>
     where
-        R: Request<Response = Versioned<Vec<(u64, T)>>>,
+        R: Request<Response = Versioned<Vec<(u64, T)>>> + Clone,
     {
         let (metadata, mut rows) = (&self.client.0.metadata, Vec::<(u64, T)>::new());
         loop {

@@ -8,6 +8,7 @@ mod partition_reports;
 mod queries;
 mod scope_reads;
 mod tree_reads;
+mod unconfirmed_reads;
 
 use parking_lot::Mutex;
 use stripefold_platform::Instant;

@@ -291,7 +291,7 @@ fn list_operation_accesses(operation: &Operation) -> Option<Vec<Access>> {
         Operation::SetPinned { is_pinned: false, .. } | Operation::AdvanceWatermarks => vec![],
         Operation::ChangeOwnership { directory, .. } => vec![Inode(*directory, Own)],
         Operation::SetQuota { .. } | Operation::ShareExtents(_) => return None,
-        Operation::CreateAndCommit { .. } => return None,
+        Operation::CreateAndCommit { .. } | Operation::CompleteRename(_) => return None,
         Operation::ChangeImage { .. } => return None,
         Operation::AttachImage { directory, tree, options, .. } => {
             list_clone_accesses(*directory, tree, options)?

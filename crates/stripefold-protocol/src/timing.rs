@@ -60,6 +60,10 @@ pub fn compute_max_unnoticed_suspend(lease_term: Duration) -> Duration {
 
 /// How long after sending its request a client may use the lease of a file. A new leader assumes it too.
 pub const FILE_LEASE_TERM: Duration = Duration::from_millis(100);
+/// How long after sending its request a client may rely on the lock of a reserved rename's source.
+pub const RESERVATION_TERM: Duration = Duration::from_millis(500);
+/// How long each leader waits for the client of a reservation before it asks all partitions.
+pub const RESERVATION_TIMEOUT: Duration = RESERVATION_TERM.saturating_mul(2);
 
 /// An unlinked inode lasts for `garbage_retention`, so an open one needs a pin only from this age on.
 pub fn compute_pin_age(garbage_retention: Duration) -> Duration {

@@ -140,10 +140,14 @@ impl ClusterClient {
 
     /// True if a shorter latency of `call` is worth messages to the followers.
     pub(crate) fn can_call_replicas(&self, group: RaftGroupId, call: &CallGuard<'_>) -> bool {
-        call.earlier_count < MAX_CONCURRENT_CALL_COUNT
-            && self.is_leader_distant(group)
+        call.earlier_count < MAX_CONCURRENT_CALL_COUNT && self.is_latency_critical(group)
+    }
+
+    /// True if this client may spend requests to save round trips to the leader of `group`.
+    pub fn is_latency_critical(&self, group: RaftGroupId) -> bool {
+        self.is_leader_distant(group)
             && !self.get_leader_hint(group).is_some_and(|leader| self.is_node_congested(leader))
-            // Their replies would bypass the authorizer.
+            // Those requests would bypass the authorizer.
             && !self.get_rpc().get_scope().is_restricted()
     }
 

@@ -167,6 +167,7 @@ pub enum Command {
     RaiseChangeBarriers(Vec<stripefold_protocol::ClientId>, std::collections::BTreeSet<SessionId>),
     /// With the log index of the barrier.
     LiftChangeBarrier(SessionId, u64),
+    ReserveRename(stripefold_protocol::metadata::ReserveRename),
 }
 
 /// The settings that influence the state machine. They are logged so that replicas agree on them.

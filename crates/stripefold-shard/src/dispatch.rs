@@ -14,7 +14,9 @@ use crate::operations::reserved_files;
 use crate::sessions::{barriers, evictions, replay};
 use crate::trees::{images, materialization, unreadable_images};
 use crate::workflows::removal::deletion;
-use crate::workflows::{expiry, image_changes, steps, temporary_trees, transactions};
+use crate::workflows::{
+    expiry, image_changes, rename_reservations, steps, temporary_trees, transactions,
+};
 use crate::{capability_key, garbage, locks, rewrite, sessions};
 
 pub(crate) fn dispatch_command(applier: &mut Applier, command: Command) -> Result<Reply> {
@@ -60,6 +62,9 @@ pub(crate) fn dispatch_command(applier: &mut Applier, command: Command) -> Resul
         }
         Command::ResumeTransaction { number, round, results } => {
             transactions::resume_transaction(applier, number, round, results)?;
+        }
+        Command::ReserveRename(request) => {
+            return rename_reservations::reserve_rename(applier, request).map(Reply::Progress);
         }
         Command::MergeSummaries(summaries) => splits::merge_summaries(applier, summaries)?,
         Command::MarkPartitionsClean(partitions) => {

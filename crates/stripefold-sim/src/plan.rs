@@ -66,8 +66,7 @@ pub(crate) async fn wait_for_burst(world: &World, burst_count: u32, max_delay: D
 }
 
 /// A seed enables a random subset of the features, because a feature can mask the bugs of others.
-fn choose_subset<T: ValueEnum>(world: &World, probability: f64) -> Vec<T> {
-    let variants = T::value_variants();
+fn choose_subset<T: Clone>(world: &World, variants: &[T], probability: f64) -> Vec<T> {
     let required_index = world.generate_in_range(0..variants.len());
     let is_chosen = |index| world.generate_bool(probability) || index == required_index;
     (0..variants.len()).filter(|index| is_chosen(*index)).map(|i| variants[i].clone()).collect()
@@ -93,7 +92,7 @@ impl Plan {
         let (metadata_node_count, replica_count) =
             *world.choose_item(&[(3, 3), (3, 3), (3, 3), (4, 3), (5, 5)]);
         let code = ErasureCode { data_count: world.generate_in_range(3..=4), parity_count: 2 };
-        let settings = Settings {
+        let mut settings = Settings {
             erasure_code: Some(code),
             shard_count: Some(world.generate_in_range(2..=4)),
             metadata_replica_count: Some(replica_count),
@@ -124,7 +123,15 @@ impl Plan {
         };
         let has_owned_trees = overrides.own_children || world.generate_bool(0.3);
         let storage_node_count = code.get_width() + world.generate_in_range(0..=2);
-        let (workloads, faults) = (choose_subset(world, 0.2), choose_subset(world, 0.25));
+        let mut kinds = WorkloadKind::value_variants().to_vec();
+        kinds.retain(|kind| *kind != WorkloadKind::Publication);
+        let workloads = choose_subset(world, &kinds, 0.2);
+        let faults = choose_subset(world, ValueEnum::value_variants(), 0.25);
+        if overrides.workloads.iter().flatten().any(|kind| *kind == WorkloadKind::Publication) {
+            (settings.leader_lease_reads, settings.early_reply_round_trip) =
+                (false, Duration::ZERO);
+            settings.directory_split_entries = settings.directory_split_entries.min(16);
+        }
         let is_restricted = overrides.workloads.is_some() || overrides.faults.is_some();
         let procedure = Some(*world.choose_item(Procedure::value_variants()))
             .filter(|_| world.generate_bool(0.125) && !is_restricted);

@@ -42,6 +42,12 @@ fn seeds_15_to_29_keep_the_promises_of_owned_trees() {
 }
 
 #[test]
+fn seeds_0_to_7_keep_the_promises_of_reserved_renames() {
+    let workloads = Some(vec![WorkloadKind::Publication]);
+    run_seeds_with(0..8, &Overrides { workloads, ..Overrides::default() });
+}
+
+#[test]
 fn seed_replays_exactly() {
     let compute_trace_hash = |seed| run_seed(seed, &Overrides::default()).unwrap().trace_hash;
     let hashes = [30, 31, 32].map(compute_trace_hash);

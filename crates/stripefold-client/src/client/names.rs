@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use stripefold_protocol::metadata::{Effects, NewInode, Operation};
+use stripefold_protocol::metadata::{Effects, NewInode, Operation, RenameSource};
 use stripefold_protocol::usage::Usage;
 use stripefold_protocol::{
     DirectoryFlag, Entry, Errno, Error, FileKind, Inode, InodeId, Name, Result,
@@ -81,6 +81,9 @@ impl Client {
             .cache
             .access_shard(partition.shard, |cache| cache.find_name(partition, name))
             .filter(|_| should_use_cache);
+        if cached.is_none() && should_use_cache && partition.is_split {
+            cached = metadata.mutations.find_reserved_name(directory, name).await.map(Some);
+        }
         if let Some(Some(Entry { inode, kind: FileKind::Directory })) = cached {
             metadata.begin_directory_lookup(directory, inode).await;
         }
@@ -304,9 +307,14 @@ impl Client {
             (name, inode) => Operation::Create { directory, name, inode },
         };
         let effects = self.mutate_name(directory, name, create_operation).await?;
-        let shard = metadata.cache.locate_name(directory, name).shard;
+        let Partition { shard, is_split, .. } = metadata.cache.locate_name(directory, name);
         metadata.log.request_write_lease(shard, directory);
-        take_created_inode(effects, directory, name)
+        let inode = take_created_inode(effects, directory, name)?;
+        if is_split && is_excluding && inode.kind == FileKind::Regular {
+            let source = RenameSource { directory, name: name.clone(), inode: inode.id };
+            metadata.mutations.record_temporary_file(source);
+        }
+        Ok(inode)
     }
 
     /// Starts with `directory` itself, and ends at the last one that the certificate can read.

@@ -70,7 +70,17 @@ impl Client {
                 false => Operation::Rename(rename),
             }
         };
-        let effects = self.mutate_name(source_directory, source_name, create_operation).await?;
+        let can_use_reservation = source_directory == target_directory
+            && source_name != target_name
+            && matches!(mode, RenameMode::Replace | RenameMode::NoReplace)
+            && expected[1].or(replaced_id).is_none();
+        let reserved_rename = OptionFuture::from(can_use_reservation.then(|| {
+            Box::pin(metadata.mutations.rename_reserved_file(names[0], target_name, expected[0]))
+        }));
+        let effects = match reserved_rename.await.flatten() {
+            Some(result) => result?,
+            None => self.mutate_name(source_directory, source_name, create_operation).await?,
+        };
         self.0.quotas.record_moved_names(moves);
         for change in effects.entries.iter().filter(|_| source_directory != target_directory) {
             if let Some(entry) = change.entry.filter(|entry| entry.kind == FileKind::Directory) {

@@ -327,6 +327,7 @@ impl Metadata {
         is_partition_start: bool,
     ) -> Result<PartitionPage> {
         let (shard, key) = (partition.shard, LeaseKey::Contents(partition.directory));
+        self.mutations.release_reservations(partition.directory);
         if is_image_id(partition.directory)
             && self.cache.access_shard(shard, |cache| cache.find_listing(partition)).is_none()
             && let Some(page) =

@@ -1,6 +1,8 @@
 //! Keeps the cache current across own mutations, which do not revoke its leases.
 
-use stripefold_protocol::metadata::{Effects, FileChange, LeaseKey, Operation, TemporaryTree};
+use stripefold_protocol::metadata::{
+    Effects, FileChange, LeaseKey, Operation, ReservedRename, TemporaryTree,
+};
 use stripefold_protocol::{Errno, Error, InodeId, Name, ShardId};
 
 use super::Mutations;
@@ -90,6 +92,10 @@ pub(super) fn list_changed_names(
         Operation::Rename(rename) | Operation::RenameExpected(rename, _) => [
             Some((shard, rename.source_directory, &rename.source_name)),
             Some((rename.target_shard, rename.target_directory, &rename.target_name)),
+        ],
+        Operation::CompleteRename(ReservedRename { source, target_name, .. }) => [
+            Some((source.inode.get_shard(), source.directory, &source.name)),
+            Some((shard, source.directory, target_name)),
         ],
         _ => [None, None],
     }

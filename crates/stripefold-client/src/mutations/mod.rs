@@ -4,6 +4,7 @@ mod contention;
 mod effects;
 mod exposure;
 mod ownership;
+mod rename_reservations;
 
 use std::sync::Arc;
 
@@ -17,6 +18,7 @@ use stripefold_protocol::{CacheId, Errno, Error, ExtentData, InodeId, Result, Sh
 
 use self::contention::ContendedDirectories;
 use self::effects::{find_changed_inode, list_changed_names};
+use self::rename_reservations::RenameReservations;
 use crate::cache::MetadataCache;
 use crate::context::ClientContext;
 use crate::continuation::Continuation;
@@ -48,6 +50,7 @@ pub(crate) struct Mutations {
     log: Arc<OperationLog>,
     page_cache: Arc<PageCacheVersions>,
     contended_directories: ContendedDirectories,
+    reservations: RenameReservations,
     /// The start times of the running mutations that remove a name, in ascending order.
     removal_times: Mutex<Vec<Instant>>,
 }
@@ -67,6 +70,7 @@ impl Mutations {
             log,
             page_cache,
             contended_directories: ContendedDirectories::default(),
+            reservations: RenameReservations::default(),
             removal_times: Mutex::default(),
         })
     }
@@ -141,6 +145,7 @@ impl Mutations {
     ) -> Result<Effects> {
         let shard = session.get_handle().shard;
         let names = list_changed_names(shard, operation);
+        names.iter().flatten().for_each(|(_, id, name)| self.reservations.forget_name(*id, name));
         let record_mutation = |is_in_flight| {
             let names = names.iter().flatten().map(|&(shard, id, name)| (shard, id, Some(name)));
             let inode = find_changed_inode(operation).map(|id| (id.get_shard(), id, None));
@@ -233,8 +238,10 @@ impl Mutations {
                     deadline = self.context.create_mutation_deadline();
                 }
                 Err(Error::Conflict)
-                    if !matches!(operation, Operation::Compact { .. })
-                        && self.context.get_runtime().now() < deadline =>
+                    if !matches!(
+                        operation,
+                        Operation::Compact { .. } | Operation::CompleteRename(_)
+                    ) && self.context.get_runtime().now() < deadline =>
                 {
                     let retry_time = runtime.now() + backoff.take_delay(runtime);
                     let sleep = |_| runtime.sleep_until(retry_time).map(Ok);

@@ -49,6 +49,14 @@ pub fn add_mutation_routes(routes: &mut Routes<'_>) {
         },
     );
     routes.add(
+        |request: &ReserveRename| request.source.inode.get_shard(),
+        |leader, _, request| leader.reserve_rename(request),
+    );
+    routes.add(
+        |request: &EndReservation| request.shard,
+        |leader, _, request| leader.end_reservation(request),
+    );
+    routes.add(
         |request: &PushSummaries| request.shard,
         |leader, _, request| async move { leader.merge_summaries(request).await },
     );

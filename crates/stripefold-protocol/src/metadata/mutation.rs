@@ -168,6 +168,9 @@ pub enum Operation {
     RenameExpected(Rename, [Option<InodeId>; 2]),
     /// Fails with `Exists` if the name is present.
     CreateWholeFile(Box<WholeFile>),
+    /// To the target's shard. Fails with `Exists` if the target is present, and with `Stale` if the
+    /// reservation has ended.
+    CompleteRename(super::ReservedRename),
 }
 
 /// A regular file whose name, bytes and extended attribute appear in one log entry.

@@ -17,8 +17,8 @@ use crate::namespace::{cycle_checks, directories, inodes, placement, usage};
 use crate::operations::{reserved_files, whole_files};
 use crate::workflows::image_changes;
 use crate::workflows::{
-    Workflow, check_expected_inode, new_directories, savepoints, shared_extents, snapshots,
-    temporary_trees, transactions,
+    Workflow, check_expected_inode, new_directories, rename_reservations, savepoints,
+    shared_extents, snapshots, temporary_trees, transactions,
 };
 
 /// True for the operations that are refused while the metadata disk is nearly full.
@@ -123,6 +123,7 @@ fn dispatch_operation(
         Operation::RenameExpected(rename, expected) => {
             return start_rename(applier, rename, expected).map(Some);
         }
+        Operation::CompleteRename(rename) => rename_reservations::complete_rename(applier, rename)?,
         Operation::Commit { inode, mut changes, attributes } => {
             let record = applier.get_reader().get_inode(inode)?;
             write_leases::check_no_other_writer(applier, &record.inode)?;

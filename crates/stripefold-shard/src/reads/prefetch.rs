@@ -58,6 +58,9 @@ impl Prefetch {
                 Self::Name(rename.target_directory, rename.target_name.clone()),
             ],
             Operation::CreateWholeFile(file) => vec![Self::Name(file.directory, file.name.clone())],
+            Operation::CompleteRename(rename) => {
+                vec![Self::Name(rename.source.directory, rename.target_name.clone())]
+            }
             Operation::ShareExtents(request) => vec![Self::Inode(request.inode)],
             Operation::Commit { inode, .. }
             | Operation::SetQuota { directory: inode, .. }

@@ -8,6 +8,7 @@ pub(crate) mod expiry;
 pub(crate) mod image_changes;
 pub(crate) mod new_directories;
 pub(crate) mod removal;
+pub(crate) mod rename_reservations;
 pub(crate) mod savepoints;
 pub(crate) mod shared_extents;
 pub(crate) mod snapshots;
@@ -18,7 +19,7 @@ pub(crate) mod transactions;
 
 use serde::{Deserialize, Serialize};
 use stripefold_protocol::metadata::{
-    AttributeChanges, Effects, EntryChange, NewInode, Rename, RenameMode,
+    AttributeChanges, Effects, EntryChange, NewInode, Rename, RenameMode, RenameSource,
 };
 use stripefold_protocol::{Entry, Errno, FileKind, InodeId, Name, ShardId, UserCredentials};
 
@@ -97,6 +98,8 @@ pub enum Workflow {
     ExpireFiles(Box<ExpiryBatch>),
     /// Replaces a name in another shard with a file of this one. It is answered after two log entries.
     MoveFile(Rename),
+    /// With the shards of the source's directory.
+    ReserveRename(RenameSource, Vec<ShardId>),
 }
 
 /// A name and the shard that holds it.
@@ -197,6 +200,7 @@ impl Workflow {
                 execution.rename(rename, Some(target), false, true)
             }
             Self::MoveFile(rename) => execution.move_file(rename),
+            Self::ReserveRename(source, shards) => execution.run_reservation(source, shards),
             Self::Split { directory, shard_count, is_counted } => {
                 execution.split(directory, shard_count, is_counted)
             }
@@ -500,7 +504,7 @@ fn build_remote_drop_step(
 pub fn is_outcome_decided(shard: ShardId, step: &Step, value: &StepValue) -> bool {
     let previous = value.to_entry();
     match step {
-        Step::DropLink(_) => true,
+        Step::DropLink(_) | Step::WaitForRename(_) => true,
         Step::ReplaceEntry { entry, .. } => {
             *entry != previous && build_remote_drop_step(previous, shard).is_none()
         }

@@ -159,6 +159,9 @@ pub enum Step {
     },
     /// `CheckState` that also compares [`stripefold_protocol::Inode::compute_access_hash`].
     CheckAccess(InodeId, ExpectedState, u64),
+    /// Succeeds if the client of a reservation completes its rename in one of these shards. The
+    /// coordinator's leader finds that out, so no shard executes it.
+    WaitForRename(Vec<ShardId>),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -191,6 +194,22 @@ define_tables! {
         /// Each coordinator's `finished_below`.
         coordinators: Table<ShardId, u64> = Coordinators,
     }
+}
+
+impl RemoteSteps {
+    /// True if `id` has a result, or its transaction has finished.
+    pub(super) fn is_decided(&self, id: StepId) -> bool {
+        self.results.contains_key(&id)
+            || self.coordinators.get(&id.coordinator).is_some_and(|end| id.transaction < *end)
+    }
+}
+
+/// Executes `step` within a client's operation, and records its success under the undecided `id`.
+pub(super) fn execute_client_step(applier: &mut Applier, id: StepId, step: Step) -> Result<()> {
+    dispatch_step(applier, step)?;
+    let outcome = Outcome::from_effects(Ok(Effects::default()), applier.lease_keys.clone());
+    applier.state.steps.results.insert(applier.store, id, outcome);
+    Ok(())
 }
 
 pub(crate) fn execute_remote_step(applier: &mut Applier, request: ExecuteStep) -> Result<Outcome> {
@@ -285,6 +304,7 @@ fn dispatch_step(applier: &mut Applier, step: Step) -> Result<StepValue> {
         Step::CheckAccess(inode, expected, hash) => {
             inodes::check_inode_state(applier, inode, expected, Some(hash))?
         }
+        Step::WaitForRename(_) => return Err(Error::Conflict),
         Step::TouchPartition(directory) => directories::touch_partition(applier, directory)?,
         Step::AddLink(target) => inodes::add_link(applier, target)?,
         Step::DropLink(inode) => inodes::drop_link(applier, inode)?,

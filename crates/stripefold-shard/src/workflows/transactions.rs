@@ -49,6 +49,10 @@ impl Transaction {
         matches!(self.workflow, Workflow::Split { .. })
     }
 
+    pub fn is_rename_reservation(&self) -> bool {
+        matches!(self.workflow, Workflow::ReserveRename(..))
+    }
+
     pub fn is_link_drop(&self) -> bool {
         matches!(self.workflow, Workflow::DropLinks(_))
     }
@@ -186,6 +190,7 @@ impl Execution<'_, '_> {
                 // The leader walks a frozen tree, and waits for the revocations of a dropped link.
                 // Each step of an expiry batch gets its own log entry.
                 let needs_leader = matches!(step, Step::FreezeTrees { .. } | Step::Expiry(_))
+                    || matches!(step, Step::WaitForRename(_))
                     || self.transaction.is_link_drop();
                 if shard == self.get_local_shard() && !needs_leader {
                     results.push(steps::execute_step(self.applier, step).map_err(Stop::Fatal)?);

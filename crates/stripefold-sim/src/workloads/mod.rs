@@ -9,6 +9,7 @@ mod kernel;
 mod namespace;
 mod owned_trees;
 mod packs;
+mod publication;
 mod records;
 mod regions;
 mod replacement;
@@ -72,6 +73,9 @@ pub enum WorkloadKind {
     OwnedTrees,
     /// Subdirectories of a busy directory are replaced, while other mounts walk through them.
     Subdirectories,
+    /// Renames with reservations, while other mounts read and take their sources. A seed runs it only on
+    /// request, and then with the settings that reservations need.
+    Publication,
 }
 
 impl WorkloadKind {
@@ -109,7 +113,7 @@ pub(crate) async fn create_workload(
 ) -> Result<Arc<dyn Workload>> {
     use WorkloadKind::*;
     let name = format!("{kind:?}");
-    if !is_owned || kind == OwnedTrees {
+    if !is_owned || matches!(kind, OwnedTrees | Publication) {
         let root = mount.make_directory(InodeId::ROOT, name).await?;
         return start_workload(kind, root, mount, false).await;
     }
@@ -128,7 +132,7 @@ pub(crate) async fn create_workload(
 
 /// Makes each new subdirectory of a running workload an automatic tree, as an operator does after an upgrade.
 pub(crate) async fn set_ownership_policy(kind: WorkloadKind, mount: &SimulatedMount) -> Result<()> {
-    if kind == WorkloadKind::OwnedTrees {
+    if matches!(kind, WorkloadKind::OwnedTrees | WorkloadKind::Publication) {
         return Ok(());
     }
     let root = mount.lookup(&create_location(InodeId::ROOT, format!("{kind:?}"))).await?;
@@ -160,6 +164,7 @@ async fn start_workload(
         WorkloadKind::Packs => Arc::new(packs::Packs::new(root)),
         WorkloadKind::OwnedTrees => Arc::new(owned_trees::OwnedTrees::new(root)),
         WorkloadKind::Subdirectories => Arc::new(subdirectories::Subdirectories::new(root)),
+        WorkloadKind::Publication => Arc::new(publication::Publication::new(root)),
         WorkloadKind::WriteBack => Arc::new(write_back::WriteBack::new(root)),
     })
 }

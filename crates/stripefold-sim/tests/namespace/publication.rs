@@ -1,5 +1,7 @@
 //! Renames from temporary names into split directories.
 
+mod reservations;
+
 use stripefold_protocol::metadata::RenameMode;
 use stripefold_protocol::timing::{MAX_DEFERRAL, MAX_USAGE_DELAY};
 use stripefold_protocol::{NodeKind, get_entry_shard};

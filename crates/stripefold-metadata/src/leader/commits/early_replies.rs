@@ -80,6 +80,7 @@ impl Leader {
             self.propose_command(observed_time, command, Urgency::Immediate(Some(request))).await;
         if is_admitted {
             self.commits.early_replies.finish_entry(start, self.runtime.now());
+            self.read(|reader| self.leases.get_file_leases().forget_early_changes(reader.index));
         }
         result
     }

@@ -2,8 +2,11 @@
 
 mod early_replies;
 mod operation_logs;
+mod rename_reservations;
 mod split_conflicts;
 mod transactions;
+
+use std::sync::atomic::AtomicUsize;
 
 use parking_lot::Mutex;
 
@@ -14,6 +17,7 @@ use self::transactions::Drivers;
 pub struct Commits {
     drivers: Mutex<Drivers>,
     early_replies: EarlyReplies,
+    ended_reservation_count: AtomicUsize,
 }
 
 impl Commits {

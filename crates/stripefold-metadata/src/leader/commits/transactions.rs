@@ -24,7 +24,7 @@ use crate::leader::{Leader, SHARD_CALL_TIMEOUT};
 const MAX_TRANSACTION_COUNT: usize = 16_384;
 
 /// Fails with `Conflict` in every release, because no inode has this id.
-const CANCELLATION_STEP: Step = Step::ReadParent(InodeId(0));
+pub(super) const CANCELLATION_STEP: Step = Step::ReadParent(InodeId(0));
 
 /// Yields the effects if they are known before the last entry is logged. Otherwise it is cancelled
 /// when the transaction's driver ends.
@@ -171,6 +171,9 @@ impl Leader {
         transaction: Transaction,
         early_reply: &mut Option<oneshot::Sender<Effects>>,
     ) -> Result<()> {
+        if transaction.is_rename_reservation() && self.wait_for_reservation_end(number).await {
+            return Ok(());
+        }
         let round = transaction.get_round();
         let deliveries = transaction.outbox.iter().zip(0..).map(|((shard, step), position)| {
             let id = StepId {
@@ -179,7 +182,12 @@ impl Leader {
                 round: round as u32,
                 position,
             };
-            self.deliver_step(*shard, id, step, &transaction)
+            match step {
+                Step::WaitForRename(shards) => {
+                    Box::pin(self.cancel_reservation(number, shards, &transaction)).left_future()
+                }
+                _ => self.deliver_step(*shard, id, step, &transaction).right_future(),
+            }
         });
         let wait_for_revocations =
             || self.wait_for_revocations(&transaction.lease_keys, transaction.cache);
@@ -215,7 +223,7 @@ impl Leader {
     /// Retries indefinitely: only the step's shard can tell whether the step has taken effect. From its
     /// deadline on, a transaction that readers cannot notice yet fails with `Conflict`, because it could
     /// overwrite the changes of a lock's next holder.
-    async fn deliver_step(
+    pub(super) async fn deliver_step(
         &self,
         shard: ShardId,
         id: StepId,

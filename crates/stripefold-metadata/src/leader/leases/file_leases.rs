@@ -1,6 +1,7 @@
 //! Short leases of single files (I7). They are neither logged nor revoked: the reply to a change of
 //! the file waits for their end. See journal/file-leases.md.
 
+use std::collections::VecDeque;
 use std::sync::Arc;
 
 use parking_lot::Mutex;
@@ -29,8 +30,9 @@ struct Lease {
 struct State {
     leases: FxHashMap<InodeId, Lease>,
     refusal_ends: FxHashMap<InodeId, Instant>,
-    /// The latest log entry whose client can return before this node has applied it.
-    early_reply_index: u64,
+    /// The changed files of the entries whose clients can return before this node has applied them,
+    /// each with the index of its entry and the author.
+    early_changes: VecDeque<(u64, InodeId, CacheId)>,
     /// The next leader has the list of leases, so no further one is granted.
     is_handed_over: bool,
 }
@@ -101,8 +103,14 @@ impl FileLeases {
         now: Instant,
     ) -> bool {
         let mut state = self.state.lock();
-        state.early_reply_index = index;
+        state.early_changes.extend(inodes.iter().map(|inode| (index, inode.id, cache)));
         self.find_end(&mut state, inodes, cache, now) == now
+    }
+
+    /// Call it once the entry at `index` is applied.
+    pub fn forget_early_changes(&self, index: u64) {
+        let changes = &mut self.state.lock().early_changes;
+        while changes.pop_front_if(|change| change.0 <= index).is_some() {}
     }
 
     pub fn remove_expired(&self, now: Instant) {
@@ -146,7 +154,9 @@ impl Leader {
             && !inode.is_volatile
             && !is_image_id(inode.id)
             && !state.is_handed_over
-            && reader.index >= state.early_reply_index
+            && (state.early_changes.iter()).all(|&(index, id, author)| {
+                index <= reader.index || id != inode.id || author == cache
+            })
             && !state.refusal_ends.contains_key(&inode.parent)
             && state.leases.len() < MAX_LEASE_COUNT;
         if is_granted {

@@ -24,6 +24,10 @@ pub enum Feature {
     Verifications,
     /// `ReportWakeupDelay`.
     WakeupDelays,
+    /// `Unconfirmed` and `GetFollowedTerm`.
+    UnconfirmedReads,
+    /// `ReserveRename`, its transaction and the requests that end it.
+    RenameReservations,
 }
 
 impl Feature {

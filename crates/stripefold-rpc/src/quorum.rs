@@ -17,6 +17,7 @@ use stripefold_protocol::latency::LatencyClass;
 use stripefold_protocol::{RaftGroupId, Request, Result, ShardId, decode};
 
 use crate::ClusterClient;
+use crate::confirmation::FollowerLatencies;
 
 /// A process with more concurrent calls is limited by throughput, which the extra messages lower.
 const MAX_CONCURRENT_CALL_COUNT: usize = 8;
@@ -31,6 +32,7 @@ pub(crate) struct QuorumCalls {
     outstanding_count: AtomicUsize,
     early_replies: Counter,
     ordinary_replies: Counter,
+    pub follower_latencies: FollowerLatencies,
 }
 
 impl Default for QuorumCalls {
@@ -40,6 +42,7 @@ impl Default for QuorumCalls {
             outstanding_count: AtomicUsize::new(0),
             early_replies: register("early"),
             ordinary_replies: register("ordinary"),
+            follower_latencies: FollowerLatencies::default(),
         }
     }
 }

@@ -14,18 +14,16 @@ use stripefold_platform::Instant;
 use stripefold_protocol::metadata::{
     Effects, EndReservation, Operation, RenameSource, ReserveRename, ReservedRename,
 };
-use stripefold_protocol::timing::{RESERVATION_TERM, RESERVATION_TIMEOUT, Tunable};
+use stripefold_protocol::timing::{RESERVATION_TERM, RESERVATION_TIMEOUT};
 use stripefold_protocol::{Entry, Errno, Error, Feature, FileKind, InodeId, Name, Result};
 
 use super::Mutations;
 
-/// Other mounts wait for a reserved name, so an unused reservation ends after this time.
-const RENAME_TIMEOUT: Tunable = Tunable::from_millis(150);
 const MAX_FILE_COUNT: usize = 64;
 /// Each rename that suits a reservation earns one credit, and each reservation costs one.
 const MAX_CREDIT: i32 = 8;
-/// The further cost of an unused reservation.
-const MISPREDICTION_PENALTY: i32 = 8;
+/// The further cost of an unused reservation, for which other mounts can have waited.
+const MISPREDICTION_PENALTY: i32 = 16;
 
 #[derive(Default)]
 pub(super) struct RenameReservations(Mutex<State>);
@@ -100,7 +98,7 @@ impl Mutations {
         let Some(file) = files.iter_mut().find(is_unsaved) else { return };
         file.save_time = Some(self.context.get_runtime().now());
         if *credit > 0
-            && cluster.get_map().supports(Feature::Verifications)
+            && cluster.get_map().supports(Feature::RenameReservations)
             && cluster.is_latency_critical(inode.get_shard().into())
         {
             *credit -= 1;
@@ -135,8 +133,7 @@ impl Mutations {
             return None;
         };
         let _ = grant_sender.send(grant);
-        let rename = match runtime.run_with_timeout(RENAME_TIMEOUT.get_value(), &mut outcome).await
-        {
+        let rename = match runtime.run_until(grant.start + RESERVATION_TERM, &mut outcome).await {
             Ok(rename) => rename,
             Err(_) => {
                 // A rename that has just taken the reservation still reports its outcome.

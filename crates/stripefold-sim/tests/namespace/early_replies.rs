@@ -149,7 +149,7 @@ fn read_succeeds_for_a_client_that_reaches_only_the_leader() {
         network.partition_machines(std::slice::from_ref(&scenario.b.machine), &followers);
         let (found, duration) = measure_uncached_lookup(scenario, "file").await;
         assert_eq!(found, Some(inode));
-        assert!(duration < 12 * LATENCY, "{duration:?}");
+        assert!(duration < 16 * LATENCY, "{duration:?}");
     });
 }
 

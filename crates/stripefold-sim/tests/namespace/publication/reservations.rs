@@ -86,7 +86,7 @@ fn unused_reservation_ends_before_its_timeout_and_is_not_repeated() {
         wait_for_reservation(scenario, names).await;
         let (result, duration) = scenario.measure_duration(b.unlink(&names.source)).await;
         result.unwrap();
-        assert!(duration < RESERVATION_TIMEOUT / 2, "{duration:?}");
+        assert!(duration < RESERVATION_TIMEOUT * 3 / 4, "{duration:?}");
         assert_eq!(a.lookup(&names.source).await, Ok(None));
         write_temporary_file(a, &names.source).await;
         assert_eq!(count_transactions(scenario).await, 0);

@@ -4,7 +4,7 @@
 //! The upper half has a *prefix* that this client has reserved for the clone and the key's upper half, so
 //! no two files share a number. Any other inode, and every directory, shows its [encoded](crate::number_prefixes) id.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::sync::Arc;
 
@@ -35,6 +35,9 @@ struct NumberedClone {
     attachment: PinId,
     /// By the upper half of the key. `None` stands for the ids.
     prefixes: BTreeMap<u32, Option<u32>>,
+    /// The upper halves whose prefixes are for [`NumberLayout::MOUNT`]. Release 0.5.0 has handed the others over.
+    #[serde(default)]
+    mount_layout_halves: BTreeSet<u32>,
     /// Its image was unreadable before it had any prefix, so its files show their ids.
     is_unreadable: bool,
 }
@@ -79,15 +82,16 @@ impl NumberTable {
     /// The prefix is a hash, and so the same on all mounts, unless another clone has reserved that.
     fn compose_number(&mut self, root: InodeId, key: u64) -> Option<u64> {
         let (upper_half, reserved_prefixes) = ((key >> 32) as u32, &mut self.reserved_prefixes);
+        let NumberedClone { prefixes, mount_layout_halves, .. } =
+            self.clones.get_mut(&root.0).filter(|clone| !clone.is_unreadable)?;
         let reserve_prefix = || {
+            mount_layout_halves.insert(upper_half);
             let hash = hash_clone_prefix(root, key);
             NumberLayout::MOUNT.reserve_prefix(reserved_prefixes, hash, MAX_RESERVED_PREFIX_COUNT)
         };
-        let prefixes =
-            &mut self.clones.get_mut(&root.0).filter(|clone| !clone.is_unreadable)?.prefixes;
         let prefix = (*prefixes.entry(upper_half).or_insert_with(reserve_prefix))?;
-        // Release 0.5.0 has handed a longer prefix over, whose numbers running programs can have seen.
-        Some(match prefix < NumberLayout::MOUNT.count_prefixes() {
+        // Running programs can have seen the numbers of a prefix of release 0.5.0.
+        Some(match mount_layout_halves.contains(&upper_half) {
             true => NumberLayout::MOUNT.compose_number(prefix, key as u32),
             false => compose_clone_number(prefix, key),
         })
@@ -192,6 +196,7 @@ impl InodeNumbers {
                     tree: tree.into(),
                     attachment,
                     prefixes: [].into(),
+                    mount_layout_halves: [].into(),
                     is_unreadable,
                 };
                 numbers.clones.insert(clone.tree.root.0, clone);
@@ -241,7 +246,13 @@ mod tests {
             let (image, attachment, options) = decode(&[0; 8]).unwrap();
             let (first_id, prefixes) = (InodeId(root.0 - 9), [].into());
             let tree = AttachedTree { first_id, root, image, range: 0..1, options }.into();
-            let clone = NumberedClone { tree, attachment, prefixes, is_unreadable: false };
+            let clone = NumberedClone {
+                tree,
+                attachment,
+                prefixes,
+                mount_layout_halves: [].into(),
+                is_unreadable: false,
+            };
             numbers.clones.insert(root.0, clone);
         }
         numbers
@@ -256,6 +267,14 @@ mod tests {
         assert_eq!(numbers.compose_number(used_root, 1), Some(number));
         numbers.handle_read_error(unused_root, error).unwrap();
         assert_eq!(numbers.compose_number(unused_root, 1), None);
+    }
+
+    #[test]
+    fn short_prefix_of_the_previous_release_keeps_its_numbers() {
+        let (root, key) = (InodeId(100), 77);
+        let mut numbers = insert_clones(&[root]);
+        numbers.clones.get_mut(&root.0).unwrap().prefixes.insert(0, Some(5));
+        assert_eq!(numbers.compose_number(root, key), Some(compose_clone_number(5, key)));
     }
 
     /// So many prefixes contain thousands of pairs with equal hashes.

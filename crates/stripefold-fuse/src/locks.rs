@@ -16,8 +16,10 @@ use crate::connection::MAX_BACKGROUND_REQUESTS;
 use crate::dispatch::Caller;
 use crate::slow_operations::Opcode;
 
-/// How long an interrupted wait tries to take a lock that no owner holds.
-const INTERRUPTED_LOCK_TIMEOUT: Tunable = Tunable::from_secs(1);
+/// A lock counts as contended if its shard answers so many probes, but no test of the lock. That test then waits
+/// for a silent mount that has the lock's grant.
+const SHARD_PROBE_COUNT: u32 = 10;
+const SHARD_PROBE_INTERVAL: Tunable = Tunable::from_millis(100);
 const RELEASE_CHECK_INTERVAL: Tunable = Tunable::from_millis(1);
 
 impl Adapter {
@@ -66,15 +68,23 @@ impl Adapter {
             () = self.pending_requests.wait_for_interrupt(caller) => {}
         }
         // As on a local file system, a signal does not interrupt an uncontended lock.
-        let attempt = self.client.set_lock(handle, lock);
-        match self
-            .client
-            .get_runtime()
-            .run_with_timeout(INTERRUPTED_LOCK_TIMEOUT.get_value(), attempt)
-            .await
-        {
-            Ok(Err(Error::Posix(Errno::WouldBlock))) | Err(_) => Err(Errno::Interrupted.into()),
-            Ok(result) => result,
+        let probes = async {
+            for _ in 0..SHARD_PROBE_COUNT {
+                self.client.get_runtime().sleep(SHARD_PROBE_INTERVAL.get_value()).await;
+                drop(self.client.probe_lock_shard(handle).await);
+            }
+        };
+        let is_free = tokio::select! {
+            biased;
+            conflict = Box::pin(self.client.find_lock_conflict(handle, lock)) => conflict == Ok(None),
+            () = Box::pin(probes) => false,
+        };
+        if !is_free {
+            return Err(Errno::Interrupted.into());
+        }
+        match self.client.set_lock(handle, lock).await {
+            Err(Error::Posix(Errno::WouldBlock)) => Err(Errno::Interrupted.into()),
+            result => result,
         }
     }
 

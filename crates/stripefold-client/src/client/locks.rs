@@ -97,6 +97,13 @@ impl Client {
         self.0.locks.get_inode(self.0.open_files.get_handle(id)?.inode.id).test_lock(lock).await
     }
 
+    /// Returns after one round trip to the shard that has the locks of `id`.
+    pub async fn probe_lock_shard(&self, id: FileHandle) -> Result<()> {
+        let inode = self.0.open_files.get_handle(id)?.inode.id;
+        self.drain_inode_log(inode).await?;
+        self.0.metadata.fetch_inode(inode).await.map(drop)
+    }
+
     /// Releases the POSIX locks of the process that closes a descriptor of `id`.
     pub(super) fn flush_locks(&self, inode: InodeId, id: FileHandle, lock_owner: u64) {
         let Some(locks) = self.0.locks.find_inode(inode) else { return };

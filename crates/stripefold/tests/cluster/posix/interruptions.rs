@@ -11,7 +11,7 @@ use rustix::fs::FlockOperation;
 use rustix::io::Errno;
 
 use super::support::*;
-use crate::harness::{TestCluster, repeat_until_panic};
+use crate::harness::TestCluster;
 
 /// Returns once `has_returned` holds, or after 15 s, which is far beyond the delay of an `EINTR`.
 fn wait_for_early_return(mut has_returned: impl FnMut() -> bool) {
@@ -50,15 +50,14 @@ fn install_handler_without_restart(signal: i32) {
 }
 
 #[test]
-#[should_panic(expected = "the request for a free lock has failed with EINTR")]
-fn known_issue_handled_signal_fails_no_request_for_a_free_lock() {
+fn handled_signal_fails_no_request_for_a_free_lock() {
     install_handler_without_restart(libc::SIGUSR1);
     let builder = TestCluster::configure().with_setting("request_timeout=10min");
     let cluster = builder.with_setting("lease_term=60s").start();
-    let ([a, b], mut indexes) = (cluster.get_mounts(), 0..);
+    let [a, b] = cluster.get_mounts();
     // An attempt needs the other mount to have received its lease.
-    repeat_until_panic(|| {
-        let name = indexes.next().unwrap().to_string();
+    (0..2).for_each(|index| {
+        let name = index.to_string();
         fs::create_dir(a.join(&name)).unwrap();
         let mut file = File::create(a.join(&name).join("file")).unwrap();
         (0..10).for_each(|_| warm_caches(|| assert!(b.join(&name).join("file").exists())));

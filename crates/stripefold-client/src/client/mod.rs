@@ -31,6 +31,7 @@ use self::directories::OpenDirectory;
 pub use self::handover::SavedClient;
 pub use self::squashed_root::RootAccess;
 pub use self::sticky_directories::Remover;
+pub(crate) use self::trees::wait_for_shard_deletion;
 pub use self::trees::{
     ImportRecord, MAX_IMPORT_PATH_LENGTH, TemporaryTreeHandle, TreeImport, Trees, UsageReport,
     wait_for_removals,

@@ -334,6 +334,7 @@ impl Client {
         let attributes = self.0.metadata.get_inode(inode).await?;
         let usage = self.compute_link_usage(&attributes, directory).await?;
         let quota_charge = self.reserve_name_quota(directory, name, usage).await?;
+        scopeguard::defer!(self.0.files.record_move(Some(inode), None, directory));
         let target = Entry { inode, kind: attributes.kind };
         let create_operation = || Operation::Link { directory, name: name.clone(), target };
         let linked = match self.0.metadata.log.log_link(&attributes, directory, name) {

@@ -186,7 +186,10 @@ impl Client {
         }
     }
 
-    fn find_last_known_target(&self, (directory, name): (InodeId, &Name)) -> Option<InodeId> {
+    pub(super) fn find_last_known_target(
+        &self,
+        (directory, name): (InodeId, &Name),
+    ) -> Option<InodeId> {
         let shard = self.0.metadata.cache.locate_name(directory, name).shard;
         let entry = self
             .0

@@ -40,6 +40,7 @@ impl Client {
         }
         let metadata = &self.0.metadata;
         self.commit_renamed_data(names, mode).await?;
+        let _moves = self.track_lost_files(names, mode);
         self.commit_linked_file(target_directory, target_name).await;
         self.load_fallback_quotas(names[1]).await;
         self.check_renamed_names(names).await?;
@@ -96,6 +97,24 @@ impl Client {
         let replaced_id = unnamed.map(|inode| inode.id).or(replaced_id);
         self.0.files.record_removed_name(target_directory, replaced_id);
         Ok(replaced)
+    }
+
+    /// Dropping the result lets the unreported losses follow the rename.
+    fn track_lost_files(
+        &self,
+        [source, target]: [(InodeId, &Name); 2],
+        mode: RenameMode,
+    ) -> impl Sized {
+        let (files, mut moves) = (&self.0.files, Vec::new());
+        if source.0 != target.0 && files.has_unreported_losses() {
+            moves.push((self.find_last_known_target(source), source.0, target.0));
+            if mode == RenameMode::Exchange {
+                moves.push((self.find_last_known_target(target), target.0, source.0));
+            }
+        }
+        scopeguard::guard(moves, |moves| {
+            moves.into_iter().for_each(|(id, from, to)| files.record_move(id, Some(from), to))
+        })
     }
 
     /// A file that is renamed before it is closed appears under its new name with its data.

@@ -2,7 +2,7 @@
 
 use stripefold_client::{Client, FileHandle};
 use stripefold_protocol::metadata::{NewInode, OwnershipChange, RenameMode};
-use stripefold_protocol::{Errno, FileKind, InodeId, Result};
+use stripefold_protocol::{Errno, FileKind, InodeId, Result, UserCredentials};
 use stripefold_sim::create_location;
 
 use crate::fixture::*;
@@ -127,5 +127,65 @@ fn loss_elsewhere_needs_no_request_in_a_sync() {
         fixture.world.get_network().isolate_machine(&fixture.writer_machine);
         fixture.world.sleep(2 * fixture.cluster.get_settings().lease_term).await;
         client.sync_directory(other_directory).await.unwrap();
+    });
+}
+
+#[test]
+fn loss_ends_with_the_removal_of_its_tree() {
+    for is_remote in [false, true] {
+        run_loss_test(async |fixture, client| {
+            let LostFile { tree, job, .. } = lose_write_and_exit(fixture).await;
+            // The deletion in the background takes several log entries.
+            for index in 0..1000 {
+                let inode = NewInode::new(FileKind::Fifo, 0o644, 0, 0);
+                let (_, name) = create_location(job, format!("other{index}"));
+                client.make_node(job, &name, inode).await.unwrap();
+            }
+            let trees = if is_remote { &fixture.reader } else { client }.get_trees();
+            let (_, name) = create_location(tree, "job");
+            trees.remove_tree(tree, &name, &UserCredentials::ROOT).await.unwrap();
+            client.sync_directory(tree).await.unwrap();
+        });
+    }
+}
+
+/// `mover` moves `job`, or links its file, into the other directory after a sync has located the loss.
+async fn check_loss_in_new_ancestor(fixture: &Fixture, mover: &Client, is_link: bool) {
+    let LostFile { tree, job, other_directory, inode, .. } = lose_write_and_exit(fixture).await;
+    let (client, (_, name)) = (&fixture.writer, create_location(tree, "job"));
+    assert_fails_once("sync", async || client.sync_directory(job).await).await;
+    let rename = || mover.rename(tree, &name, other_directory, &name, RenameMode::Replace);
+    if is_link {
+        mover.link(inode, other_directory, &name).await.unwrap();
+    } else if rename().await.is_err() {
+        rename().await.unwrap();
+    }
+    assert_fails_once("sync", async || client.sync_directory(other_directory).await).await;
+}
+
+#[test]
+fn loss_follows_a_move_or_link_into_another_directory() {
+    for is_link in [false, true] {
+        run_loss_test(async |fixture, client| {
+            check_loss_in_new_ancestor(fixture, client, is_link).await
+        });
+    }
+}
+
+#[test]
+#[should_panic(expected = "sync has hidden the loss")]
+fn known_issue_loss_follows_a_move_by_another_client() {
+    run_loss_test(async |fixture, _| {
+        check_loss_in_new_ancestor(fixture, &fixture.reader, false).await
+    });
+}
+
+#[test]
+#[should_panic(expected = "the loss has outlasted the truncation")]
+fn known_issue_loss_ends_with_a_truncation_by_another_client() {
+    run_loss_test(async |fixture, client| {
+        let LostFile { inode, .. } = lose_write_and_exit(fixture).await;
+        fixture.reader.set_attributes(inode, Some(0), Default::default()).await.unwrap();
+        assert_eq!(sync_file(client, inode).await, Ok(()), "the loss has outlasted the truncation");
     });
 }

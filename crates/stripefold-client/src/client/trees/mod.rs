@@ -12,6 +12,7 @@ mod usage;
 
 pub use self::import::{ImportRecord, MAX_IMPORT_PATH_LENGTH, TreeImport};
 pub use self::removal::wait_for_removals;
+pub(crate) use self::removal::wait_for_shard_deletion;
 pub use self::temporary_trees::TemporaryTreeHandle;
 pub use self::usage::UsageReport;
 use super::Client;

@@ -71,8 +71,18 @@ pub async fn wait_for_removals(cluster: &ClusterClient) -> Result<()> {
 
 /// Without `root`, it waits for all removed trees.
 async fn wait_for_deletion(cluster: &ClusterClient, root: Option<InodeId>) -> Result<()> {
+    let shards = (0..cluster.get_map().shard_count).map(ShardId);
+    let waits = shards.map(|shard| wait_for_shard_deletion(cluster, shard, root));
+    FuturesUnordered::from_iter(waits).try_collect().await
+}
+
+pub(crate) async fn wait_for_shard_deletion(
+    cluster: &ClusterClient,
+    shard: ShardId,
+    root: Option<InodeId>,
+) -> Result<()> {
     let runtime = cluster.get_runtime();
-    let is_deleted = |shard, deadline| async move {
+    let is_deleted = |deadline| async move {
         if let Some(root) = root {
             return cluster.call_leader(shard, &DeleteRemovedTree { shard, root }, deadline).await;
         }
@@ -84,23 +94,15 @@ async fn wait_for_deletion(cluster: &ClusterClient, root: Option<InodeId>) -> Re
         }
         Ok(statistics.pending_removal_count == 0)
     };
-    let wait_for_shard = |shard| async move {
-        let (request_timeout, mut duration) =
-            (cluster.get_settings().request_timeout, Duration::ZERO);
-        while duration < DELETION_TIMEOUT.get_value() {
-            let (start, mut deadline) = (runtime.now(), runtime.now() + request_timeout);
-            if retry_after_pauses(runtime, &mut deadline, |deadline| is_deleted(shard, deadline))
-                .await?
-            {
-                return Ok(());
-            }
-            runtime.sleep(runtime.add_jitter(DELETION_POLL_INTERVAL.get_value())).await;
-            // The rest of a longer poll was a pause of this process.
-            duration += (runtime.now() - start).min(request_timeout);
+    let (request_timeout, mut duration) = (cluster.get_settings().request_timeout, Duration::ZERO);
+    while duration < DELETION_TIMEOUT.get_value() {
+        let (start, mut deadline) = (runtime.now(), runtime.now() + request_timeout);
+        if retry_after_pauses(runtime, &mut deadline, is_deleted).await? {
+            return Ok(());
         }
-        Err(Error::Unavailable(format!("shard {shard} is still deleting removed trees")))
-    };
-    let shards = (0..cluster.get_map().shard_count).map(ShardId);
-    let waits = FuturesUnordered::from_iter(shards.map(wait_for_shard));
-    waits.try_collect().await
+        runtime.sleep(runtime.add_jitter(DELETION_POLL_INTERVAL.get_value())).await;
+        // The rest of a longer poll was a pause of this process.
+        duration += (runtime.now() - start).min(request_timeout);
+    }
+    Err(Error::Unavailable(format!("shard {shard} is still deleting removed trees")))
 }

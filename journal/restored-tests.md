@@ -24,7 +24,7 @@ A strict form that passes has replaced the weaker one. One that fails is an expe
 
 **The split that fences an owner.** The shard would have to defer the split of each directory whose write lease has ended with its session. It needs a record
 per directory, and a sign that the replay is complete, which `ReplayLog` lacks. An owner that never returns would keep those directories whole up to 32,768 entries, where the fence
-would return. The complete fix is a replay whose operations are transactions between shards. Neither was built.
+would return. The complete fix is a replay whose operations are transactions between shards. The first [was built later](bugs/split-fenced-a-returning-owner.md).
 
 ## Bugs that need a race
 

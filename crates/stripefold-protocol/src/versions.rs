@@ -18,6 +18,8 @@ pub enum Feature {
     ChangeBarriers,
     /// Uses of files beside their atimes, the marks of expiring files, and the certificates of policies.
     FileUses,
+    /// The records of the directories that stay whole for the replay of an expired session.
+    DeferredSplits,
     /// A write set that exceeds a log entry is logged in parts.
     SplitWriteSets,
     /// Heartbeats that report pending verifications, `ReadStoredFragment` and `AnnounceRevocations`.

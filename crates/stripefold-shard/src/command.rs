@@ -133,6 +133,9 @@ pub enum Command {
     /// Like `CloseSession`, but the client can still replay its operation log.
     ExpireSession {
         session: SessionId,
+        /// Needs [`stripefold_protocol::Feature::DeferredSplits`].
+        #[serde(skip)]
+        should_defer_splits: bool,
     },
     /// How long leaders have waited for a renewal of each session.
     RecordSilences(Vec<(SessionId, Duration)>),

@@ -32,7 +32,9 @@ pub(crate) fn dispatch_command(applier: &mut Applier, command: Command) -> Resul
         }
         Command::LiftChangeBarrier(id, index) => barriers::lift_barrier(applier, id, index),
         Command::CloseSession { session } => sessions::close_session(applier, session, false)?,
-        Command::ExpireSession { session } => replay::expire_session(applier, session)?,
+        Command::ExpireSession { session, should_defer_splits } => {
+            replay::expire_session(applier, session, should_defer_splits)?
+        }
         Command::RecordSilences(silences) => sessions::record_silences(applier, silences),
         Command::ReplayLog { owner, request } => {
             return replay::replay_log(applier, owner, request);

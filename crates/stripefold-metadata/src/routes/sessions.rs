@@ -29,7 +29,12 @@ pub fn add_session_routes(routes: &mut Routes<'_>) {
     routes.add(
         |request: &AbandonSession| request.session.shard,
         |leader, peer, AbandonSession { session: SessionHandle { id, .. } }| {
-            end_session(leader, peer, id, Command::ExpireSession { session: id })
+            end_session(
+                leader,
+                peer,
+                id,
+                Command::ExpireSession { session: id, should_defer_splits: false },
+            )
         },
     );
     routes.add(

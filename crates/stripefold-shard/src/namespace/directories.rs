@@ -379,6 +379,7 @@ pub(crate) fn remove_partition(applier: &mut Applier, directory: InodeId) -> Res
         tree_leases::revoke_tree_lease(applier, directory.0, directory)?;
     }
     ownership::end_ownership(applier, directory);
+    crate::sessions::deferred_splits::forget_directory(applier, directory);
     read_leases::revoke_lease(applier, LeaseKey::Contents(directory));
     if directory.get_shard() == applier.state.id {
         inodes::drop_link(applier, directory)?;

@@ -167,7 +167,11 @@ pub(crate) fn check_split(
         partition.activity.record_entry(applier.cache, applier.time);
         applier.effects.is_directory_contended = partition.activity.is_contended(applier.time);
     }
-    if has_new_entry && can_split && !applier.is_replay {
+    if has_new_entry
+        && can_split
+        && !applier.is_replay
+        && !applier.get_reader().is_split_deferred(directory)
+    {
         let is_hot =
             partition.activity.is_hot(configuration.directory_split_entries, applier.is_format_1);
         // After a recall, the next new entry starts the split.

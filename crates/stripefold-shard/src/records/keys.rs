@@ -89,6 +89,7 @@ pub enum Prefix {
     SessionClients = 190,
     EvictedClients = 191,
     ExpiredLogs = 221,
+    DeferredSplits = 93,
     Backups = 180,
     BackupStripes = 181,
     Recovery = 182,

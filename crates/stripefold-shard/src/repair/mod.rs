@@ -41,6 +41,7 @@ const DISCARDED_PREFIXES: &[Prefix] = &[
     Prefix::Sessions,
     Prefix::SessionClients,
     Prefix::ExpiredLogs,
+    Prefix::DeferredSplits,
     Prefix::MutationResult,
     Prefix::RecentStripes,
     Prefix::RecentChanges,

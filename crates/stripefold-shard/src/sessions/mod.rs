@@ -1,6 +1,7 @@
 //! Sessions and the results that make retries exactly-once (I6).
 
 pub(crate) mod barriers;
+pub(crate) mod deferred_splits;
 pub(crate) mod evictions;
 pub(crate) mod pins;
 pub(crate) mod replay;
@@ -14,7 +15,7 @@ use stripefold_protocol::metadata::{
     ApplyLog, LeaseKey, LoggedChange, MAX_SEQUENCE_WINDOW, Mutate,
 };
 use stripefold_protocol::{
-    ClientId, Errno, Error, FileKind, Result, SessionId, SessionTimeouts, encode,
+    ClientId, Errno, Error, FileKind, InodeId, Result, SessionId, SessionTimeouts, encode,
 };
 use stripefold_raft::GroupStore;
 
@@ -59,6 +60,8 @@ define_tables! {
         /// A lower limit of the time since the last renewal, from which a new leader continues.
         silences: Table<SessionId, Duration> = SessionSilences,
         expired_logs: Table<SessionId, ExpiredLog> = ExpiredLogs,
+        /// The expired session that had the write lease of each directory.
+        deferred_splits: Table<InodeId, SessionId> = DeferredSplits,
         /// The log index of each eviction.
         evicted_clients: Table<ClientId, u64> = EvictedClients,
         /// The log index at which each was raised.

@@ -1,5 +1,8 @@
 //! Applies an operation log whose leases or session have ended, unless another client's change conflicts.
 
+use std::cell::RefCell;
+use std::collections::BTreeSet;
+
 use serde::{Deserialize, Serialize};
 use stripefold_protocol::metadata::{
     ApplyLog, LoggedChange, LoggedOperation, Preconditions, ReplayLog,
@@ -13,6 +16,7 @@ use crate::operations::operation_logs;
 use crate::operations::operation_logs::{LogState, list_existing_inodes};
 use crate::records::reader::Reader;
 use crate::sessions;
+use crate::sessions::deferred_splits;
 
 /// Beyond this count the session that has expired first is forgotten.
 const MAX_EXPIRED_LOG_COUNT: usize = 16_384;
@@ -63,7 +67,15 @@ impl Reader<'_> {
     }
 }
 
-pub(crate) fn expire_session(applier: &mut Applier, id: SessionId) -> Result<()> {
+pub(crate) fn expire_session(
+    applier: &mut Applier,
+    id: SessionId,
+    should_defer_splits: bool,
+) -> Result<()> {
+    // The leader repeats the command for as long as the session exists.
+    if should_defer_splits && !deferred_splits::defer_splits(applier, id) {
+        return Ok(());
+    }
     let (record, logs) =
         (applier.get_reader().describe_live_log(id), &mut applier.state.sessions.expired_logs);
     record.inspect(|record| logs.insert(applier.store, id, *record));
@@ -71,6 +83,7 @@ pub(crate) fn expire_session(applier: &mut Applier, id: SessionId) -> Result<()>
         && let Some((&oldest, _)) = logs.iter().min_by_key(|(_, record)| record.expiry_index)
     {
         logs.remove(applier.store, oldest);
+        deferred_splits::resume_splits(applier, oldest);
         sessions::barriers::remove_unused_barrier(applier, oldest);
     }
     sessions::close_session(applier, id, true)
@@ -88,18 +101,24 @@ pub(crate) fn replay_log(applier: &mut Applier, owner: u64, request: ReplayLog) 
     // A delayed `ApplyLog` would confirm these operations without waiting for their revocations.
     record.log.is_refused = true;
     applier.is_replay = true;
+    let verified_ids = RefCell::default();
     let result = operation_logs::apply_new_operations(
         applier,
         &mut record.log,
         &request,
         |applier, index| {
             applier.cache = cache;
-            replay_operation(applier, id, &request.operations[index], preconditions[index])
+            let (operation, verified_ids) =
+                (&request.operations[index], &mut verified_ids.borrow_mut());
+            replay_operation(applier, id, operation, preconditions[index], verified_ids)
         },
     )?;
     if result == Err(Errno::Stale.into()) {
         // A delayed copy of the request must not succeed after the client has given up.
         record.log.epoch = u64::MAX;
+    }
+    if result != Err(Error::Busy) {
+        deferred_splits::resume_splits(applier, id);
     }
     match applier.state.sessions.records.get(&id).copied() {
         Some(mut session) => {
@@ -112,11 +131,14 @@ pub(crate) fn replay_log(applier: &mut Applier, owner: u64, request: ReplayLog) 
     Ok(Reply::Log(applier.get_reader().report_operations(&request.operations)?, None))
 }
 
+/// `verified_ids` are the inodes that this log entry has found unchanged or has created. No other client can
+/// have changed them since, and after a jump of the clocks the client mispredicts their next ctimes.
 fn replay_operation(
     applier: &mut Applier,
     session: SessionId,
     operation: &LoggedOperation,
     preconditions: Preconditions,
+    verified_ids: &mut BTreeSet<InodeId>,
 ) -> Result<()> {
     if matches!(operation.change, LoggedChange::LeaseData) {
         return Ok(());
@@ -140,9 +162,12 @@ fn replay_operation(
         .try_for_each(|id| applier.state.captures.check_not_frozen(id))?;
     for (id, ctime) in preconditions.into_iter().flatten() {
         // After a jump of the clocks, another client's change can have an earlier time.
-        if applier.get_reader().get_change_time(id)? != ctime {
+        if verified_ids.insert(id) && applier.get_reader().get_change_time(id)? != ctime {
             return Err(Errno::Stale.into());
         }
+    }
+    if matches!(operation.change, LoggedChange::Create { .. }) {
+        verified_ids.insert(operation.inode);
     }
     // A directory that another client has changed meanwhile must look changed again.
     let mut entry_time = operation.time;

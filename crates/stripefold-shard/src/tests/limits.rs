@@ -86,7 +86,7 @@ fn packer_finds_the_windows_that_were_staged_beyond_the_limit() {
 fn expire_session(cluster: &mut TestCluster, session: SessionId) -> usize {
     let mut entry_count = 0;
     while cluster.get_reader(SHARD).state.sessions.contains(session) {
-        cluster.apply(SHARD, Command::ExpireSession { session });
+        cluster.apply(SHARD, Command::ExpireSession { session, should_defer_splits: true });
         assert!(cluster.get_reader(SHARD).state.get_session(session).is_err());
         entry_count += 1;
     }

@@ -27,7 +27,8 @@ fn stored_removal_lease_blocks_nothing_and_ends_with_its_session() {
     store_row(cluster, Prefix::Leases, (key, SESSIONS[0]), (CacheId(1), 1u64, 1u64));
     create_file(cluster, 1, &name).unwrap();
     assert_eq!(cluster.get_reader(SHARD).get_statistics().lease_count, 1);
-    cluster.apply(SHARD, Command::ExpireSession { session: SESSIONS[0] });
+    cluster
+        .apply(SHARD, Command::ExpireSession { session: SESSIONS[0], should_defer_splits: true });
     assert_eq!(cluster.get_reader(SHARD).get_statistics().lease_count, 0);
 }
 

@@ -84,6 +84,52 @@ fn replayed_unlink_keeps_a_commit_of_another_mount_after_a_clock_jump() {
     }
 }
 
+/// The owner makes `changes` in a directory with a file, just after the clocks have jumped back, and is cut
+/// off until its session has ended. No other mount changes anything.
+fn check_replay_after_jump(changes: impl AsyncFn(&SimulatedMount, &Location, InodeId)) {
+    run_write_back_scenario(async |scenario @ Scenario { cluster, a, .. }| {
+        let create_tree = async {
+            let (directory, files) = create_leased_directory(a, "tree").await;
+            a.client.sync_directory(directory).await.unwrap();
+            (a.lookup(&files[0]).await.unwrap().unwrap(), files[0].clone())
+        };
+        let (inode, location) = run_during_jump(scenario, create_tree).await;
+        let network = cluster.get_world().get_network();
+        network.isolate_machine(&a.machine);
+        changes(a, &location, inode).now_or_never().expect("changes without a message");
+        scenario.sleep(AFTER_SESSION_TIMEOUT).await;
+        network.heal_partitions();
+        scenario.sleep(LEASE_TERM).await;
+        let result = a.client.sync_directory(location.0).await;
+        assert_eq!(a.client.find_fence(), None, "the jump has fenced the mount");
+        result.unwrap();
+    });
+}
+
+#[test]
+fn repeated_changes_of_one_inode_are_replayed_after_a_clock_jump() {
+    check_replay_after_jump(async |mount, location, inode| {
+        for mode in [0o600, 0o640] {
+            mount.client.set_attributes(inode, None, create_mode_change(mode)).await.unwrap();
+        }
+        for name in ["first", "second"] {
+            let directory = mount.make_directory(location.0, name).await.unwrap();
+            mount.make_directory(directory, name).await.unwrap();
+        }
+        unlink_locally(mount, location);
+    });
+}
+
+/// A plain create does not verify the ctime of its directory, which the claim then mispredicts.
+#[test]
+#[should_panic(expected = "the jump has fenced the mount")]
+fn known_issue_claim_after_a_plain_create_is_replayed_after_a_clock_jump() {
+    check_replay_after_jump(async |mount, location, _| {
+        mount.create_file(&create_location(location.0, "plain")).await.unwrap();
+        mount.make_directory(location.0, "claimed").await.unwrap();
+    });
+}
+
 #[test]
 #[should_panic(expected = "the time has stopped")]
 fn known_issue_times_advance_after_a_small_jump_back() {

@@ -91,23 +91,27 @@ fn other_mounts_see_the_saved_state_until_the_owner_replays_all_changes() {
 }
 
 #[test]
-fn job_fails_and_leaves_a_prefix_if_other_mounts_have_split_its_directory() {
-    for has_claims in [false, true] {
-        run_owner_scenario(async |scenario @ Scenario { a, b, .. }| {
-            let job = run_job_until_expiry(scenario, 8, has_claims).await;
-            let other_files = create_files(b, job.directory, "other", 2 * SPLIT_ENTRY_COUNT).await;
-            assert_fenced(finish_job(scenario, &job).await);
-            assert_fenced(a.write_file(&create_location(ROOT, "done"), b"").await);
-            let mut names = list_names(b, job.directory).await;
-            assert!(other_files.iter().all(|file| names.remove(&file.1)), "a saved file is lost");
-            assert!(job.states.contains(&names), "the job has left no prefix: {names:?}");
-        });
-    }
+fn job_fails_and_leaves_a_prefix_if_other_mounts_have_changed_a_directory_with_its_claims() {
+    run_owner_scenario(async |scenario @ Scenario { a, b, .. }| {
+        let job = run_job_until_expiry(scenario, 8, true).await;
+        let other_files = create_files(b, job.directory, "other", 2 * SPLIT_ENTRY_COUNT).await;
+        assert_fenced(finish_job(scenario, &job).await);
+        assert_fenced(a.write_file(&create_location(ROOT, "done"), b"").await);
+        let mut names = list_names(b, job.directory).await;
+        assert!(other_files.iter().all(|file| names.remove(&file.1)), "a saved file is lost");
+        assert!(job.states.contains(&names), "the job has left no prefix: {names:?}");
+        assert_split_resumes(scenario, &job).await;
+    });
+}
+
+async fn assert_split_resumes(scenario @ Scenario { b, .. }: &Scenario, job: &Job) {
+    create_files(b, job.directory, "later", 2).await;
+    scenario.sleep(LEASE_TERM).await;
+    assert!(!b.get_attributes(job.directory).await.unwrap().partitions.is_empty());
 }
 
 #[test]
-#[should_panic(expected = "the split has fenced the mount")]
-fn known_issue_log_is_replayed_after_a_split_of_its_directory() {
+fn log_is_replayed_after_other_mounts_have_filled_its_directory_beyond_a_split() {
     run_owner_scenario(async |scenario @ Scenario { a, b, .. }| {
         let job = run_job_until_expiry(scenario, 8, false).await;
         let other_files = create_files(b, job.directory, "other", 2 * SPLIT_ENTRY_COUNT).await;
@@ -117,5 +121,6 @@ fn known_issue_log_is_replayed_after_a_split_of_its_directory() {
         let mut names = list_names(b, job.directory).await;
         assert!(other_files.iter().all(|file| names.remove(&file.1)), "a saved file is lost");
         assert_eq!(Some(&names), job.states.last());
+        assert_split_resumes(scenario, &job).await;
     });
 }

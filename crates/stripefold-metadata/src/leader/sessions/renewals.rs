@@ -140,10 +140,18 @@ impl Leader {
             &self.cluster.get_map(),
             self.cluster.get_settings().get_effective_lease_term(),
         );
+        let should_defer_splits =
+            self.cluster.get_map().supports(stripefold_protocol::Feature::DeferredSplits);
         let proposals: Vec<_> = {
             let mut timers = self.sessions.timers.lock();
             let commands = self.read(|reader| {
-                timers.advance(reader.state, self.shard, idle_interval, self.runtime.now())
+                timers.advance(
+                    reader.state,
+                    self.shard,
+                    idle_interval,
+                    should_defer_splits,
+                    self.runtime.now(),
+                )
             });
             // Proposing under the lock puts a mark ahead of the renewal that reverses it.
             commands.into_iter().map(|command| self.propose(command)).collect()

@@ -220,6 +220,7 @@ impl SessionTimers {
         state: &ShardState,
         shard: ShardId,
         idle_interval: Duration,
+        should_defer_splits: bool,
         now: Instant,
     ) -> Vec<Command> {
         let stall = self.stall_detector.take_stall(now);
@@ -255,7 +256,7 @@ impl SessionTimers {
             if timer.is_expired || now > expiry_time {
                 tracing::info!(%shard, %session, "session expired");
                 timer.is_expired = true;
-                commands.push(Command::ExpireSession { session });
+                commands.push(Command::ExpireSession { session, should_defer_splits });
             } else if !timer.is_lapsed && now > timer.get_term_end() {
                 timer.is_lapsed = true;
                 timer.lapse_count += 1;

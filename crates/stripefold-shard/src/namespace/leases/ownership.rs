@@ -72,6 +72,13 @@ impl Ownership {
         self.automatic_leases.find_keys(|_, lease| lease.owner.session == session)
     }
 
+    /// The directories whose write leases `session` holds as their owner.
+    pub(crate) fn list_owned_leases(&self, session: SessionId) -> Vec<InodeId> {
+        let is_owned = |root| self.trees.get(root).is_some_and(|owner| owner.session == session);
+        let leases = self.leases.iter().filter(|(_, root)| is_owned(root));
+        leases.map(|(directory, _)| *directory).chain(self.list_automatic_leases(session)).collect()
+    }
+
     pub(crate) fn copy_lease(&mut self, store: &mut GroupStore, source: InodeId, target: InodeId) {
         if let Some(&root) = self.leases.get(&source) {
             self.leases.insert(store, target, root);

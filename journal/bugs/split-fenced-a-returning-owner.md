@@ -1,0 +1,13 @@
+# A split fenced a returning owner
+
+**Found by** an independent test by a model. Other mounts filled a silent owner's directory until it split. The owner's replay failed, and its unsaved changes were lost.
+
+**Cause.** A replay is one log entry of one shard, and the names had moved to others.
+
+**Fix.** The expiry of a session records the directories of its write leases, and they do not split until the replay. One request carries a whole log, so its result ends the deferral.
+Replaying through transactions would need no record, but a second implementation of each logged operation.
+
+A deferral has no timeout, since that would decide whether the owner is fenced. So the directories that a dead owner was changing stay in one shard until `admin evict-client`, their
+removal, or 16,384 later expiries. An idle lease is released after 5 s, so those are few. A split after `tree take-over` still fences the former owner.
+
+**Test.** `log_is_replayed_after_other_mounts_have_filled_its_directory_…`.

@@ -19,6 +19,8 @@ use stripefold_protocol::{FileKind, Name};
 
 /// Bounds the symlinks that lead from one mount to another.
 const MAX_REDIRECTION_COUNT: usize = 40;
+/// For the last check of a path, which follows the timeout and blocks in an outage.
+const LAST_CHECK_TIMEOUT: Duration = Duration::from_secs(5);
 const RETRY_INTERVAL: Duration = Duration::from_millis(100);
 
 #[derive(clap::Args)]
@@ -47,15 +49,25 @@ impl WaitForArguments {
         let timeout = timeout.unwrap_or(Duration::MAX);
         match receiver.recv_timeout(timeout) {
             Ok(result) => result.with_context(|| format!("cannot wait for {path:?}")),
-            Err(_) => match (path.metadata(), humantime::format_duration(timeout)) {
-                (Ok(_), _) => Ok(()),
-                (Err(error), timeout) if error.kind() == ErrorKind::NotFound => {
-                    bail!("{path:?} does not exist after {timeout}")
+            Err(_) => {
+                match (check_path_exists(path.clone()), humantime::format_duration(timeout)) {
+                    (Ok(_), _) => Ok(()),
+                    (Err(error), timeout) if error.kind() == ErrorKind::NotFound => {
+                        bail!("{path:?} does not exist after {timeout}")
+                    }
+                    (Err(error), timeout) => {
+                        bail!("cannot reach {path:?} after {timeout}: {error}")
+                    }
                 }
-                (Err(error), timeout) => bail!("cannot reach {path:?} after {timeout}: {error}"),
-            },
+            }
         }
     }
+}
+
+fn check_path_exists(path: PathBuf) -> std::io::Result<()> {
+    let (sender, receiver) = mpsc::channel();
+    std::thread::spawn(move || sender.send(path.metadata().map(drop)));
+    receiver.recv_timeout(LAST_CHECK_TIMEOUT).unwrap_or(Err(ErrorKind::TimedOut.into()))
 }
 
 /// The mount answers from committed state, which can lack a removal that it has logged itself.

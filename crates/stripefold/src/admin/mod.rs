@@ -36,6 +36,10 @@ use crate::config::ClusterOptions;
 use crate::status::fetch_status;
 
 const REPAIR_INSTRUCTIONS: &str = "Stop all mounts and run `stripefold admin repair`";
+/// The cluster has deleted that data without a record that a rolled-back state could have.
+const DELETED_DATA_WARNING: &str = "Files whose data was overwritten, removed or moved by repacking during the lost \
+     changes can be unreadable, even if no program has changed them. Only `stripefold admin fsck` names those. \
+     The restore of a backup has no such loss";
 const POLL_INTERVAL: Duration = Duration::from_millis(250);
 
 #[derive(clap::Args)]
@@ -209,6 +213,7 @@ impl AdminArguments {
                     for survivor in survivors {
                         print_line!("{survivor}");
                     }
+                    print_line!("{DELETED_DATA_WARNING}");
                     print_line!("{REPAIR_INSTRUCTIONS}");
                     repeat_revocations(&cluster, &self.cluster.config_directory).await
                 })
@@ -231,7 +236,7 @@ impl AdminArguments {
                     repair_shards(&cluster, &scratch.open_recovery_directory()?, print_finding)
                         .await
                         .context("cannot repair the shards")?;
-                    print_line!("Repaired with {finding_count} findings");
+                    print_line!("Repaired with {finding_count} findings; the data of the files is not checked yet");
                     print_line!("Wait for health ok, run `stripefold admin fsck`, and mount again");
                     Ok(())
                 })
@@ -280,7 +285,7 @@ impl OnlineCommand {
                 );
                 administer(Administer::RevokeCertificate(id)).await?;
                 print_line!("Revoked certificate {id:016x}");
-                record_revocation(&options.config_directory, id)?;
+                record_revocation(&options.config_directory, id);
             }
             Self::Drain { node, wait } => {
                 let id = find_node(nodes, &node)?;

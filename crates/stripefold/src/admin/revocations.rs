@@ -12,8 +12,14 @@ use super::certificate_index::{append_text, read_lines};
 
 const FILE_NAME: &str = "revoked-certificates.txt";
 
-pub fn record_revocation(config_directory: &Path, id: u64) -> Result<()> {
-    append_text(&config_directory.join(FILE_NAME), format!("{id:016x}\n"))
+/// The revocation has taken effect, so a failure is only a warning.
+pub fn record_revocation(config_directory: &Path, id: u64) {
+    if let Err(error) = append_text(&config_directory.join(FILE_NAME), format!("{id:016x}\n")) {
+        eprintln!(
+            "warning: {error:#}; add the line {id:016x} to that file, or a restore of the metadata \
+             can undo the revocation"
+        );
+    }
 }
 
 pub async fn repeat_revocations(cluster: &ClusterClient, config_directory: &Path) -> Result<()> {

@@ -7,7 +7,7 @@ use std::os::unix::ffi::OsStrExt;
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
-use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use indicatif::{ProgressBar, ProgressFinish};
@@ -64,6 +64,7 @@ pub struct Copier<'a> {
     progress: ProgressBar,
     entry_count: AtomicUsize,
     failure_count: AtomicUsize,
+    has_exceeded_quota: AtomicBool,
 }
 
 pub fn is_copied_name(name: &CStr, is_in_root: bool) -> bool {
@@ -88,6 +89,7 @@ impl<'a> Copier<'a> {
             progress: create_transfer_progress(None).with_finish(ProgressFinish::AndClear),
             entry_count,
             failure_count,
+            has_exceeded_quota: false.into(),
         })
     }
 
@@ -127,7 +129,15 @@ impl<'a> Copier<'a> {
         Ok(())
     }
 
+    pub fn has_exceeded_quota(&self) -> bool {
+        self.has_exceeded_quota.load(Relaxed)
+    }
+
     fn report_failure(&self, path: &Path, error: &anyhow::Error) {
+        let errno = error.downcast_ref().copied();
+        let errno =
+            errno.or_else(|| error.downcast_ref().and_then(rustix::io::Errno::from_io_error));
+        self.has_exceeded_quota.fetch_or(errno == Some(rustix::io::Errno::DQUOT), Relaxed);
         self.failure_count.fetch_add(1, Relaxed);
         self.progress.suspend(|| eprintln!("cannot copy {path:?}: {error:#}"));
     }

@@ -110,8 +110,15 @@ pub fn update_tree(
         should_sync_inodes: true,
         should_verify_names: false,
     };
-    let copier = Copier::new((source_path, &source), &target, options)?;
-    let result = copier.copy_tree(None);
+    let create_copier = || Copier::new((source_path, &source), &target, options);
+    let mut copier = create_copier()?;
+    let mut result = copier.copy_tree(None);
+    let had_lock = lock.is_some();
     drop(lock);
+    if had_lock && copier.has_exceeded_quota() {
+        eprintln!("note: repeating the copy without its lock file, which counts toward the quota");
+        copier = create_copier()?;
+        result = copier.copy_tree(None);
+    }
     result.and(copier.finish_root())
 }

@@ -175,3 +175,14 @@ fn renewal_leaves_no_revoked_expired_or_ambiguous_file() {
         [find_id("reissued-2.pem"), None, None, find_id("ambiguous.pem")]
     );
 }
+
+#[test]
+fn revocation_that_cannot_be_recorded_succeeds_with_a_warning() {
+    let cluster = TestCluster::configure().with_storage_nodes(3).with_mounts(0).start();
+    run_admin(&cluster, &["issue-certificate", "leaked", "--output", "leaked.pem"]);
+    fs::create_dir(get_config_path(&cluster, "revoked-certificates.txt")).unwrap();
+    let mut command = create_admin_command(&cluster, &["revoke-certificate", "leaked"]);
+    let output = command.output().unwrap();
+    let message = String::from_utf8_lossy(&output.stderr);
+    assert!(output.status.success() && message.contains("add the line"), "{message}");
+}

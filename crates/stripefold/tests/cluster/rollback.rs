@@ -111,7 +111,8 @@ fn restored_cold_copy_is_refused_until_the_operator_accepts_it() {
     wait_for_refusal(&cluster, "metadata-0", ROLLBACK_CAUSE);
 
     wait_for_advice(&cluster, "`stripefold admin accept-rollback`");
-    assert!(run_command(&mut accept_rollback()).contains("are lost"));
+    let losses = run_command(&mut accept_rollback());
+    assert!(losses.contains("are lost") && losses.contains("moved by repacking"), "{losses}");
     wait_until("the status and a log ask for the repair", || {
         cluster.get_status().problems.concat().contains("admin repair")
             && METADATA_NAMES.iter().any(|name| cluster.read_log(name).contains("admin repair"))

@@ -313,3 +313,14 @@ fn export_keeps_an_mtime_or_reports_that_it_is_clamped() {
     let output = run_copy_script(&cluster, local.path(), script);
     assert!(matches!(&*output, "failed" | "34359738368"), "the mtime is clamped to {output}");
 }
+
+#[test]
+fn update_completes_a_tree_that_exactly_fits_its_inode_quota() {
+    let script = r#"mkdir -p source/directory "$a/target"; echo text > source/directory/file
+        stripefold quota set "$a/target" --inodes 3
+        stripefold tree import source "$a/target" --update
+        assert_same_trees source "$b/target"
+        touch source/excess
+        assert_failure 'uota exceeded' stripefold tree import source "$a/target" --update"#;
+    run_copy_script(&TestCluster::start(), create_directory().path(), script);
+}

@@ -215,3 +215,19 @@ fn waiter_outlasts_a_directory_that_it_cannot_search_yet_needs_root() {
     );
     run_cli_script(&b, &script);
 }
+
+#[test]
+fn waiter_ends_at_its_timeout_in_an_outage() {
+    let cluster = TestCluster::configure().with_setting("request_timeout=1h").start();
+    let [a, _] = cluster.get_mounts();
+    let names = ["metadata-0", "metadata-1", "metadata-2"];
+    names.iter().for_each(|name| cluster.pause_process(name));
+    // No lease answers the lookup after this time.
+    std::thread::sleep(stripefold_protocol::Settings::default().lease_term);
+    let mut command = Command::new(EXECUTABLE);
+    command.args(["wait-for", "--timeout", "1s"]).arg(a.join("absent/file"));
+    let mut waiter = BackgroundCommand(command.spawn().unwrap());
+    wait_until("the waiter ends", || !waiter.is_running());
+    names.iter().for_each(|name| cluster.resume_process(name));
+    assert_eq!(waiter.0.wait().unwrap().code(), Some(1));
+}

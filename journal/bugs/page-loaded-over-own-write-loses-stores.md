@@ -1,12 +1,23 @@
-# A page that is loaded over an own write loses its stores
+# A page with an own commit lost its stores
 
-**Open. Found by** an independent test by a model. Release 0.5.0 has it too.
+**Found by** an independent test by a model. Release 0.5.0 has it too. Two mounts mapped a file of 5,000 bytes. The first loaded a page over its own uncommitted write, and then
+read 70 MiB of another file, which evicted the page's copy. Both stored to their own bytes, and the first one's `msync` failed with `EIO`.
 
-**Trigger.** Two mounts map a file of 5,000 bytes. The first writes bytes 20 to 4095 through an `O_WRONLY` descriptor, loads the page
-and calls `fsync`. The second stores to byte 3585. The first reads 70 MiB of another file through `O_RDWR`, which evicts the page's
-copy, and stores to bytes 0 to 2628. After the second's `msync`, the first's fails with `EIO`, and the file lacks its stores.
+**Cause.** Without a copy, the merge looks for the page's hash among the versions whose extents the client has had. The reply to a commit lacks staged and long
+extent maps, so the version after an own commit was missing. The guess that stood in for it failed if the other mount had stored to a byte of that commit.
+The order of the load did not matter: cached writes and saved stores lost the page too. So did a load from the cache of staged files, which fetches no extents.
 
-**Cause,** by reading only. The hash is that of the page with the uncommitted write, but its version precedes that commit.
-`recover_base` finds no view of the version after the commit.
+**Fix.** For a file that can be mapped, the client keeps the extents that its commits have written, and the bytes of such loads. The merge applies them to each
+earlier version, and the hash confirms the result. That also ends the loss after [a store that undoes an own commit](evicted-page-copy-gave-eio.md).
 
-**Test.** None yet.
+| Other option | Why not |
+|---|---|
+| Fetch the extents after each commit | One more request for each commit of each database, and another mount's commit can come first |
+| Evict changed copies last | Writing 64 MiB of another file would still evict them |
+| Drop the kernel's page with its copy | It limits the page cache of `O_RDWR` files to 64 MiB, and loses direct reads into mappings |
+
+**Cost.** Up to 1,024 changes and 1 MiB of staged bytes for each such file, and one copy of those bytes.
+
+**What remains.** A change beyond that limit is forgotten. Fetching its extents at that moment would move the limit to that of the cached extents.
+
+**Tests.** `evicted_page_is_merged_if_another_client_stores_…`, `evicted_page_of_a_staged_file_is_merged`, and `known_issue_evicted_page_is_merged_after_megabytes_…`.

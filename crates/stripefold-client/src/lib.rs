@@ -27,6 +27,7 @@ mod space;
 mod statistics;
 mod striped;
 mod types;
+mod user_shares;
 mod watches;
 
 pub use abandonment::finish_abandoned_call;
@@ -35,7 +36,9 @@ pub use client::{
     Client, ImportRecord, MAX_IMPORT_PATH_LENGTH, Remover, RootAccess, SavedClient,
     TemporaryTreeHandle, TreeImport, Trees, UsageReport, wait_for_removals,
 };
-pub use data::{ImageFile, ImageWriter, MIN_SHARED_LENGTH, MemoryReservation, WriteWatch};
+pub use data::{
+    FileVersion, ImageFile, ImageWriter, MIN_SHARED_LENGTH, MemoryReservation, WriteWatch,
+};
 pub use inspector::{Inspector, PartialResult, describe_blocker, escape_text};
 pub use kernel::{KernelCache, KernelFiles, LeaseId, Validity};
 pub use number_prefixes::{NumberLayout, NumberPrefixes, decode_inode_number};
@@ -43,4 +46,5 @@ pub use open_files::{DirectChange, OpenFiles, RevalidationCause};
 pub use quota::QuotaCharge;
 pub use sessions::AbandonedChange;
 pub use types::*;
+pub use user_shares::{UserPermit, UserShares};
 pub use watches::{EntryState, PathWaitResult, TreeWatcher, WatchBatch, Watches};

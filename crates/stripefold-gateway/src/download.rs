@@ -66,7 +66,8 @@ impl Object {
             let read =
                 OptionFuture::from(should_read.then(|| file.read_unchanged_chunk(&mut range)));
             let (record, data) = futures::join!(Record::load(tree, &file.inode), read);
-            let (record, data) = (record?, data.transpose()?);
+            let (mut record, data) = (record?, data.transpose()?);
+            record.verify_headers(&file).await?;
             Ok(Self { inode: file.inode.clone(), record, file: Some(file), data })
         };
         let result: Result<Self> = match open_path().await {

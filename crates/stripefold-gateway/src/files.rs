@@ -2,13 +2,13 @@
 //! types are too deep for the compiler's `Send` check in the callers.
 
 use std::ops::Range;
-use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
+use std::sync::{Arc, OnceLock};
 
 use bytes::Bytes;
 use futures::{FutureExt, Stream};
-use stripefold_client::{Client, FileHandle, OpenOptions, SeekTarget};
+use stripefold_client::{Client, FileHandle, FileVersion, OpenOptions, SeekTarget};
 use stripefold_protocol::metadata::XattrCondition;
 use stripefold_protocol::{Errno, FileKind, Inode, InodeId, Name, READ_ACCESS, SecurityXattr};
 
@@ -25,6 +25,8 @@ pub struct OpenFile {
     pub inode: Arc<Inode>,
     /// The rest of a download has the bytes of `inode` in this data version too.
     verified_version: AtomicU64,
+    /// Has the rest of a download, as of its first chunk.
+    first_version: OnceLock<FileVersion>,
 }
 
 impl Tree {
@@ -42,6 +44,7 @@ impl Tree {
             handle,
             inode: inode.clone(),
             verified_version: 0.into(),
+            first_version: OnceLock::new(),
         };
         file.update_inode();
         Ok(file)
@@ -57,6 +60,7 @@ impl Tree {
             handle: reply.handle,
             inode,
             verified_version: 0.into(),
+            first_version: OnceLock::new(),
         })
     }
 
@@ -123,25 +127,30 @@ impl OpenFile {
         if data.len() == length { Ok(data) } else { Err(Errno::Stale.into()) }
     }
 
-    /// Call it after a read of `range`. Fails with `Stale` unless that has returned the bytes of `data_version`.
-    async fn verify_unchanged(&self, data_version: u64, range: Range<u64>) -> Result<()> {
-        match self.client.has_changed_bytes(self.inode.id, data_version, range).await? {
-            true => Err(Errno::Stale.into()),
-            false => Ok(()),
-        }
-    }
-
-    /// Like [`Self::read_chunk`], but it also fails with `Stale` if another client has overwritten a part
-    /// of `range`. The next range must be within that one.
+    /// Like [`Self::read_chunk`], but it also fails with `Stale` if another client has overwritten the
+    /// chunk. The next range must be within `range`.
     pub async fn read_unchanged_chunk(&self, range: &mut Range<u64>) -> Result<Bytes> {
-        let (whole_range, id) = (range.clone(), self.inode.id);
+        let (whole_range, id, client) = (range.clone(), self.inode.id, &self.client);
         let data = self.read_chunk(range).await?;
-        let known_version =
-            self.client.get_open_attributes(id).map(|reply| reply.inode.data_version);
+        let current_version = match self.first_version.get().is_none() && !range.is_empty() {
+            true => Some(client.get_file_version(self.handle, range.start).boxed().await?),
+            false => None,
+        };
+        let known_version = client.get_open_attributes(id).map(|reply| reply.inode.data_version);
         let version = self.verified_version.load(Relaxed).max(self.inode.data_version);
-        self.verify_unchanged(version, whole_range).await?;
-        // The shard knows the exact ranges only of its recent changes.
-        self.verified_version.fetch_max(known_version.unwrap_or(version), Relaxed);
+        if !client.has_changed_bytes(id, version, whole_range.clone()).await? {
+            // The shard knows the exact ranges only of its recent changes.
+            self.verified_version.fetch_max(known_version.unwrap_or(version), Relaxed);
+            _ = current_version.map(|version| self.first_version.set(version));
+            return Ok(data);
+        }
+        if client.has_changed_bytes(id, version, whole_range.start..range.start).await? {
+            // After those changes, an append counts as an overwrite of a file with few extents.
+            let first_version = (self.handle, self.first_version.get().ok_or(Errno::Stale)?);
+            if !client.has_bytes(first_version, whole_range.start, &data).boxed().await? {
+                return Err(Errno::Stale.into());
+            }
+        }
         Ok(data)
     }
 
@@ -174,7 +183,11 @@ impl OpenFile {
             }
             (range.start, offset) = (range.start + length, offset + length);
         }
-        source.verify_unchanged(source.inode.data_version, whole_range).await
+        let Inode { id, data_version, .. } = *source.inode;
+        match self.client.has_changed_bytes(id, data_version, whole_range).await? {
+            true => Err(Errno::Stale.into()),
+            false => Ok(()),
+        }
     }
 
     /// For a file that this request has created. It also sets the mode. Durable on return.

@@ -12,7 +12,9 @@ use stripefold_protocol::{FileKind, Inode, Timestamp};
 
 use crate::checksums::format_hex;
 use crate::error::{Error, Result};
+use crate::files::OpenFile;
 use crate::tree::Tree;
+use crate::upload::MAX_WHOLE_FILE_LENGTH;
 
 pub const RECORD_XATTR: &str = "user.stripefold.s3";
 const STORED_HEADER_NAMES: [&str; 6] = [
@@ -37,6 +39,15 @@ pub struct Record {
     pub headers: HeaderList,
     #[serde(skip_serializing_if = "Option::is_none")]
     pub digests: Option<Digests>,
+    /// Of the uploaded bytes, by which a copy of the file is recognized. Release 0.5.0 stores neither.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub size: Option<u64>,
+    /// Absent if the record was created together with its file.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub mtime: Option<Timestamp>,
+    /// For a short copy, the MD5 digest that its bytes must have for `headers` to apply.
+    #[serde(skip)]
+    pub expected_digest: Option<String>,
     /// The ETag without `digests`. Its suffix tells S3 clients that it is not an MD5 digest.
     #[serde(skip)]
     pub version_etag: String,
@@ -124,8 +135,18 @@ impl Record {
         // A version starts with the inode's id. That of a copy tells nothing about its bytes.
         let is_same_inode = (value.last_chunk::<32>())
             .is_some_and(|stored_version| stored_version[..16] == version.as_bytes()[..16]);
-        if inode.kind == FileKind::Regular && is_same_inode && !is_current {
-            record.headers.clear();
+        if inode.kind == FileKind::Regular && !is_current {
+            let digest = record.digests.as_ref().map(|digests| digests.etag.clone());
+            record.expected_digest = digest.filter(|digest| {
+                !is_same_inode && inode.size <= MAX_WHOLE_FILE_LENGTH && !digest.contains('-')
+            });
+            let has_other_mtime = record.mtime.is_some_and(|mtime| mtime != inode.mtime);
+            if is_same_inode
+                || record.size.is_some_and(|size| size != inode.size)
+                || has_other_mtime && record.expected_digest.is_none()
+            {
+                record.headers.clear();
+            }
         }
         record.digests.take_if(|digests| {
             !is_current
@@ -133,6 +154,17 @@ impl Record {
                 || !digests.checksums.iter().all(|(name, _)| name.starts_with("x-amz-checksum-"))
         });
         Ok(record.attach_to(inode))
+    }
+
+    /// Call it before `headers` are used. `file` is that of [`Self::load`].
+    pub async fn verify_headers(&mut self, file: &OpenFile) -> Result<()> {
+        if let Some(digest) = self.expected_digest.take().filter(|_| !self.headers.is_empty()) {
+            let data = file.read_unchanged_chunk(&mut (0..file.inode.size)).await?;
+            if format_hex(&Md5::checksum(&data)) != digest {
+                self.headers.clear();
+            }
+        }
+        Ok(())
     }
 
     pub fn attach_to(self, inode: &Inode) -> Self {
@@ -148,7 +180,8 @@ impl Record {
     }
 
     pub async fn save(&self, tree: &Tree, inode: &Inode) -> Result<()> {
-        let Some(json) = self.encode_json()? else { return Ok(()) };
+        let record = Self { size: Some(inode.size), mtime: Some(inode.mtime), ..self.clone() };
+        let Some(json) = record.encode_json()? else { return Ok(()) };
         tree.set_xattr(inode.id, RECORD_XATTR, (json + &inode.format_content_version()).as_bytes())
             .await
     }

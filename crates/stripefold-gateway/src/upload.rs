@@ -17,7 +17,7 @@ use crate::staging::Staging;
 use crate::tree::Tree;
 
 /// A new object up to this length is received into memory and created by one mutation.
-const MAX_WHOLE_FILE_LENGTH: u64 = 256 << 10;
+pub const MAX_WHOLE_FILE_LENGTH: u64 = 256 << 10;
 const MAX_RESOLVE_ATTEMPTS: usize = 32;
 pub const FILE_MODE: u16 = 0o666;
 
@@ -209,7 +209,7 @@ pub async fn put_object(
     }
     let ((data, digests), (name, parent_names)) =
         (content.read_whole().await?, split_file_path(path)?);
-    let record = Record { digests, ..record };
+    let record = Record { digests, size: Some(data.len() as u64), ..record };
     // The path and its permissions can have changed during the body.
     let destination = check_upload(tree, path, &conditions).await?;
     let directory = match destination.has_parent {

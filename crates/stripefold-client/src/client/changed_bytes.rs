@@ -6,9 +6,24 @@ use stripefold_protocol::metadata::ListChangedRanges;
 use stripefold_protocol::{InodeId, Result};
 
 use super::Client;
-use crate::AttributeReply;
+use crate::{AttributeReply, FileHandle, FileVersion};
 
 impl Client {
+    /// Keeps the bytes from `offset` on for [`Self::has_bytes`].
+    pub async fn get_file_version(&self, handle: FileHandle, offset: u64) -> Result<FileVersion> {
+        self.0.open_files.get_handle(handle)?.file.get_file_version(offset).await
+    }
+
+    /// True if `version` of the file of `handle` is known to have `data` at `offset`.
+    pub async fn has_bytes(
+        &self,
+        (handle, version): (FileHandle, &FileVersion),
+        offset: u64,
+        data: &[u8],
+    ) -> Result<bool> {
+        Ok(self.0.open_files.get_handle(handle)?.file.has_bytes(version, offset, data).await)
+    }
+
     /// For an open file. True if a read of `range` before this call can have returned other bytes than
     /// those of `data_version`, because of another client's commit.
     pub async fn has_changed_bytes(

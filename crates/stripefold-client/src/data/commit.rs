@@ -15,6 +15,7 @@ use stripefold_protocol::{Errno, Error, Result};
 use stripefold_stripes::RewriteDeadline;
 
 use super::batch::{Change, convert_changes};
+use super::extents::OutdatedVersions;
 use super::file::{File, FileState};
 use super::page_claim::Claim;
 use super::page_merge::MergeLease;
@@ -299,6 +300,12 @@ impl File {
         let committed = effects.inodes.iter().rfind(|inode| inode.id == self.id);
         if let Some(inode) = committed {
             state.own_commits.record_commit(effects.previous_data_version, inode.data_version);
+            if inode.extents.is_none()
+                && let Some(OutdatedVersions { known_changes, .. }) = &mut state.outdated_versions
+            {
+                let append_offsets = &effects.append_offsets;
+                known_changes.record_commit(inode.data_version, &commit.parts, append_offsets);
+            }
             if state
                 .are_appends_at_kernel_offsets(commit.parts.len(), effects.previous_data_version)
             {

@@ -7,11 +7,12 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use stripefold_protocol::metadata::{ExtentPage, MAX_PAGE_LENGTH};
-use stripefold_protocol::{Errno, Error, Extent, Inode, Result};
+use stripefold_protocol::{Errno, Error, Extent, ExtentData, Inode, Result};
 use stripefold_stripes::concatenate;
 
 use super::OpenFile;
 use super::file::{File, FileState};
+use super::known_changes::KnownChanges;
 use crate::SeekTarget;
 
 /// The number of extents to request at a time from a map that needs several pages.
@@ -192,6 +193,7 @@ pub(super) struct OutdatedVersions {
     /// The last data versions that the client has had, each with its size.
     sizes: VecDeque<(u64, u64)>,
     pub views: ExtentCache,
+    pub known_changes: KnownChanges,
     /// A file that is only written needs no [`File::prefetch_last_extents`].
     has_loaded_pages: bool,
 }
@@ -205,7 +207,53 @@ impl OutdatedVersions {
     }
 }
 
+impl FileState {
+    /// The views of `range` from before the current version, and each of them with the known later changes.
+    pub fn list_outdated_views(&self, range: &Range<u64>) -> Vec<ExtentView> {
+        let Some(versions) = &self.outdated_versions else { return Vec::new() };
+        let mut views = versions.views.list_views(range.start);
+        let changed_views = (views.iter().map(Some).chain([None]))
+            .filter_map(|view| versions.known_changes.apply_to_view(&self.inode, view, range));
+        views.extend(Vec::from_iter(changed_views));
+        views.dedup_by(|left, right| left.iterate(range.clone()).eq(right.iterate(range.clone())));
+        views
+    }
+
+    /// A read of `data_version` has returned `bytes` at `offset` without fetching the extents.
+    pub fn record_cached_read(&mut self, data_version: u64, offset: u64, bytes: &Bytes) {
+        if let Some(versions) = &mut self.outdated_versions
+            && versions.has_loaded_pages
+            && self.inode.data_version == data_version
+            && !bytes.is_empty()
+        {
+            let data = ExtentData::Inline(bytes.clone());
+            versions.known_changes.record_data(data_version, offset, data);
+        }
+    }
+}
+
+/// A part of one version of a file, which stays readable for `garbage_retention` after its replacement.
+pub struct FileVersion(ExtentView);
+
 impl OpenFile {
+    /// The current version from `offset` on: all of it, unless the file has hundreds of extents.
+    pub async fn get_file_version(&self, offset: u64) -> Result<FileVersion> {
+        self.file.get_extent_view(offset).await.map(FileVersion)
+    }
+
+    /// False also if that part of `version` is unknown or unreadable.
+    pub async fn has_bytes(
+        &self,
+        FileVersion(view): &FileVersion,
+        offset: u64,
+        data: &[u8],
+    ) -> bool {
+        let (range, known_range) = (offset..offset + data.len() as u64, view.get_range());
+        known_range.start <= range.start
+            && range.end <= known_range.end
+            && self.file.read_view(view, &range).await.is_some_and(|bytes| bytes == data)
+    }
+
     pub fn keep_outdated_versions(&self) {
         self.file.state.lock().outdated_versions.get_or_insert_default();
     }

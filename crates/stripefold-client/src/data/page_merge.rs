@@ -386,8 +386,7 @@ impl File {
         derive_base: impl Fn(Vec<u8>) -> Option<Vec<u8>>,
     ) -> Option<Vec<u8>> {
         let range = index * PAGE_LENGTH as u64..(index + 1) * PAGE_LENGTH as u64;
-        let mut views = self.state.lock().outdated_versions.as_ref()?.views.list_views(range.start);
-        views.dedup_by(|left, right| left.iterate(range.clone()).eq(right.iterate(range.clone())));
+        let views = self.state.lock().list_outdated_views(&range);
         for view in views {
             let Some(committed) = self.read_view(&view, &range).await else { continue };
             let overlay = self.state.lock().create_commit_overlay(&range, position);

@@ -150,10 +150,13 @@ impl File {
     /// Each part takes its bytes and the file size from one view, so a concurrent truncation makes
     /// the read short and never fills it with zeros.
     pub(super) async fn read_committed(&self, range: Range<u64>) -> Result<Bytes> {
-        if let Some(bytes) = self.find_staged_content(&range) {
-            return Ok(bytes);
-        }
-        if let Some(bytes) = self.read_cached_content(&range).await {
+        let data_version = self.state.lock().inode.data_version;
+        let cached = match self.find_staged_content(&range) {
+            None => self.read_cached_content(&range).await,
+            staged => staged,
+        };
+        if let Some(bytes) = cached {
+            self.state.lock().record_cached_read(data_version, range.start, &bytes);
             return Ok(bytes);
         }
         if range.start == 0 {

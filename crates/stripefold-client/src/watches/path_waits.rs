@@ -91,7 +91,7 @@ impl Watches {
             // A copy gives a directory its mode last.
             if !can_search(directory) {
                 let key = (directory.id.get_shard(), WatchKey::Contents(directory.id));
-                subscriptions.push(self.subscriptions.subscribe_to_key(key, queue, 0)?);
+                subscriptions.push(self.subscriptions.subscribe_to_key(key, queue, 0, user.uid)?);
                 let current = self.read_committed_inode(directory.id).await?;
                 if !can_search(&current.ok_or(Errno::Stale)?) {
                     return Ok(None);
@@ -106,7 +106,8 @@ impl Watches {
                 }
                 name => Name::new(name)?,
             };
-            let lookup = self.look_up_committed_name(directory, name, queue, subscriptions);
+            let lookup =
+                self.look_up_committed_name(directory, name, user.uid, queue, subscriptions);
             let Some(found) = lookup.await? else { return Ok(None) };
             let inode = match found.inode {
                 Some(inode) => inode,
@@ -130,6 +131,7 @@ impl Watches {
         &self,
         directory: &Inode,
         name: Name,
+        uid: u32,
         queue: &Arc<ChangeQueue>,
         subscriptions: &mut Vec<Subscription>,
     ) -> Result<Option<FoundEntry>> {
@@ -138,7 +140,7 @@ impl Watches {
         for key in
             [WatchKey::Name(directory, name.compute_hash(directory)), WatchKey::Split(directory)]
         {
-            subscriptions.push(self.subscriptions.subscribe_to_key((shard, key), queue, 0)?);
+            subscriptions.push(self.subscriptions.subscribe_to_key((shard, key), queue, 0, uid)?);
         }
         let (metadata, is_prefetch) = (&self.metadata, true);
         let cache = metadata.cache.get_cache_id();

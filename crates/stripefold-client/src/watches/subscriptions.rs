@@ -16,6 +16,7 @@ use stripefold_protocol::{Errno, Result, ShardId};
 use tokio::sync::Notify;
 
 use crate::context::ClientContext;
+use crate::{UserPermit, UserShares};
 
 pub(crate) const OUTAGE_BACKOFF: Backoff =
     Backoff::new(Duration::from_millis(5), Duration::from_secs(1));
@@ -41,6 +42,7 @@ impl ChangeQueue {
 pub(crate) struct Subscriptions {
     context: Arc<ClientContext>,
     state: Mutex<State>,
+    shares: UserShares,
 }
 
 #[derive(Default)]
@@ -64,6 +66,7 @@ struct Record {
     cursor: WatchCursor,
     queue: Arc<ChangeQueue>,
     tag: u64,
+    _permit: UserPermit,
 }
 
 /// Ends when it is dropped, or with its first notification.
@@ -77,7 +80,11 @@ impl Drop for Subscription {
 
 impl Subscriptions {
     pub fn new(context: Arc<ClientContext>) -> Arc<Self> {
-        Arc::new(Self { context, state: Mutex::default() })
+        Arc::new(Self {
+            context,
+            state: Mutex::default(),
+            shares: UserShares::new(MAX_WATCH_KEY_COUNT),
+        })
     }
 
     fn access_shard<T>(&self, id: ShardId, access: impl FnOnce(&mut ShardSubscriptions) -> T) -> T {
@@ -85,21 +92,23 @@ impl Subscriptions {
     }
 
     /// Call it before a read. Adds `tag` to `queue` after any change of `key` that the read lacks.
-    /// Fails with `NoSpace` at the limit of subscriptions.
+    /// Fails with `NoSpace` once `uid` has its share of the subscriptions.
     pub fn subscribe_to_key(
         self: &Arc<Self>,
         (shard, key): (ShardId, WatchKey),
         queue: &Arc<ChangeQueue>,
         tag: u64,
+        uid: u32,
     ) -> Result<Subscription> {
+        let permit = self.shares.try_acquire_permit(uid).ok_or(Errno::NoSpace)?;
         let State { last_id, shards } = &mut *self.state.lock();
-        if shards.values().map(|shard| shard.records.len()).sum::<usize>() >= MAX_WATCH_KEY_COUNT {
-            return Err(Errno::NoSpace.into());
-        }
         *last_id += 1;
         let ShardSubscriptions { records, cursor, is_polling, added } =
             shards.entry(shard).or_default();
-        records.insert(*last_id, Record { key, cursor: *cursor, queue: queue.clone(), tag });
+        records.insert(
+            *last_id,
+            Record { key, cursor: *cursor, queue: queue.clone(), tag, _permit: permit },
+        );
         added.notify_one();
         if !std::mem::replace(is_polling, true) {
             self.context.spawn_background(self.clone().poll_shard(shard, added.clone()));

@@ -172,7 +172,8 @@ impl TreeWatcher {
         let id = *id;
         subscriptions.clear();
         let mut subscribe = |shard, key| {
-            let subscription = watches.subscriptions.subscribe_to_key((shard, key), queue, *tag);
+            let subscription =
+                watches.subscriptions.subscribe_to_key((shard, key), queue, *tag, user.uid);
             subscription.map(|subscription| subscriptions.push(subscription))
         };
         subscribe(id.get_shard(), WatchKey::Contents(id))?;

@@ -41,7 +41,7 @@ pub struct CommandServer {
     /// By directory handle.
     channels: Mutex<FxHashMap<u64, Arc<Channel>>>,
     pub(super) command_permits: Arc<Semaphore>,
-    waiter_permits: Semaphore,
+    waiter_permits: stripefold_client::UserShares,
     callers: Mutex<Vec<CommandCaller>>,
     pub(super) temporary_trees: TemporaryTrees,
     pub restarts: RestartRequests,
@@ -158,7 +158,7 @@ impl CommandServer {
             callers,
             temporary_trees,
             command_permits,
-            waiter_permits: Semaphore::new(MAX_WAITING_COMMANDS),
+            waiter_permits: stripefold_client::UserShares::new(MAX_WAITING_COMMANDS),
             restarts,
             pause_started,
         };
@@ -416,9 +416,9 @@ impl Adapter {
                 .ok_or(Refusal::UnknownCommand)
                 .with_context(|| format!("the mount has no command {name:?}"))?;
             ensure!(is_writable || !is_mutating, "command {name:?} needs a writable mount");
-            let _waiter_permit = (is_waiting.then(|| commands.waiter_permits.try_acquire().ok()))
+            let _waiter_permit = (is_waiting.then(|| commands.waiter_permits.try_acquire_permit(context.credentials.uid)))
                 .map(|permit| {
-                    permit.with_context(|| format!("the mount has {MAX_WAITING_COMMANDS} waiters"))
+                    permit.with_context(|| format!("your waiters exceed their share of the mount's limit of {MAX_WAITING_COMMANDS}"))
                 })
                 .transpose()?;
             if !is_waiting {

@@ -55,7 +55,9 @@ impl MountCommand for ReadWatchBatch {
 fn describe_error(error: Error) -> anyhow::Error {
     match error {
         Error::Posix(Errno::NoSpace) => {
-            anyhow!("the watchers of this mount exceed the limit of {MAX_WATCH_KEY_COUNT} watches")
+            anyhow!(
+                "your watchers exceed their share of the mount's limit of {MAX_WATCH_KEY_COUNT} watches"
+            )
         }
         error => error.into(),
     }

@@ -7,7 +7,7 @@ use futures::future::join;
 use stripefold_client::{Client, FileHandle, OpenOptions};
 use stripefold_protocol::metadata::{FileLock, LockMode};
 use stripefold_protocol::usage::Usage;
-use stripefold_protocol::{Errno, InodeId, NodeKind};
+use stripefold_protocol::{Errno, InodeId, NodeKind, Settings};
 
 use crate::fixture::*;
 
@@ -197,9 +197,94 @@ fn evicted_page_of_a_fragmented_file_is_merged() {
 }
 
 #[test]
-#[should_panic(expected = "the page was refused")]
-fn known_issue_evicted_page_of_a_fragmented_file_is_merged_if_a_store_undoes_an_own_commit() {
+fn evicted_page_of_a_fragmented_file_is_merged_if_a_store_undoes_an_own_commit() {
     merge_page_of_a_fragmented_file(true, true, 0);
+}
+
+/// How the writer's first page gets bytes of which the writer has no extents.
+#[derive(Clone, Copy, Debug, PartialEq)]
+enum PageOrigin {
+    LoadOfStagedFile,
+    LoadOverUncommittedWrite,
+    CachedWrite,
+    SavedStores,
+}
+
+/// Both clients store to their own bytes of a page whose copy the writer has evicted. After the change of
+/// `origin`, the writer commits `later_length` bytes to other pages in small writes.
+fn merge_page_without_extents(origin: PageOrigin, length: usize, later_length: usize) {
+    run_test(
+        1,
+        |settings| {
+            let Settings { inline_limit, written_cache_size, .. } = Settings::default();
+            (settings.inline_limit, settings.written_cache_size) =
+                (inline_limit, written_cache_size);
+        },
+        async |fixture| {
+            let (client, other) = (&fixture.writer, &fixture.reader);
+            let (pages, other_pages) = (client.get_open_files(), other.get_open_files());
+            let (inode, mut expected) = fixture.write_file(length).await;
+            let handle = open_mappable_file(client, inode).await;
+            let data = fixture.generate_data(4000);
+            if origin == PageOrigin::LoadOverUncommittedWrite {
+                client.write(handle, 20, &data).await.unwrap();
+            }
+            pages.load_pages(0, handle, 0, 4 * KIB).await.unwrap();
+            if origin != PageOrigin::LoadOfStagedFile {
+                expected[20..4020].copy_from_slice(&data);
+            }
+            match origin {
+                PageOrigin::CachedWrite => pages.write_through_pages(handle, 20, &data).await,
+                PageOrigin::SavedStores => {
+                    pages.write_back_pages(handle, 0, &expected[..4 * KIB]).await
+                }
+                _ => Ok(()),
+            }
+            .unwrap();
+            client.fsync(handle).await.unwrap();
+            for offset in (8 * KIB..8 * KIB + later_length).step_by(32 * KIB) {
+                let data = fixture.generate_data(32 * KIB);
+                client.write(handle, offset as u64, &data).await.unwrap();
+                client.fsync(handle).await.unwrap();
+                expected[offset..][..data.len()].copy_from_slice(&data);
+            }
+            evict_copies(client, create_evicting_file(fixture).await.1).await;
+
+            let mut page = expected[..4 * KIB].to_vec();
+            let other_handle = open_mappable_file(other, inode).await;
+            other_pages.load_pages(0, other_handle, 0, 4 * KIB).await.unwrap();
+            expected[3585] = !expected[3585];
+            other_pages.write_back_pages(other_handle, 0, &expected[..4 * KIB]).await.unwrap();
+            other.fsync(other_handle).await.unwrap();
+            page[..2628].iter_mut().for_each(|byte| *byte = !*byte);
+            expected[..2628].copy_from_slice(&page[..2628]);
+            pages.write_back_pages(handle, 0, &page).await.unwrap();
+            let result = client.fsync(handle).await;
+            assert_eq!(result, Ok(()), "the page was refused: {origin:?}, {length} bytes");
+            fixture.assert_content(inode, &expected).await;
+        },
+    );
+}
+
+#[test]
+fn evicted_page_of_a_staged_file_is_merged() {
+    merge_page_without_extents(PageOrigin::LoadOfStagedFile, 5000, 0);
+}
+
+#[test]
+fn evicted_page_is_merged_if_another_client_stores_to_a_byte_of_an_own_commit() {
+    use PageOrigin::*;
+    for origin in [LoadOverUncommittedWrite, CachedWrite, SavedStores] {
+        for (length, later_length) in [(5000, 0), (200 * KIB, 128 * KIB)] {
+            merge_page_without_extents(origin, length, later_length);
+        }
+    }
+}
+
+#[test]
+#[should_panic(expected = "the page was refused")]
+fn known_issue_evicted_page_is_merged_after_megabytes_of_small_own_commits() {
+    merge_page_without_extents(PageOrigin::SavedStores, 3 * MIB, 2 * MIB);
 }
 
 /// Another client rewrites the first 8 bytes, of which only the last 4 get new values.

@@ -12,8 +12,7 @@ const USER: &UserCredentials =
     &UserCredentials { uid: 1000, gid: 1000, groups: Some(Vec::new()), capabilities: 0 };
 
 #[test]
-#[should_panic(expected = "root's schedule has made only")]
-fn known_issue_schedules_of_one_user_do_not_delay_those_of_root() {
+fn schedules_of_one_user_do_not_delay_those_of_root() {
     const INTERVAL_COUNT: u32 = 8;
     run_default_scenario(async |scenario @ Scenario { a, .. }| {
         a.make_directory(ROOT, "source").await.unwrap();
@@ -44,8 +43,7 @@ fn known_issue_schedules_of_one_user_do_not_delay_those_of_root() {
 }
 
 #[test]
-#[should_panic(expected = "one user has taken all watches")]
-fn known_issue_waiters_of_one_user_leave_watches_for_root() {
+fn waiters_of_one_user_leave_watches_for_root() {
     run_default_scenario(async |scenario @ Scenario { a, .. }| {
         a.write_file(&create_location(ROOT, "present"), b"").await.unwrap();
         let (watches, mut waiters) = (a.client.get_watches(), FuturesUnordered::new());

@@ -1,6 +1,6 @@
-//! Runs the snapshot schedules, one at a time. Only the root directory's shard has any.
+//! Runs the snapshot schedules, one at a time, and their users take turns. Only the root directory's shard has any.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use parking_lot::Mutex;
@@ -37,36 +37,43 @@ impl Leader {
     }
 
     async fn run_snapshot_schedules(&self, context: NodeContext) {
-        let mut retry_times = BTreeMap::new();
+        // The start of the last run of each user and of each schedule, and the earliest next one of the latter.
+        let (mut user_times, mut run_times) = (BTreeMap::new(), BTreeMap::<_, (_, _)>::new());
+        self.runtime.sleep(CHECK_INTERVAL.get_value()).await;
         loop {
-            self.runtime.sleep(CHECK_INTERVAL.get_value()).await;
-            retry_times.retain(|_, time| *time > self.runtime.now());
-            let due_numbers = self.read(|reader| {
+            let now = self.runtime.now();
+            let next_schedule = self.read(|reader| {
                 let schedules = reader.state.snapshots.get_schedules();
                 self.trees
                     .schedule_failures
                     .lock()
                     .retain(|number, _| schedules.contains_key(number));
-                reader.state.list_due_schedules(context.choose_time())
+                run_times.retain(|number, _| schedules.contains_key(number));
+                let uids = BTreeSet::from_iter(schedules.values().map(|row| row.creator.uid));
+                user_times.retain(|uid, _| uids.contains(uid));
+                let number = (reader.state.list_due_schedules(context.choose_time()).into_iter())
+                    .filter(|number| run_times.get(number).is_none_or(|(_, next)| *next <= now))
+                    .min_by_key(|number| {
+                        (user_times.get(&schedules[number].creator.uid), run_times.get(number))
+                    })?;
+                Some((number, schedules[&number].clone()))
             });
-            for number in due_numbers {
-                let schedule = self
-                    .read(|reader| reader.state.snapshots.get_schedules().get(&number).cloned());
-                let Some(schedule) = schedule.filter(|_| !retry_times.contains_key(&number)) else {
-                    continue;
-                };
-                let Err(error) = self.run_schedule(&context, &schedule).await else {
-                    self.trees.schedule_failures.lock().remove(&number);
-                    continue;
-                };
-                tracing::warn!(key = ?schedule.key, %error, "cannot run a snapshot schedule");
-                metrics::counter!("stripefold_metadata_snapshot_failures_total").increment(1);
-                let delay = schedule.policy.interval.min(MAX_RETRY_DELAY.get_value());
-                retry_times.insert(number, self.runtime.now() + delay);
-                let failure =
-                    ScheduleFailure { key: schedule.key, time: context.choose_time(), error };
-                self.trees.schedule_failures.lock().insert(number, failure);
-            }
+            let Some((number, schedule)) = next_schedule else {
+                self.runtime.sleep(CHECK_INTERVAL.get_value()).await;
+                continue;
+            };
+            user_times.insert(schedule.creator.uid, now);
+            let Err(error) = self.run_schedule(&context, &schedule).await else {
+                run_times.insert(number, (now, now + CHECK_INTERVAL.get_value()));
+                self.trees.schedule_failures.lock().remove(&number);
+                continue;
+            };
+            tracing::warn!(key = ?schedule.key, %error, "cannot run a snapshot schedule");
+            metrics::counter!("stripefold_metadata_snapshot_failures_total").increment(1);
+            let delay = schedule.policy.interval.min(MAX_RETRY_DELAY.get_value());
+            run_times.insert(number, (now, self.runtime.now() + delay));
+            let failure = ScheduleFailure { key: schedule.key, time: context.choose_time(), error };
+            self.trees.schedule_failures.lock().insert(number, failure);
         }
     }
 

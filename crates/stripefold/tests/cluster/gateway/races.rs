@@ -253,12 +253,12 @@ fn download_fails_if_its_remaining_bytes_are_overwritten_but_not_after_an_append
     }
 }
 
-#[test]
-fn download_of_an_appended_file_outlasts_the_recent_changes_of_its_shard() {
+/// The client reads `read_length` bytes between the append and the other changes of the shard.
+fn check_download_of_an_appended_file(length: usize, read_length: usize) {
     let fixture = Fixture::start();
     let gateway = fixture.start_gateway(&[]);
     let [path, other_path] = ["file", "other"].map(|name| fixture.root.join("bucket").join(name));
-    let content = generate_bytes(1, 64 << 20);
+    let content = generate_bytes(1, length);
     fs::write(&other_path, "other").unwrap();
     fs::write(&path, &content).unwrap();
     let [file, other] =
@@ -270,13 +270,23 @@ fn download_of_an_appended_file_outlasts_the_recent_changes_of_its_shard() {
     file.write_all_at(b"appended", content.len() as u64).unwrap();
     file.sync_all().unwrap();
     gateway.send_http("owner", "HEAD /bucket/file", b"").expect_status(200);
-    // More than the buffers hold, so the gateway reads after the append.
-    const READ_LENGTH: usize = 32 << 20;
-    curl.stdout.as_mut().unwrap().read_exact(&mut vec![0; READ_LENGTH]).unwrap();
+    curl.stdout.as_mut().unwrap().read_exact(&mut vec![0; read_length]).unwrap();
     (0..40_000).for_each(|index| other.write_all_at(b"x", 2 * index).unwrap());
     other.sync_all().unwrap();
     let output = curl.wait_with_output().unwrap();
-    assert!(output.stdout == content[1 + READ_LENGTH..], "{} bytes", output.stdout.len());
+    assert!(output.stdout == content[1 + read_length..], "{} bytes", output.stdout.len());
+}
+
+#[test]
+fn download_of_an_appended_file_outlasts_the_recent_changes_of_its_shard() {
+    // More than the buffers hold, so the gateway reads after the append.
+    check_download_of_an_appended_file(64 << 20, 32 << 20);
+}
+
+#[test]
+fn stalled_download_of_an_appended_file_outlasts_the_recent_changes_of_its_shard() {
+    // The extents of this length fit into the inode, and so have one version.
+    check_download_of_an_appended_file(24 << 20, 0);
 }
 
 #[test]

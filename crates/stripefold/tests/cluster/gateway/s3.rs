@@ -329,12 +329,20 @@ fn delete_of_a_directory_key_keeps_the_other_keys() {
 }
 
 #[test]
-#[should_panic(expected = "the copy has outdated metadata")]
-fn known_issue_write_to_a_copy_keeps_the_stored_headers() {
+fn copy_keeps_the_stored_headers_only_with_the_uploaded_bytes() {
     let fixture = Fixture::start();
     let (gateway, bucket) = (fixture.start_gateway(&[]), fixture.root.join("bucket"));
-    gateway.send_s3("owner", "PUT /bucket/file\nx-amz-meta-mtime: 17", b"old").expect_status(200);
-    crate::posix::support::run_script(&bucket, "cp -a file copy; printf new >copy");
-    let headers = gateway.send_s3("owner", "HEAD /bucket/copy", b"").expect_status(200).headers;
-    assert!(!headers.contains("x-amz-meta"), "the copy has outdated metadata");
+    let script = "overwrite() { printf new | dd of=$1 conv=notrunc status=none; }
+        for name in kept overwritten extended; do cp -a file $name; done
+        overwrite overwritten; truncate -s 1M extended; overwrite file; cp -a file late; rm file";
+    for length in [3, 300 << 10] {
+        let request = "PUT /bucket/file\nx-amz-meta-mtime: 17";
+        gateway.send_s3("owner", request, &vec![b'x'; length]).expect_status(200);
+        crate::posix::support::run_script(&bucket, script);
+        for name in ["kept", "overwritten", "extended", "late"] {
+            let response = gateway.send_s3("owner", &format!("HEAD /bucket/{name}"), b"");
+            let has_metadata = response.expect_status(200).headers.contains("x-amz-meta");
+            assert_eq!(has_metadata, name == "kept", "copy {name:?} of {length} bytes");
+        }
+    }
 }

@@ -1,10 +1,13 @@
 //! The last heartbeat of each node, and the failure detector.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 use std::time::Duration;
 
 use stripefold_platform::Instant;
-use stripefold_protocol::controller::{ProcessDescription, StorageHeartbeat, Verifications};
+use stripefold_protocol::controller::{
+    ProcessDescription, ProcessIdentity, StorageHeartbeat, Verifications,
+};
 use stripefold_protocol::history::get_timeline;
 use stripefold_protocol::latency::{LatencyClass, NodeLatency};
 use stripefold_protocol::{
@@ -21,6 +24,8 @@ use crate::state::ClusterState;
 pub const DOWN_TIMEOUT: Duration = Duration::from_secs(3);
 /// Nodes that fall silent together all pass this limit before the first passes [`DOWN_TIMEOUT`].
 const LATE_TIMEOUT: Duration = Duration::from_millis(1500);
+/// A node that answers probes stays up for this long without a heartbeat, which its rebuilds need.
+const MAX_ANSWERED_SILENCE: Duration = Duration::from_secs(12);
 /// Divides `node_out_timeout` for a node in a group that has lost two slots.
 const URGENT_TIMEOUT_DIVISOR: u32 = 6;
 /// Multiplies `node_out_timeout` for the nodes of [`Observations::list_deferred_nodes`]. By default, an
@@ -38,6 +43,8 @@ const MAX_PROBE_FAILURE_COUNT: u32 = 3;
 pub struct Observation {
     /// The time without a heartbeat during which this leader was running.
     silence: Duration,
+    /// `silence` when the node last answered a probe of [`Observations::list_late_nodes`].
+    answered_silence: Duration,
     /// The sum of the node's outages since it was last up for `node_out_timeout`.
     downtime: Duration,
     /// The time since the node's last outage or restart.
@@ -60,6 +67,16 @@ pub struct Observation {
     /// A time and the node's `rebuilt_bytes` at that time.
     rate_sample: Option<(Instant, u64)>,
     pub rebuild_bytes_per_second: u64,
+}
+
+impl Observation {
+    fn is_overdue(&self) -> bool {
+        self.silence >= self.answered_silence + DOWN_TIMEOUT
+    }
+
+    fn end_silence(&mut self) {
+        (self.silence, self.answered_silence) = Default::default();
+    }
 }
 
 pub struct Observations(BTreeMap<NodeId, Observation>);
@@ -86,7 +103,8 @@ impl Observations {
 
     fn record_contact(&mut self, id: NodeId) -> &mut Observation {
         let observation = self.0.entry(id).or_default();
-        (observation.silence, observation.has_reported) = (Duration::ZERO, true);
+        observation.end_silence();
+        observation.has_reported = true;
         observation
     }
 
@@ -95,10 +113,31 @@ impl Observations {
     pub fn record_client_traffic(&mut self, samples: &[NodeLatency]) {
         for sample in samples.iter().filter(|sample| sample.class == LatencyClass::Queued) {
             if let Some(seen) = self.0.get_mut(&sample.node)
-                && seen.silence < DOWN_TIMEOUT
+                && !seen.is_overdue()
             {
-                (seen.silence, seen.probe_failure_count) = (Duration::ZERO, 0);
+                seen.end_silence();
+                seen.probe_failure_count = 0;
             }
+        }
+    }
+
+    /// The storage nodes that are about to be marked as down.
+    pub fn list_late_nodes(&self, state: &ClusterState) -> Vec<Arc<Node>> {
+        let is_late = |seen: &Observation| {
+            (LATE_TIMEOUT..MAX_ANSWERED_SILENCE).contains(&seen.silence) && !seen.is_overdue()
+        };
+        let nodes = state.map.nodes.values().filter(|node| node.kind == NodeKind::Storage);
+        nodes.filter(|node| node.is_up && self.get(node.id).is_some_and(is_late)).cloned().collect()
+    }
+
+    /// A saturated link loses packets, and each loss delays one connection for longer. So an answer on
+    /// another connection postpones the verdict (I12). A restarted process has to send a heartbeat.
+    pub fn record_late_answer(&mut self, identity: ProcessIdentity) {
+        if let Some(seen) = self.0.get_mut(&identity.node)
+            && seen.process.is_some_and(|process| process.id == identity.process_id)
+            && !seen.is_overdue()
+        {
+            seen.answered_silence = seen.silence;
         }
     }
 
@@ -330,7 +369,7 @@ impl Observations {
             for node in members {
                 let is_live = self.is_live(&node);
                 let Some(observation) = self.0.get_mut(&node.id) else { continue };
-                let is_down = observation.silence >= DOWN_TIMEOUT && !is_majority_silent;
+                let is_down = observation.is_overdue() && !is_majority_silent;
                 let is_up = is_live || (node.is_up && !is_down);
                 if is_up != node.is_up
                     && let Some(node) = state.edit_node(node.id)

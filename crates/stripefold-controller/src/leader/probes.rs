@@ -5,8 +5,9 @@ use std::convert::Infallible;
 use std::sync::Arc;
 use std::time::Duration;
 
-use futures::FutureExt;
 use futures::future::{join, join_all, select_ok};
+use futures::stream::FuturesUnordered;
+use futures::{FutureExt, StreamExt};
 use stripefold_protocol::controller::{ProbeNode, ProcessIdentity};
 use stripefold_protocol::{Address, Node, NodeId, NodeKind, Result};
 
@@ -18,6 +19,7 @@ const INDIRECT_PROBE_DELAY: Duration = Duration::from_millis(250);
 /// One of them can be the leader itself.
 const INDIRECT_PROBE_COUNT: usize = 3;
 const VERIFICATION_INTERVAL: Duration = Duration::from_secs(3);
+const LATE_PROBE_INTERVAL: Duration = Duration::from_millis(400);
 
 impl Leader {
     /// Returns the process at `address`, even if only the leader's own link to it is broken.
@@ -51,8 +53,12 @@ impl Leader {
         nodes.filter(|node| observations.is_live_or_awaited(node)).cloned().collect()
     }
 
-    /// Finds the nodes that have become unreachable after their admission, as by a firewall rule.
     pub(super) async fn verify_addresses(&self) -> Infallible {
+        join(self.probe_live_nodes(), self.probe_late_nodes()).await.0
+    }
+
+    /// Finds the nodes that have become unreachable after their admission, as by a firewall rule.
+    async fn probe_live_nodes(&self) -> Infallible {
         loop {
             self.cluster.get_runtime().sleep(VERIFICATION_INTERVAL).await;
             let verify_address = |node: Arc<Node>| async move {
@@ -60,6 +66,27 @@ impl Leader {
                 self.observations.lock().record_probe(node.id, is_answering);
             };
             join_all(self.list_probe_targets().into_iter().map(verify_address)).await;
+        }
+    }
+
+    /// Probes the storage nodes whose heartbeats are late.
+    async fn probe_late_nodes(&self) -> Infallible {
+        let mut probes = FuturesUnordered::new();
+        let mut timer = self.cluster.get_runtime().sleep(LATE_PROBE_INTERVAL);
+        loop {
+            tokio::select! {
+                biased;
+                Some(result) = probes.next() => if let Ok(identity) = result {
+                    self.observations.lock().record_late_answer(identity);
+                },
+                () = &mut timer => {
+                    let state = self.get_state();
+                    for node in self.observations.lock().list_late_nodes(&state) {
+                        probes.push(async move { self.identify_process(&node.address).await });
+                    }
+                    timer = self.cluster.get_runtime().sleep(LATE_PROBE_INTERVAL);
+                }
+            }
         }
     }
 

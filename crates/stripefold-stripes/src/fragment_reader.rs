@@ -15,6 +15,7 @@ use stripefold_protocol::timing::Tunable;
 use stripefold_protocol::{ClusterMap, NodeId, Result, Stripe, StripeId};
 
 use crate::nodes::{Call, Health, StorageNodes};
+use crate::standby_connections::connect_to_placement_group;
 
 const MAX_REDIRECT_COUNT: usize = 256;
 /// Shorter than the time for which a node caches an unused fragment.
@@ -95,19 +96,23 @@ pub async fn read_blocks(
             .map(|result| parse_payload(result?.1))
     };
     let (map, key) = (nodes.cluster.get_map(), (stripe.id, call.node.id));
-    let cache_id = match nodes.redirects.use_redirect(key, &read, nodes.runtime.now()) {
+    let choose_member = || Some(nodes.cache_group.choose_member(nodes, &read, call.node)?.id);
+    let use_redirect = || nodes.redirects.use_redirect(key, &read, nodes.runtime.now());
+    let cache_id = match choose_member().or_else(use_redirect) {
         Some(id) => id,
         None => {
+            connect_to_placement_group(&nodes.cluster, &stripe, call.node);
             let request = ReadOrRedirect(read.clone());
             let (id, payload) = nodes.call(call, &request, Vec::new(), report_late).await?;
             if let Some(id) = id {
+                nodes.cache_group.record_hot_stripe(stripe.id, nodes.runtime.now());
                 let siblings = read.is_short().then(|| list_sibling_redirects(&map, &read, id));
                 for (key, id) in siblings.flatten().into_iter().flatten().chain([(key, id)]) {
                     nodes.redirects.insert_redirect(key, id, &read, nodes.runtime.now());
                 }
             }
             let Some(id) = id.filter(|_| payload.is_empty()) else { return parse_payload(payload) };
-            id
+            choose_member().unwrap_or(id)
         }
     };
     let (late_sender, late_receiver) = oneshot::channel::<()>();

@@ -410,7 +410,7 @@ impl ImageReader {
         match *data {
             ExtentData::Inline(ref bytes) => Ok(bytes.clone()),
             ExtentData::Stripe { stripe, offset, length } => {
-                self.store.read_range(stripe, offset, length).await
+                self.store.read_shared_range(stripe, offset, length).await
             }
         }
     }

@@ -1,6 +1,7 @@
 //! Reads, writes and checks stripes, for mounts and metadata nodes. See docs/design/data-path.md.
 
 mod buffer_pool;
+mod cache_group;
 mod compressed_reader;
 mod compression;
 mod fragment_reader;

@@ -23,6 +23,7 @@ use stripefold_protocol::{Errno, Error, Node, NodeId, Request, Result, Stripe};
 use stripefold_rpc::ClusterClient;
 use tokio::sync::{Notify, Semaphore};
 
+use crate::cache_group::CacheGroup;
 use crate::compressed_reader::FrameIndexCache;
 use crate::fragment_reader::Redirects;
 use crate::hedge::{HedgePolicy, MAX_FAULTY_DOMAIN_COUNT, RequestClass, STRAGGLER_FACTOR};
@@ -122,6 +123,7 @@ pub struct StorageNodes {
     pub runtime: Runtime,
     pub affinity: Mutex<GroupAffinity>,
     pub redirects: Redirects,
+    pub cache_group: CacheGroup,
     pub(crate) frame_indexes: FrameIndexCache,
     pub outage: StorageOutage,
     /// Until then, full nodes count as having no garbage, and stripes may leave them out.
@@ -205,6 +207,7 @@ impl StorageNodes {
             affinity: Mutex::default(),
             narrow_stripes_end: Mutex::default(),
             redirects: Redirects::default(),
+            cache_group: CacheGroup::default(),
             frame_indexes: FrameIndexCache::default(),
             outage: StorageOutage::default(),
             state: Mutex::default(),
@@ -481,7 +484,10 @@ impl StorageNodes {
                     if self.check_health(upstream, now) >= Health::Silent {
                         return "suspected";
                     }
-                    self.start_probe(upstream);
+                    // The handshakes of all waiting readers would delay the fetch further.
+                    if self.cluster.get_rpc().has_connection(&upstream.address) {
+                        self.start_probe(upstream);
+                    }
                 }
                 if reordering
                     >= MAX_CACHE_FILL_DELAY.get_value()
@@ -592,14 +598,22 @@ impl StorageNodes {
         {
             return false;
         }
-        let Some(class) = silence.bulk_class else { return true };
         // This reveals a saturated link before the estimates do.
         let overdue_nodes = nodes.iter().filter(|(_, node)| {
-            let oldest_start = node.bulk_starts.iter().find_map(Weak::upgrade);
-            node.suspicion.is_none() && oldest_start.is_some_and(|start| *start <= silence.start)
+            let is_overdue = match silence.bulk_class {
+                Some(_) => (node.bulk_starts.iter().find_map(Weak::upgrade))
+                    .is_some_and(|start| *start <= silence.start),
+                // A short request also waits for a slow disk, which delays no probe.
+                None => node
+                    .silence
+                    .is_some_and(|other| now - other.start >= MIN_CHECK_INTERVAL.get_value()),
+            };
+            node.suspicion.is_none() && is_overdue
         });
         let domains = overdue_nodes.filter_map(|(id, _)| Some(&map.nodes.get(id)?.failure_domain));
-        now - silence.start >= policy.get_gap_limit(class, now)
+        silence
+            .bulk_class
+            .is_none_or(|class| now - silence.start >= policy.get_gap_limit(class, now))
             && domains.collect::<FxHashSet<_>>().len() <= MAX_FAULTY_DOMAIN_COUNT
     }
 

@@ -119,6 +119,17 @@ impl PackStore {
         }
     }
 
+    /// Like [`Self::read_range`], for a stripe that many clients read.
+    pub async fn read_shared_range(
+        &self,
+        stripe: Stripe,
+        offset: u32,
+        length: u32,
+    ) -> Result<Bytes> {
+        self.writer.nodes.cache_group.record_shared_stripe(stripe.id);
+        self.read_range(stripe, offset, length).await
+    }
+
     /// Returns `length` verified bytes at `offset` of the stripe's user data.
     pub async fn read_range(&self, stripe: Stripe, offset: u32, length: u32) -> Result<Bytes> {
         let deadline = self.writer.nodes.compute_deadline();

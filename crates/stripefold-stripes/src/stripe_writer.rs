@@ -25,6 +25,7 @@ use tokio::sync::Semaphore;
 use crate::buffer_pool::{BufferPool, PooledBuffer};
 use crate::nodes::{Call, StorageNodes, StripeWrite};
 use crate::placement::{Placement, SpaceClass, choose_other_placement, choose_placement};
+use crate::standby_connections::connect_to_placement_group;
 
 const PLACEMENT_RETRY_DELAY: Tunable = Tunable::from_millis(20);
 const MAX_CONCURRENT_ATTEMPTS: usize = 4;
@@ -350,6 +351,7 @@ async fn write_stripes<R>(
         let stripe = encoded.get_stripe();
         for (fragment_index, slot) in (0..).zip(stripe.iterate_slots()) {
             let node = placement.get_holder(slot);
+            connect_to_placement_group(&nodes.cluster, &stripe, node);
             let group_epoch = placement.group.epoch;
             let call = Call::for_write(node, &stripe, &stripe_write, deadline);
             let latency_sample = nodes.take_latency_sample(call.class);

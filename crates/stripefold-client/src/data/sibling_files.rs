@@ -146,6 +146,9 @@ impl Context {
     /// Call when the start of `inode` is read.
     pub(super) fn prefetch_siblings(self: &Arc<Self>, inode: &Inode) {
         let Some(pieces) = self.list_remote_pieces(inode) else { return };
+        for piece in pieces.iter().filter(|_| inode.is_from_image) {
+            self.nodes.cache_group.record_shared_stripe(piece.stripe.id);
+        }
         let is_absent = !self.prefetches.contains_all(&pieces);
         if !(is_absent && self.are_on_disk(&pieces)) {
             // In a pack this file lies between its siblings, so it shares their request.

@@ -2,6 +2,7 @@
 
 #![recursion_limit = "256"]
 
+mod cache_groups;
 mod compression;
 mod delayed_stores;
 mod disjoint_stores;

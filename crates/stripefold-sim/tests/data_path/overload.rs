@@ -126,6 +126,32 @@ fn saturated_node_stays_up_without_heartbeats_while_it_serves_clients() {
     });
 }
 
+/// After packet losses, the retransmission timeout of one connection can exceed `DOWN_TIMEOUT`.
+#[test]
+fn node_without_clients_stays_up_while_only_the_connections_of_its_heartbeats_stall() {
+    run_test(
+        2,
+        |_| {},
+        async |fixture| {
+            let (network, admin) = (fixture.world.get_network(), fixture.cluster.get_admin());
+            let metadata_nodes = fixture.cluster.get_nodes(NodeKind::Metadata);
+            let (busy_node, other_nodes) = fixture.storage_nodes.split_first().unwrap();
+            let machines = metadata_nodes.iter().chain(other_nodes).map(|node| &node.machine);
+            let mut machines = Vec::from_iter(machines.cloned());
+            machines.push(fixture.cluster.add_machine("observer"));
+            let platform = machines.last().unwrap().start(Role::Client);
+            let observer =
+                ClusterClient::new(platform.runtime, platform.network, admin.get_config().clone());
+            network.block_inbound_rack_writes(&Vec::from_iter(&machines), 0);
+            let id = fixture.cluster.find_node_id(busy_node).unwrap();
+            let verdict = observer.wait_for_map(|map| map.nodes.values().any(|node| !node.is_up));
+            let (map, duration) = fixture.measure_duration(verdict).await;
+            assert!((12..=16).contains(&duration.as_secs()), "a node is down after {duration:?}");
+            assert!(!map.nodes[&id].is_up);
+        },
+    );
+}
+
 #[test]
 fn all_nodes_share_the_reads_of_a_hot_file() {
     run_on_large_cluster(DEFAULT_TIMEOUT, async |fixture| {
@@ -162,14 +188,12 @@ fn other_nodes_share_the_reads_of_a_hot_stripe_of_256_kib() {
 }
 
 #[test]
-#[should_panic(expected = "the reads are amplified")]
-fn known_issue_first_short_reads_of_many_clients_behind_a_long_queue_are_not_amplified() {
+fn first_short_reads_of_many_clients_behind_a_long_queue_are_not_amplified() {
     assert_hot_stripe_of_256_kib_is_shared(30_000_000);
 }
 
 #[test]
-#[should_panic(expected = "the reads are amplified")]
-fn known_issue_first_short_reads_of_many_clients_on_slow_links_are_not_amplified() {
+fn first_short_reads_of_many_clients_on_slow_links_are_not_amplified() {
     assert_hot_stripe_of_256_kib_is_shared(10_000_000);
 }
 
@@ -253,6 +277,8 @@ fn cache_node_fetches_each_chunk_once_and_only_if_it_is_read() {
             let response = rpc.call_with_payload(&cache_address, &request, vec![], DEFAULT_TIMEOUT);
             assert!(response.await.unwrap() == expected);
             assert_eq!(fixture.take_count("ReadFragment"), expected_fetch_count);
+            // The next wave of jobs finds the chunks too.
+            fixture.sleep_milliseconds(30_000).await;
         }
     });
 }

@@ -19,6 +19,8 @@ const REQUIRED_MISS_COUNT: u32 = 3;
 /// A prefetch spends credit. A further miss in a directory earns half its weight, up to this. It is
 /// small, because each of a thousand jobs that read random files wastes it.
 const INITIAL_CREDIT: i64 = 1 << 20;
+/// Beyond this many sessions in the file's shard, the initial credit shrinks in proportion, to an eighth.
+const MAX_FULL_CREDIT_RANK: i64 = 64;
 const MAX_CREDIT: i64 = 32 << 20;
 /// A hit earns this multiple of its weight.
 const HIT_CREDIT_FACTOR: i64 = 4;
@@ -42,6 +44,7 @@ const MAX_DIRECTORY_COUNT: usize = 256;
 /// Reads before a pause of this length are forgotten. The kernel can have dropped their pages.
 const IDLE_TIMEOUT: Tunable = Tunable::from_secs(30);
 
+#[derive(Default)]
 pub(super) struct SiblingFiles(Mutex<State>);
 
 #[derive(Default)]
@@ -79,12 +82,6 @@ impl Directory {
         };
         (self.writers.len() < MAX_WRITER_COUNT && !self.writers.contains(&stripe.id.session))
             .then_some(stripe.id.session)
-    }
-}
-
-impl Default for SiblingFiles {
-    fn default() -> Self {
-        Self(Mutex::new(State { credit: INITIAL_CREDIT, ..State::default() }))
     }
 }
 
@@ -226,13 +223,22 @@ impl Context {
         (self.get_settings().read_ahead_size.as_u64() / READ_AHEAD_SHARE_DIVISOR) as i64
     }
 
+    fn compute_initial_credit(&self, shard: ShardId) -> i64 {
+        let session = self.metadata.sessions.find_shard_session(shard);
+        let rank = session.map_or(0, |session| session.get_terms().rank as i64);
+        let rank = rank.clamp(MAX_FULL_CREDIT_RANK, 8 * MAX_FULL_CREDIT_RANK);
+        INITIAL_CREDIT * MAX_FULL_CREDIT_RANK / rank
+    }
+
     /// Returns the files to prefetch.
     fn record_file_read(&self, inode: &Inode, is_absent: bool) -> Vec<Selection> {
         let (shard, now, mut files) = (inode.id.get_shard(), self.runtime.now(), Vec::new());
+        let initial_credit = self.compute_initial_credit(shard);
         let mut state = self.sibling_files.0.lock();
         let State { credit, miss_count, last_read_time, directories } = &mut *state;
-        if now - std::mem::replace(last_read_time, now) > IDLE_TIMEOUT.get_value() {
-            (*miss_count, *credit) = (0, INITIAL_CREDIT);
+        let idle_duration = now - std::mem::replace(last_read_time, now);
+        if *miss_count == 0 || idle_duration > IDLE_TIMEOUT.get_value() {
+            (*miss_count, *credit) = (0, initial_credit);
         }
         let directory = directories.ensure_directory((shard, inode.parent), now);
         let is_first_read = directory.seen_files.is_empty();

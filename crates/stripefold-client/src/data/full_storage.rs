@@ -2,6 +2,7 @@
 //! it, and otherwise before that call returns.
 
 use std::sync::Arc;
+use std::task::Poll;
 
 use bytes::Bytes;
 use futures::{FutureExt, StreamExt, future};
@@ -113,6 +114,16 @@ impl Context {
 impl File {
     /// Stores the bytes of a write that the mount's window does not cover.
     pub(super) async fn store_before_acknowledging(&self, data: &[u8]) -> Result<StoredData> {
+        // A mount polls each write once and repeats it if it has to wait, which would send the bytes twice.
+        let mut has_yielded = false;
+        future::poll_fn(|context| match std::mem::replace(&mut has_yielded, true) {
+            true => Poll::Ready(()),
+            false => {
+                context.waker().wake_by_ref();
+                Poll::Pending
+            }
+        })
+        .await;
         metrics::counter!("stripefold_client_unbuffered_writes_total").increment(1);
         let deadline = self.context.compute_deadline();
         let (session, data) = (self.get_session().await?, Bytes::copy_from_slice(data));

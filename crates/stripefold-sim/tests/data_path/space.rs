@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use bytesize::ByteSize;
+use futures::FutureExt;
 use futures::future::join_all;
 use stripefold_client::{AllocateMode, OpenOptions};
 use stripefold_protocol::metadata::RenameMode;
@@ -239,6 +240,23 @@ fn ordinary_writes_send_no_request_for_space() {
             assert_eq!(names.map(|name| fixture.take_count(name)), [0; 3]);
         },
     );
+}
+
+/// A mount polls a write once on the thread that has read the request, and then starts it again.
+#[test]
+fn unbuffered_write_that_is_cancelled_after_one_poll_sends_nothing() {
+    run_test(1, limit_capacity, async |fixture| {
+        let ((inode, handle), data) = (fixture.create_file().await, fixture.generate_data(2 * MIB));
+        fixture.writer.write(handle, 0, &data[..KIB]).await.unwrap();
+        fixture.writer.fsync(handle).await.unwrap();
+        fixture.take_count("WriteFragment");
+        assert!(fixture.writer.write(handle, 0, &data).now_or_never().is_none());
+        assert_eq!(fixture.take_count("WriteFragment"), 0);
+        fixture.writer.write(handle, 0, &data).await.unwrap();
+        assert_eq!(fixture.take_count("stripefold_client_unbuffered_writes_total"), 1);
+        close_file(&fixture.writer, handle).await.unwrap();
+        fixture.assert_content(inode, &data).await;
+    });
 }
 
 #[test]

@@ -9,6 +9,7 @@ mod hedge;
 mod image_index;
 mod image_keys;
 mod image_reader;
+mod node_latencies;
 mod nodes;
 mod outage;
 mod pack_store;

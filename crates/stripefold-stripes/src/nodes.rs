@@ -15,7 +15,7 @@ use futures::future::{Either, select};
 use metrics::counter;
 use parking_lot::Mutex;
 use rustc_hash::{FxHashMap, FxHashSet};
-use stripefold_platform::{DecayingLatency, Instant, Runtime};
+use stripefold_platform::{Instant, Runtime};
 use stripefold_protocol::latency::{LatencyClass, NodeLatency};
 use stripefold_protocol::storage::{LatencySample, ProbeStorage, RepairFragment};
 use stripefold_protocol::timing::Tunable;
@@ -27,6 +27,7 @@ use crate::cache_group::CacheGroup;
 use crate::compressed_reader::FrameIndexCache;
 use crate::fragment_reader::Redirects;
 use crate::hedge::{HedgePolicy, MAX_FAULTY_DOMAIN_COUNT, RequestClass, STRAGGLER_FACTOR};
+use crate::node_latencies::NodeLatencies;
 use crate::outage::StorageOutage;
 use crate::placement::GroupAffinity;
 
@@ -51,8 +52,6 @@ const DISK_PENALTY: Tunable = Tunable::from_secs(1);
 const STRAGGLER_PENALTY_FACTOR: u32 = 4;
 /// Lets a write try every node of a full cluster before the first one counts as free again.
 const FULL_PENALTY_PER_NODE: Tunable = Tunable::from_millis(25);
-/// A slow node's latency decays, so that the node is tried again.
-const BULK_LATENCY_HALF_LIFE: Tunable = Tunable::from_secs(10);
 const MAX_CONCURRENT_REPAIR_REQUESTS: usize = 16;
 
 /// Ordered from best to worst.
@@ -82,7 +81,6 @@ struct NodeState {
     full_until: Instant,
     /// The start times of bulk requests, oldest first. Each running request owns its entry.
     bulk_starts: Vec<Weak<Instant>>,
-    bulk_latency: DecayingLatency,
     last_bulk_class: Option<RequestClass>,
     /// `Some` while a probe runs.
     silence: Option<Silence>,
@@ -116,6 +114,8 @@ impl NodeState {
 struct State {
     nodes: FxHashMap<NodeId, NodeState>,
     policy: HedgePolicy,
+    bulk_latencies: NodeLatencies,
+    short_write_latencies: NodeLatencies,
 }
 
 pub struct StorageNodes {
@@ -295,11 +295,15 @@ impl StorageNodes {
     }
 
     /// Grows with the recent latency and with the number of this client's bulk requests to `node`.
-    pub fn estimate_load(&self, node: NodeId, now: Instant) -> Duration {
-        self.update_node(node, |state| {
-            let latency = state.bulk_latency.get_estimate(BULK_LATENCY_HALF_LIFE.get_value(), now);
-            (latency + MIN_CHECK_INTERVAL.get_value()) * (state.count_bulk_requests() as u32 + 1)
-        })
+    pub fn estimate_load(&self, node: &Node, now: Instant) -> Duration {
+        let State { nodes, bulk_latencies, .. } = &*self.state.lock();
+        let request_count = nodes.get(&node.id).map_or(0, NodeState::count_bulk_requests) as u32;
+        (bulk_latencies.get_estimate(node, now) + MIN_CHECK_INTERVAL.get_value())
+            * (request_count + 1)
+    }
+
+    pub fn estimate_short_write_latency(&self, node: &Node, now: Instant) -> Duration {
+        self.state.lock().short_write_latencies.get_estimate(node, now)
     }
 
     pub fn take_latency_sample(&self, class: RequestClass) -> Option<LatencySample> {
@@ -317,7 +321,7 @@ impl StorageNodes {
         let start = self.runtime.now();
         let (mut probe_time, mut _bulk_start) = (start, None);
         let hedge_delay = {
-            let State { nodes, policy } = &mut *self.state.lock();
+            let State { nodes, policy, .. } = &mut *self.state.lock();
             let node = nodes.entry(call.node.id).or_default();
             if call.class.is_bulk() {
                 node.last_bulk_class = Some(call.class);
@@ -347,7 +351,8 @@ impl StorageNodes {
         };
         self.record_outcome(call.node, start, result.as_ref().err());
         if let Ok((_, payload)) = &result {
-            let (now, State { nodes, policy }) = (self.runtime.now(), &mut *self.state.lock());
+            let (now, State { nodes, policy, bulk_latencies, .. }) =
+                (self.runtime.now(), &mut *self.state.lock());
             if call.class.is_read() && payload.is_empty() {
                 // A redirect, which has waited behind the other readers of a hot fragment.
                 policy.record_queue_delay(now - start, now);
@@ -359,9 +364,7 @@ impl StorageNodes {
             policy.record_response(call.class, start, now);
             policy.earn_budget(call.length);
             if call.class.is_bulk() {
-                let latency = &mut nodes.entry(call.node.id).or_default().bulk_latency;
-                let add_sample = |previous| (previous + (now - start)) / 2;
-                latency.update_estimate(BULK_LATENCY_HALF_LIFE.get_value(), now, add_sample);
+                bulk_latencies.add_sample(call.node, now - start, now);
             }
         }
         result
@@ -421,6 +424,10 @@ impl StorageNodes {
     }
 
     fn record_latency(&self, call: &Call<'_>, latency: Duration) {
+        if call.class.to_latency_class() == Some(LatencyClass::ShortWrite) {
+            let now = self.runtime.now();
+            self.state.lock().short_write_latencies.add_sample(call.node, latency, now);
+        }
         if let Some(class) = call.class.to_latency_class().filter(|_| !self.is_overloaded()) {
             let node = call.node.id;
             self.cluster.record_latency(NodeLatency { node, class, latency, is_congested: false });
@@ -590,7 +597,7 @@ impl StorageNodes {
 
     fn is_suspicious(&self, silence: Silence, busy_until: Instant) -> bool {
         let (map, now) = (self.cluster.get_map(), self.runtime.now());
-        let State { nodes, policy } = &*self.state.lock();
+        let State { nodes, policy, .. } = &*self.state.lock();
         let min_end = silence.start + MIN_CHECK_INTERVAL.get_value() * (SILENT_CHECK_COUNT - 1);
         if now
             < min_end.max(busy_until + MIN_CHECK_INTERVAL.get_value())
@@ -627,7 +634,7 @@ impl StorageNodes {
         };
         // The queue can consist of the responses to abandoned requests, which nothing else reports.
         self.report_traffic(node.id, now - start);
-        let State { nodes, policy } = &mut *self.state.lock();
+        let State { nodes, policy, .. } = &mut *self.state.lock();
         let node = nodes.entry(node.id).or_default();
         policy.record_silence(domain, now - start, now);
         if suspicion_time.is_some() {

@@ -3,6 +3,7 @@
 use std::cmp::Reverse;
 use std::collections::BTreeSet;
 use std::sync::Arc;
+use std::time::Duration;
 
 use stripefold_platform::Instant;
 use stripefold_protocol::{
@@ -12,13 +13,18 @@ use stripefold_protocol::{
 
 use crate::nodes::{Health, StorageNodes};
 
-/// The search ends after this many groups unless none of them is usable.
-const SAMPLE_COUNT: usize = 16;
+/// The search ends after this many groups per required choice, unless none of them is usable. With an
+/// eighth of the nodes excluded, only a fifth of the groups allow the full k.
+const SAMPLES_PER_CHOICE: usize = 8;
 /// Free space decides between this many groups that allow the full k.
 const CHOICE_COUNT: usize = 2;
 /// A long stripe goes to one of the `CHOICE_COUNT` least loaded of this many groups. Otherwise all of a
 /// stream's uploads end up waiting for the slowest node.
-const LOAD_CHOICE_COUNT: usize = 8;
+const LOAD_CHOICE_COUNT: usize = 16;
+/// A stripe that needs only some of a group's slots avoids the nodes with more than this multiple of
+/// the latency that the fastest choice has, plus this margin. The others share the writes evenly.
+const MAX_LATENCY_FACTOR: u32 = 2;
+const LATENCY_MARGIN: Duration = Duration::from_millis(1);
 /// Below this node count a client soon has a connection to every node, so affinity gains nothing.
 const MIN_AFFINITY_NODE_COUNT: usize = 32;
 const MAX_AFFINITY_LENGTH: usize = 512 << 10;
@@ -223,7 +229,7 @@ impl Search<'_> {
         let group = self.map.placement_groups.get(group_index).filter(|group| group.is_writable)?;
         let parity_count = usize::from(group.code.parity_count);
         let first_slot = self.nodes.runtime.generate_index(group.slots.len());
-        let members: Vec<_> = (first_slot..group.slots.len())
+        let mut members: Vec<_> = (first_slot..group.slots.len())
             .chain(0..first_slot)
             .filter_map(|slot| Some((slot, self.map.nodes.get(&group.slots[slot].holder)?)))
             .filter(|(_, node)| {
@@ -232,9 +238,14 @@ impl Search<'_> {
                     && (node.is_up || worst_health < Health::Down)
                     && (should_use_full_nodes || !self.is_full(node.id))
             })
-            .take(self.get_data_count(group) + parity_count)
-            .map(|(slot, node)| (slot, node.clone()))
             .collect();
+        let width = self.get_data_count(group) + parity_count;
+        if members.len() > width {
+            self.remove_slow_members(&mut members, width);
+        }
+        let members = Vec::from_iter(
+            members.into_iter().take(width).map(|(slot, node)| (slot, node.clone())),
+        );
         (members.len() > parity_count).then(|| {
             let rotation = self.nodes.runtime.generate_index(members.len()) as u8;
             let may_use_reserve = matches!(self.class, SpaceClass::Reserved { .. });
@@ -242,17 +253,29 @@ impl Search<'_> {
         })
     }
 
+    /// Leaves at least `width` members, in their order.
+    fn remove_slow_members(&self, members: &mut Vec<(usize, &Arc<Node>)>, width: usize) {
+        let estimate =
+            |(_, node): &(_, &Arc<Node>)| self.nodes.estimate_short_write_latency(node, self.now);
+        let latencies = Vec::from_iter(members.iter().map(estimate));
+        let best_latency = *latencies.clone().select_nth_unstable(width - 1).1;
+        let (limit, mut latencies) =
+            (best_latency * MAX_LATENCY_FACTOR + LATENCY_MARGIN, latencies.into_iter());
+        members.retain(|_| latencies.next().is_some_and(|latency| latency <= limit));
+    }
+
     fn find(&self, worst_health: Health, should_use_full_nodes: bool) -> Option<Placement> {
         let groups = &self.map.placement_groups;
         let runtime = &self.nodes.runtime;
         let first_index = runtime.generate_index(groups.len());
-        let random_indexes = (0..SAMPLE_COUNT).map(|_| runtime.generate_index(groups.len()));
+        let sample_count = SAMPLES_PER_CHOICE * self.choice_count;
+        let random_indexes = (0..sample_count).map(|_| runtime.generate_index(groups.len()));
         let all_indexes = (0..groups.len()).map(|step| (first_index + step) % groups.len());
         let mut candidates = Vec::new();
         let mut full_width_count = 0;
         for (step, index) in random_indexes.chain(all_indexes).enumerate() {
             if full_width_count == self.choice_count
-                || (step >= SAMPLE_COUNT && !candidates.is_empty())
+                || (step >= sample_count && !candidates.is_empty())
             {
                 break;
             }
@@ -264,7 +287,7 @@ impl Search<'_> {
         if candidates.len() > CHOICE_COUNT {
             candidates.sort_by_cached_key(|placement| {
                 let members = placement.members.iter();
-                let loads = members.map(|(_, node)| self.nodes.estimate_load(node.id, self.now));
+                let loads = members.map(|(_, node)| self.nodes.estimate_load(node, self.now));
                 (Reverse(placement.get_data_count()), loads.max())
             });
             candidates.truncate(CHOICE_COUNT);

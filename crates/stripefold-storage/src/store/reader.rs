@@ -15,7 +15,9 @@ use super::watchdog::Watchdog;
 const MAX_READ_GAP: usize = 8 << 10;
 
 /// A longer transfer delays clients. With shorter ones, more clients come between two and cost a seek.
-const MAX_SPAN_LENGTH: u64 = 3 << 20;
+const MAX_ROTATING_SPAN_LENGTH: u64 = 3 << 20;
+/// Without seeks, a longer transfer of a scrub only raises the p99 of clients' reads.
+const MAX_SPAN_LENGTH: u64 = 512 << 10;
 /// The transfer of this length takes less time than a seek.
 const MAX_ROTATING_GAP: u64 = 1 << 20;
 
@@ -27,7 +29,10 @@ pub struct StoredPayload {
 
 /// Splits `entries`, which are in log order, into the parts that one transfer reads.
 pub(super) fn split_spans(mut entries: &[IndexEntry], is_rotating: bool) -> Vec<Vec<IndexEntry>> {
-    let max_gap = if is_rotating { MAX_ROTATING_GAP } else { MAX_READ_GAP as u64 };
+    let (max_gap, max_length) = match is_rotating {
+        true => (MAX_ROTATING_GAP, MAX_ROTATING_SPAN_LENGTH),
+        false => (MAX_READ_GAP as u64, MAX_SPAN_LENGTH),
+    };
     let get_end = |entry: &IndexEntry| u64::from(entry.position.offset) + entry.get_disk_length();
     let mut spans = Vec::new();
     while let Some(first) = entries.first() {
@@ -35,7 +40,7 @@ pub(super) fn split_spans(mut entries: &[IndexEntry], is_rotating: bool) -> Vec<
             let offset = u64::from(pair[1].position.offset);
             pair[1].position.segment == first.position.segment
                 && offset <= get_end(&pair[0]) + max_gap
-                && offset < u64::from(first.position.offset) + MAX_SPAN_LENGTH
+                && offset < u64::from(first.position.offset) + max_length
         };
         let (span, rest) = entries.split_at(1 + entries.windows(2).take_while(is_in_span).count());
         spans.push(span.to_vec());

@@ -8,7 +8,7 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 
 use crate::compact_map::CompactMapUpdate;
-use crate::latency::LatencyHistogram;
+use crate::latency::{LatencyHistogram, RebuildBaseline};
 use crate::{
     Address, ClusterMap, Node, NodeId, PlacementGroupId, RaftGroupId, Role, define_request,
 };
@@ -98,10 +98,15 @@ define_request!(
 /// Replaces [`HeartbeatWithLatencies`] with [`crate::Feature::Verifications`]. The response also has
 /// the sum of the timelines of all Raft groups, or `None` while one lacks a leader or a repair.
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct HeartbeatWithVerifications(pub HeartbeatWithLatencies, pub Verifications);
+pub struct HeartbeatWithVerifications(
+    pub HeartbeatWithLatencies,
+    pub Verifications,
+    /// From the last response.
+    pub RebuildBaseline,
+);
 define_request!(
-    7400, HeartbeatWithVerifications => (HeartbeatVerdict, Option<u32>, Option<u64>), Role::NODE,
-    "StorageHeartbeat"
+    7400, HeartbeatWithVerifications => (HeartbeatVerdict, Option<u32>, Option<u64>, RebuildBaseline),
+    Role::NODE, "StorageHeartbeat"
 );
 
 /// The health is not `Ok` while a storage node has a reason to doubt its fragments.

@@ -34,6 +34,17 @@ pub struct NodeLatency {
 pub struct ReportLatencies(pub Vec<NodeLatency>);
 define_request!(580, ReportLatencies => Duration, Role::ANY);
 
+/// What the controller has learned about the clients' latencies. Storage nodes return it with their
+/// next heartbeat, so that a new controller continues a rebuild at its rate.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct RebuildBaseline {
+    /// In percent of `min_rebuild_rate`.
+    pub rate_percent: u32,
+    /// By [class](crate::storage::LatencySample), the p99 without a rebuild, and during one at
+    /// `min_rebuild_rate`.
+    pub tails: BTreeMap<u8, (Duration, Option<Duration>)>,
+}
+
 /// Sample counts by bucket. Bucket `i` starts at 2^(i/8) microseconds.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct LatencyHistogram(BTreeMap<u8, u32>);

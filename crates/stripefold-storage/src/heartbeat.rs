@@ -11,6 +11,7 @@ use stripefold_protocol::controller::{
     HeartbeatVerdict, HeartbeatWithLatencies, HeartbeatWithVerifications, SlotAssignment,
     StorageHeartbeat, StorageUsage, Verifications,
 };
+use stripefold_protocol::latency::RebuildBaseline;
 use stripefold_protocol::{ClusterMap, Feature, RaftGroupId, Result};
 use tokio::sync::Notify;
 
@@ -30,6 +31,7 @@ pub struct Reports {
     /// The group epoch and the new value of `is_complete` of each slot.
     slots: Mutex<BTreeMap<SlotId, (u64, bool)>>,
     verifications: Mutex<Verifications>,
+    rebuild_baseline: Mutex<RebuildBaseline>,
     has_news: Notify,
     pub rebuilt_bytes: AtomicU64,
     /// For each slot under rebuild, an estimate of its bytes, or `None` before its first listing.
@@ -160,9 +162,11 @@ async fn send_heartbeat(
     let client_latencies = node.pacer.take_client_latencies();
     let request = HeartbeatWithLatencies { heartbeat, client_latencies };
     let (verdict, rate_percent) = if map.supports(Feature::Verifications) {
-        let request = HeartbeatWithVerifications(request, verifications);
-        let (verdict, rate_percent, timeline_sum) =
+        let baseline = node.reports.rebuild_baseline.lock().clone();
+        let request = HeartbeatWithVerifications(request, verifications, baseline);
+        let (verdict, rate_percent, timeline_sum, baseline) =
             node.cluster.call_leader(RaftGroupId::CONTROLLER, &request, deadline).await?;
+        *node.reports.rebuild_baseline.lock() = baseline;
         if let Some(sum) = timeline_sum {
             node.timeline_sum.send_if_modified(|known| std::mem::replace(known, sum) != sum);
         }

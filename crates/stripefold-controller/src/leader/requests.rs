@@ -29,11 +29,13 @@ pub(super) fn add_routes(controller: &Controller, router: &mut Router) {
     add_route(
         controller,
         router,
-        |leader, _, HeartbeatWithVerifications(request, verifications)| async move {
+        |leader, _, HeartbeatWithVerifications(request, verifications, baseline)| async move {
+            let now = leader.cluster.get_runtime().now();
+            leader.rebuild_rate.lock().adopt_baseline(baseline, now);
             let (verdict, rate) =
                 leader.clone().handle_latencies(request, Some(verifications)).await?;
-            let state = leader.get_state();
-            Ok((verdict, rate, leader.observations.lock().sum_timelines(&state)))
+            let (state, baseline) = (leader.get_state(), leader.rebuild_rate.lock().get_baseline());
+            Ok((verdict, rate, leader.observations.lock().sum_timelines(&state), baseline))
         },
     );
     add_route(controller, router, |leader, _, request| {

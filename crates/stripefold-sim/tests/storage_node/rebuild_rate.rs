@@ -9,7 +9,7 @@ use std::time::Duration;
 use futures::future::join_all;
 use stripefold_erasure::EncodedStripe;
 use stripefold_protocol::storage::{LatencySample, WriteFragment};
-use stripefold_protocol::{NodeId, PlacementGroup, Stripe};
+use stripefold_protocol::{NodeId, PlacementGroup, RaftGroupId, Stripe};
 
 use crate::requests::{call_node, create_stripe, create_write, delay_sweep};
 use crate::{Fixture, TIMEOUT, run_scenario_on_cluster};
@@ -76,6 +76,8 @@ struct Scenario {
     /// The stripes in the lost node's first slot, and in each other one.
     stripe_counts: [u32; 2],
     has_latency_samples: bool,
+    /// The controller's leader is killed when the rebuild starts.
+    has_election: bool,
     /// The duration of the rebuild minus that at `min_rebuild_rate`.
     expected_extra_seconds: Range<f64>,
 }
@@ -85,6 +87,7 @@ const ONE_LARGE_SLOT: Scenario = Scenario {
     data_count: 8,
     stripe_counts: [512, 24],
     has_latency_samples: false,
+    has_election: false,
     // The shares take effect with the second heartbeat.
     expected_extra_seconds: 0.0..2.5,
 };
@@ -117,6 +120,10 @@ fn check_rate(scenario: Scenario) {
             let measure_duration = async {
                 fixture.wait_for_incomplete_slots().await;
                 let start = world.now();
+                if scenario.has_election {
+                    fixture.cluster.get_status().await.unwrap();
+                    fixture.cluster.find_leader(RaftGroupId::CONTROLLER).unwrap().machine.kill();
+                }
                 let is_complete = || {
                     let groups = &admin.get_map().placement_groups;
                     groups.iter().flat_map(|group| &group.slots).all(|slot| slot.is_complete)
@@ -155,6 +162,19 @@ fn a_rebuild_exceeds_its_minimum_rate_while_client_latencies_are_normal() {
         data_count: 1,
         stripe_counts: [200; 2],
         has_latency_samples: true,
+        has_election: false,
         expected_extra_seconds: -9.0..-3.0,
+    });
+}
+
+#[test]
+fn a_rebuild_exceeds_its_minimum_rate_after_an_election_of_the_controller() {
+    // It takes 20 s at the minimum rate.
+    check_rate(Scenario {
+        data_count: 1,
+        stripe_counts: [300; 2],
+        has_latency_samples: true,
+        has_election: true,
+        expected_extra_seconds: -16.0..-4.0,
     });
 }

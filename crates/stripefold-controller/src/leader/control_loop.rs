@@ -9,9 +9,11 @@ use stripefold_platform::{Instant, Worker};
 use stripefold_protocol::{ClusterMap, NodeId, NodeKind, RaftGroupId, Result};
 
 use super::Leader;
+use super::slow_receivers::SlowReceivers;
 use super::status::export_metrics;
 use super::versions::activate_common_version;
 use crate::messages::LeaderReport;
+use crate::planning::moves::UnfitReceivers;
 use crate::planning::{Random, cohorts, moves, nodes, replicas};
 use crate::state::ClusterState;
 
@@ -47,7 +49,8 @@ pub(super) async fn run(leader: &Leader) {
         last_record_time: now,
         last_contact_time: now,
         last_plan: (now, 0),
-        last_exhausted_ids: BTreeSet::new(),
+        slow_receivers: SlowReceivers::default(),
+        last_unfit_receivers: UnfitReceivers::default(),
         last_replica_inputs: Default::default(),
         next_exclusion_time: now,
     };
@@ -66,7 +69,8 @@ struct ControlLoop<'a> {
     last_contact_time: Instant,
     /// The time and the map version of the last planning of slots.
     last_plan: (Instant, u64),
-    last_exhausted_ids: BTreeSet<NodeId>,
+    slow_receivers: SlowReceivers,
+    last_unfit_receivers: UnfitReceivers,
     /// The map version at the last change of the metadata tier, the reports and the slow nodes, as
     /// last planned.
     last_replica_inputs: (u64, BTreeMap<RaftGroupId, LeaderReport>, BTreeSet<NodeId>),
@@ -154,12 +158,19 @@ impl ControlLoop<'_> {
         let _guard = leader.lock_state().await?;
         let state = leader.get_state();
         let stable_duration = now - *leader.last_join_time.lock();
-        let exhausted_ids = {
+        let unfit_receivers = {
             let observations = leader.observations.lock();
-            leader.rebuild_failures.lock().list_exhausted_nodes(&observations, now)
+            let min_rate = leader.cluster.get_settings().min_rebuild_rate.0;
+            UnfitReceivers {
+                exhausted_ids: leader
+                    .rebuild_failures
+                    .lock()
+                    .list_exhausted_nodes(&observations, now),
+                slow_ids: self.slow_receivers.find_slow_nodes(&state, &observations, min_rate, now),
+            }
         };
         if self.last_plan.1 == state.map.version
-            && self.last_exhausted_ids == exhausted_ids
+            && self.last_unfit_receivers == unfit_receivers
             && now - self.last_plan.0 < REPLAN_INTERVAL
             && stable_duration > JOIN_PLANNING_DURATION
         {
@@ -171,14 +182,14 @@ impl ControlLoop<'_> {
         let mut random = Random::seed_from_u64(runtime.generate_u64());
         let settings = leader.cluster.get_settings().clone();
         let mut draft = ClusterState::clone(&state);
-        self.last_exhausted_ids.clone_from(&exhausted_ids);
+        self.last_unfit_receivers.clone_from(&unfit_receivers);
         let plan = move || {
             nodes::retire_replaced_nodes(&mut draft);
             if nodes::list_unconfirmed_successors(&draft).is_empty() {
-                moves::plan_moves(&mut draft, move_limit, &exhausted_ids, &mut random);
+                moves::plan_moves(&mut draft, move_limit, &unfit_receivers, &mut random);
                 cohorts::create_groups(&mut draft, &settings, stable_duration, &mut random);
             } else if stable_duration >= REPLACEMENT_DELAY {
-                moves::plan_moves(&mut draft, 0, &exhausted_ids, &mut random);
+                moves::plan_moves(&mut draft, 0, &unfit_receivers, &mut random);
             }
             draft
         };

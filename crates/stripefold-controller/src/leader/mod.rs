@@ -12,6 +12,7 @@ mod requests;
 mod settings;
 mod shard_loads;
 mod slow_nodes;
+mod slow_receivers;
 mod space;
 mod starved_nodes;
 mod status;

@@ -7,7 +7,7 @@ use stripefold_protocol::{Membership, NodeId, NodeKind, PlacementGroup};
 
 use crate::state::ClusterState;
 
-/// A node this full receives slots only when no other node can.
+/// A node this full receives only lost slots.
 const FULL_PERCENT: u8 = 95;
 
 pub struct LayoutNode {

@@ -1,11 +1,11 @@
 //! Reassignment of slots: rebuild, drain and rebalancing.
 
 use std::cmp::Reverse;
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use rand::Rng;
 use rand::seq::SliceRandom;
-use stripefold_protocol::{Membership, NodeId, PlacementGroup};
+use stripefold_protocol::{Membership, NodeId, PlacementGroup, Slot};
 
 use super::Random;
 use super::layout::{Layout, LayoutNode};
@@ -17,21 +17,49 @@ use crate::state::ClusterState;
 const BALANCE_TOLERANCE: f64 = 1.02;
 /// Bounds the search in a cluster whose failure domains allow no better balance.
 const SAMPLED_SLOTS_PER_DONOR: usize = 32;
+/// A slot leaves at most two slow receivers, because its sources can be the cause.
+const MAX_PREVIOUS_HOLDER_COUNT: usize = 3;
+/// A full node still has its rebuild reserve, and receives this many times fewer lost slots than others.
+const FULL_NODE_BACKLOG_FACTOR: f64 = 3.0;
 
 /// A group index and a slot index.
 type SlotPosition = (usize, usize);
 
-/// Reassigns the slots of nodes that are out, and the incomplete ones of `exhausted_ids`. If
+/// The nodes whose incomplete slots should go to others.
+#[derive(Clone, Default, PartialEq)]
+pub struct UnfitReceivers {
+    /// These have used up their rebuild reserve.
+    pub exhausted_ids: BTreeSet<NodeId>,
+    pub slow_ids: BTreeSet<NodeId>,
+}
+
+/// True if the slot's holder has yet to restore the fragments of a node that is out.
+fn is_replacement(state: &ClusterState, slot: &Slot) -> bool {
+    slot.previous_holders.iter().any(|id| {
+        state.has_membership(*id, Membership::Out) || state.has_membership(*id, Membership::Removed)
+    })
+}
+
+pub fn count_replacement_slots(state: &ClusterState) -> BTreeMap<NodeId, u32> {
+    let (groups, mut counts) = (state.map.placement_groups.iter(), BTreeMap::new());
+    for slot in groups.flat_map(|group| &group.slots).filter(|slot| is_replacement(state, slot)) {
+        *counts.entry(slot.holder).or_default() += 1;
+    }
+    counts
+}
+
+/// Reassigns the slots of nodes that are out, and the incomplete ones of `unfit_receivers`. If
 /// `move_limit` is not 0 and no rebuild is running, also starts optional moves, up to that many into
 /// and out of each node.
 pub fn plan_moves(
     state: &mut ClusterState,
     move_limit: u32,
-    exhausted_ids: &BTreeSet<NodeId>,
+    unfit_receivers: &UnfitReceivers,
     random: &mut Random,
 ) {
-    let layout = Layout::build(state, exhausted_ids);
-    let mut planner = Planner { state, layout, move_limit, random };
+    let layout = Layout::build(state, &unfit_receivers.exhausted_ids);
+    let slow_receiver_ids = &unfit_receivers.slow_ids;
+    let mut planner = Planner { state, layout, slow_receiver_ids, move_limit, random };
     planner.reassign_slots();
     if move_limit > 0 && !planner.is_rebuilding() {
         planner.evacuate_slots();
@@ -49,6 +77,7 @@ pub fn plan_moves(
 struct Planner<'a> {
     state: &'a mut ClusterState,
     layout: Layout,
+    slow_receiver_ids: &'a BTreeSet<NodeId>,
     move_limit: u32,
     random: &'a mut Random,
 }
@@ -141,16 +170,19 @@ impl Planner<'_> {
         slot.has_lost_fragments || sources.any(|id| !self.layout.get_node(*id).is_up)
     }
 
-    /// A receiver loses its slot when it runs out of space. It also does so when it goes down while
-    /// it replaces a node that is out, because that slot has already waited for `node_out_timeout`.
+    /// A receiver loses its slot when it runs out of space. It also does so when it is down or slow
+    /// while it replaces a node that is out, because that slot has already waited for `node_out_timeout`.
     fn needs_receiver(&self, position: SlotPosition) -> bool {
         let (group, holder) = (self.get_group(position.0), self.get_holder(position));
         let slot = &group.slots[position.1];
-        let is_replacement =
-            || slot.previous_holders.iter().any(|id| self.layout.get_node(*id).is_gone());
+        let is_slow = || {
+            self.slow_receiver_ids.contains(&holder.id)
+                && slot.previous_holders.len() < MAX_PREVIOUS_HOLDER_COUNT
+        };
         holder.is_gone()
             || (!slot.is_complete
-                && (holder.is_exhausted || (!holder.is_up && is_replacement()))
+                && (holder.is_exhausted
+                    || ((!holder.is_up || is_slow()) && is_replacement(self.state, slot)))
                 && self.count_lost_slots(position.0) <= group.code.parity_count.into())
     }
 
@@ -164,7 +196,8 @@ impl Planner<'_> {
             return;
         }
         let successor_ids = list_unconfirmed_successors(self.state);
-        let slow_ids = self.state.map.policy.slow_nodes.clone();
+        let (slow_ids, slow_receiver_ids) =
+            (self.state.map.policy.slow_nodes.clone(), self.slow_receiver_ids);
         let mut positions = self.list_slots(|position| self.needs_receiver(position));
         positions.sort_by_cached_key(|position| Reverse(self.count_lost_slots(position.0)));
         for position in positions {
@@ -173,19 +206,27 @@ impl Planner<'_> {
             let parity_count = group.code.parity_count;
             let previous_holders = group.slots[position.1].previous_holders.clone();
             let is_recoverable = self.count_lost_slots(position.0) <= parity_count.into();
-            let (is_lost, is_holder_gone) =
-                (self.is_lost(position), self.get_holder(position).is_gone());
+            let holder = self.get_holder(position);
+            let (is_lost, is_holder_gone) = (self.is_lost(position), holder.is_gone());
+            let is_only_slow = holder.is_up && !is_holder_gone && !holder.is_exhausted;
+            // Speed does not justify a layout that tolerates fewer failures.
+            let max_domain_count = self.count_in_domain(position, holder.domain);
             let receiver = self.choose_receiver(position, |node, domain_count| {
                 let is_new = !previous_holders.contains(&node.id);
-                let is_eligible = (is_recoverable || !successor_ids.contains(&node.id))
+                let is_slow_receiver = slow_receiver_ids.contains(&node.id);
+                let is_improvement =
+                    is_new && !is_slow_receiver && usize::from(domain_count) <= max_domain_count;
+                let is_eligible = (!is_only_slow || is_improvement) && (is_recoverable || !successor_ids.contains(&node.id))
                     && (is_holder_gone || !node.is_exhausted)
                     // An optional move uses neither a shared failure domain nor a reserve.
                     && (is_lost || !is_new || (domain_count == 0 && !node.is_full));
                 is_eligible.then(|| {
-                    let backlog = f64::from(node.incoming_count + 1) / node.weight;
+                    let factor = if node.is_full { FULL_NODE_BACKLOG_FACTOR } else { 1.0 };
+                    let backlog = factor * f64::from(node.incoming_count + 1) / node.weight;
                     let (is_slow, load) =
                         (slow_ids.contains(&node.id), node.compute_load(cohort, 1));
-                    (node.is_exhausted, domain_count, node.is_full, is_new, is_slow, backlog, load)
+                    let needs_space = is_new || node.is_full;
+                    (node.is_exhausted, domain_count, is_slow_receiver, needs_space, is_slow, backlog, load)
                 })
             });
             if let Some(receiver_index) = receiver {

@@ -28,7 +28,7 @@ struct Farm {
     state: ClusterState,
     domain_count: u64,
     random: Random,
-    exhausted_ids: BTreeSet<NodeId>,
+    unfit_receivers: moves::UnfitReceivers,
 }
 
 impl Farm {
@@ -38,7 +38,7 @@ impl Farm {
             state: ClusterState::default(),
             domain_count,
             random,
-            exhausted_ids: BTreeSet::new(),
+            unfit_receivers: Default::default(),
         };
         farm.add_nodes(node_count, 12 << 40);
         farm.plan(0);
@@ -60,7 +60,7 @@ impl Farm {
     }
 
     fn plan(&mut self, move_limit: u32) {
-        moves::plan_moves(&mut self.state, move_limit, &self.exhausted_ids, &mut self.random);
+        moves::plan_moves(&mut self.state, move_limit, &self.unfit_receivers, &mut self.random);
         cohorts::create_groups(
             &mut self.state,
             &Settings::default(),
@@ -430,7 +430,7 @@ fn lost_slots_leave_an_exhausted_receiver_for_shared_domains() {
     nodes::mark_out(&mut farm.state, failed_node);
     farm.plan(4);
     assert!(farm.list_incomplete_slots().iter().all(|(holder, _)| *holder == sibling));
-    farm.exhausted_ids.insert(sibling);
+    farm.unfit_receivers.exhausted_ids.insert(sibling);
     farm.plan(4);
     assert!(farm.list_incomplete_slots().iter().all(|(holder, _)| *holder != sibling));
     farm.converge(4);
@@ -444,12 +444,13 @@ fn lost_slots_leave_an_exhausted_receiver_for_shared_domains() {
 fn a_drain_without_space_is_reported_and_continues_on_an_added_node() {
     let mut farm = Farm::new(12, 6);
     let (drained_node, sibling) = (farm.get_id(0), farm.get_id(6));
-    let count_warnings =
-        |farm: &Farm| obstacles::describe_stalled_drains(&farm.state, &farm.exhausted_ids).len();
+    let count_warnings = |farm: &Farm| {
+        obstacles::describe_stalled_drains(&farm.state, &farm.unfit_receivers.exhausted_ids).len()
+    };
     farm.state.edit_node(drained_node).unwrap().membership = Membership::Draining;
     farm.plan(4);
     assert_eq!(count_warnings(&farm), 0);
-    farm.exhausted_ids.insert(sibling);
+    farm.unfit_receivers.exhausted_ids.insert(sibling);
     farm.plan(4);
     farm.check_domains();
     assert_eq!(count_warnings(&farm), 1);
@@ -459,4 +460,51 @@ fn a_drain_without_space_is_reported_and_continues_on_an_added_node() {
     assert!(farm.list_incomplete_slots().iter().all(|(holder, _)| *holder != sibling));
     farm.converge(4);
     assert!(!farm.state.count_assignments().contains_key(&drained_node));
+}
+
+#[test]
+fn lost_slots_spread_over_nodes_that_are_nearly_full() {
+    let mut farm = Farm::new(100, 100);
+    for number in 6..100 {
+        farm.state.edit_node(farm.get_id(number)).unwrap().used_percent = 96;
+    }
+    let failed_node = farm.get_id(0);
+    nodes::mark_out(&mut farm.state, failed_node);
+    farm.plan(4);
+    let counts = moves::count_replacement_slots(&farm.state);
+    assert!(counts[&farm.get_id(1)] > 1 && counts.values().all(|count| *count <= 3), "{counts:?}");
+}
+
+#[test]
+fn a_slot_leaves_at_most_two_slow_receivers() {
+    let mut farm = Farm::new(20, 20);
+    let failed_node = farm.get_id(0);
+    nodes::mark_out(&mut farm.state, failed_node);
+    farm.plan(4);
+    let SlotAssignment { group, slot, .. } = farm.list_incomplete_slots()[0].1;
+    let get_slot = |farm: &Farm| {
+        farm.state.map.placement_groups[group.0 as usize].slots[slot as usize].clone()
+    };
+    let mut holders = Vec::new();
+    for _ in 0..4 {
+        holders.push(get_slot(&farm).holder);
+        farm.unfit_receivers.slow_ids = BTreeSet::from([get_slot(&farm).holder]);
+        farm.plan(4);
+        farm.check_domains();
+    }
+    let slot = get_slot(&farm);
+    assert_eq!(slot.previous_holders, [holders[1], holders[0], failed_node]);
+    assert!(!slot.is_complete && slot.holder == holders[2] && slot.holder == holders[3]);
+}
+
+#[test]
+fn a_slow_receiver_keeps_the_slots_that_others_could_hold_only_in_a_shared_domain() {
+    let mut farm = Farm::new(12, 6);
+    let (failed_node, sibling) = (farm.get_id(0), farm.get_id(6));
+    nodes::mark_out(&mut farm.state, failed_node);
+    farm.plan(4);
+    let slots = farm.list_incomplete_slots();
+    farm.unfit_receivers.slow_ids.insert(sibling);
+    farm.plan(4);
+    assert!(slots[0].0 == sibling && farm.list_incomplete_slots() == slots);
 }

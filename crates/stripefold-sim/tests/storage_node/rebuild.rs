@@ -200,6 +200,50 @@ fn slow_receiver_does_not_limit_a_rebuild() {
     );
 }
 
+/// The first receiver has the only fragments in its slots of the files that are written meanwhile.
+#[test]
+fn slots_leave_a_receiver_with_a_slow_disk_and_keep_all_fragments() {
+    for is_slow_node_killed in [false, true] {
+        run_scenario_on_cluster(
+            |options| options.storage_node_count = 12,
+            async |fixture| {
+                for _ in 0..12 {
+                    fixture.write_file(16 << 20).await.unwrap();
+                }
+                let world = fixture.cluster.get_world().clone();
+                let (admin, slow_node) =
+                    (fixture.cluster.get_admin().clone(), fixture.nodes[1].clone());
+                let slow_id = fixture.cluster.find_node_id(&slow_node).unwrap();
+                let network = world.get_network();
+                fixture
+                    .nodes
+                    .iter()
+                    .for_each(|node| network.set_link_rate(&node.machine, LINK_RATE));
+                slow_node.machine.get_disk().set_write_rate(SLOW_LINK_RATE / 10);
+                fixture.nodes[0].machine.kill();
+                fixture.wait_for_incomplete_slots().await;
+                fixture.write_files(20).await;
+                let has_moved_slot = || {
+                    let map = admin.get_map();
+                    let mut slots = map.placement_groups.iter().flat_map(|group| &group.slots);
+                    slots.any(|slot| {
+                        slot.previous_holders.len() > 1 && slot.previous_holders[0] == slow_id
+                    })
+                };
+                assert!(world.wait_until(TIMEOUT, has_moved_slot).await, "no slot has moved");
+                match is_slow_node_killed {
+                    true => slow_node.machine.cut_power(),
+                    false => slow_node.machine.get_disk().set_write_rate(LINK_RATE),
+                }
+                fixture.sleep_seconds(10).await;
+                fixture.wait_for_redundancy().await;
+                fixture.nodes[2..4].iter().for_each(|node| node.machine.kill());
+                fixture.verify_files().await;
+            },
+        );
+    }
+}
+
 #[test]
 fn partial_stripe_of_an_open_session_does_not_block_a_rebuild() {
     run_scenario(
@@ -243,8 +287,7 @@ fn rebuild_waits_for_peers_that_all_answer_late() {
 }
 
 #[test]
-#[should_panic(expected = "the receiver has kept its slots")]
-fn known_issue_rebuild_replaces_a_receiver_that_cannot_reach_its_sources() {
+fn rebuild_replaces_a_receiver_that_cannot_reach_its_sources() {
     run_scenario_on_cluster(
         |options| options.storage_node_count = 9,
         async |fixture| {

@@ -68,7 +68,7 @@ impl Decoders {
         }
     }
 
-    fn get_max_latency(&self) -> Duration {
+    pub fn get_max_latency(&self) -> Duration {
         self.median_latency.get_value() * LATE_FACTOR
     }
 }

@@ -9,14 +9,14 @@ use futures::stream::FuturesUnordered;
 use futures::{StreamExt, TryStreamExt, stream};
 use serde::{Deserialize, Serialize};
 use stripefold_erasure::Decoder;
-use stripefold_protocol::{Result, StripeId};
+use stripefold_protocol::{NodeId, Result, StripeId};
 use tokio::sync::SemaphorePermit;
 
 use super::decoder::decode_remotely;
 use super::listing::ListedFragment;
 use super::pacer::Activity;
 use super::source::{MAX_PULL_BYTES, MAX_PULL_LENGTH, Source, get_full_source_count};
-use crate::node::Node;
+use crate::node::{Node, find_slot};
 use crate::store::{Fragment, SlotId, measure_parts};
 
 /// Overlaps the pulls of one batch with the decoding and the sync of others. The limit is per node,
@@ -46,12 +46,17 @@ impl Pull {
     }
 
     /// Needs one previous holder of `slot` if there is one, otherwise k sources of distinct slots.
-    fn from_fewest_sources(listed: &ListedFragment, slot: SlotId, source_count: u32) -> Self {
-        let stripe = listed.fragment.stripe;
-        if let Some(copy) = listed.sources.iter().find(|source| source.slot == slot) {
+    fn from_fewest_sources(
+        listed: &ListedFragment,
+        slot: SlotId,
+        source_count: u32,
+        former_receivers: &[NodeId],
+    ) -> Self {
+        let (stripe, mut sources) = (listed.fragment.stripe, listed.sources.to_vec());
+        sources.retain(|source| !former_receivers.contains(&source.node));
+        if let Some(copy) = sources.iter().find(|source| source.slot == slot) {
             return Self::from_all_sources(stripe.id, vec![*copy]);
         }
-        let mut sources = listed.sources.to_vec();
         sources.retain(|source| stripe.find_fragment_index(source.slot.index.into()).is_some());
         sources.sort_by_key(|source| source.slot);
         sources.dedup_by_key(|source| source.slot);
@@ -95,16 +100,21 @@ async fn restore_batch(
     mut batch: Vec<ListedFragment>,
 ) -> Result<Vec<ListedFragment>> {
     let _permit = node.rebuild_batches.acquire().await;
-    let (mut pulls, mut restored_bytes, mut source_bytes) = (Vec::new(), 0, 0);
+    let sum_lengths = |batch: &[ListedFragment]| -> u64 {
+        batch.iter().map(|listed| u64::from(listed.fragment.get_payload_length())).sum()
+    };
+    node.pacer.wait_for_budget(Activity::Restoring, sum_lengths(&batch)).await;
+    let former_receivers = list_former_receivers(node, slot);
+    let restored = copy_from_former_receivers(node, slot, &batch, &former_receivers).await?;
+    batch.retain(|listed| restored.binary_search(&listed.fragment.stripe.id).is_err());
+
+    let (mut pulls, restored_bytes, mut source_bytes) = (Vec::new(), sum_lengths(&batch), 0);
     let source_count = get_full_source_count(node, slot);
     for listed in &batch {
-        let pull = Pull::from_fewest_sources(listed, slot, source_count);
-        let length = u64::from(listed.fragment.get_payload_length());
-        restored_bytes += length;
-        source_bytes += length * pull.missing_count as u64;
+        let pull = Pull::from_fewest_sources(listed, slot, source_count, &former_receivers);
+        source_bytes += u64::from(listed.fragment.get_payload_length()) * pull.missing_count as u64;
         pulls.push(pull);
     }
-    node.pacer.wait_for_budget(Activity::Restoring, restored_bytes).await;
     let responses = match source_bytes > MAX_LOCAL_AMPLIFICATION * restored_bytes {
         true => decode_remotely(node, slot, pulls).await?,
         false => pull_fragments(node, slot, pulls).await,
@@ -117,6 +127,34 @@ async fn restore_batch(
     let restored = pull_and_store(node, slot, pulls.collect()).await?;
     batch.retain(|listed| restored.binary_search(&listed.fragment.stripe.id).is_err());
     Ok(batch)
+}
+
+/// The previous holders that have lost `slot` before it was complete, usually for being slow or full.
+fn list_former_receivers(node: &Node, slot: SlotId) -> Vec<NodeId> {
+    let map = node.cluster.get_map();
+    let holders = find_slot(&map, slot).and_then(|(_, slot)| slot.previous_holders.split_last());
+    holders.map_or_else(Vec::new, |(_, former_receivers)| former_receivers.to_vec())
+}
+
+/// Gives up when a decode would be late, and skips the nodes that have recently taken that long.
+async fn copy_from_former_receivers(
+    node: &Node,
+    slot: SlotId,
+    batch: &[ListedFragment],
+    former_receivers: &[NodeId],
+) -> Result<Vec<StripeId>> {
+    let timeout = node.decoders.get_max_latency();
+    let mut fast_ids = former_receivers.to_vec();
+    fast_ids.retain(|id| node.source_loads.estimate_delay(&node.runtime, *id) < timeout);
+    let pulls = Vec::from_iter(batch.iter().filter_map(|listed| {
+        let source = listed.sources.iter().find(|source| fast_ids.contains(&source.node))?;
+        Some(Pull::from_all_sources(listed.fragment.stripe.id, vec![*source]))
+    }));
+    if pulls.is_empty() {
+        return Ok(Vec::new());
+    }
+    let responses = node.runtime.run_with_timeout(timeout, pull_fragments(node, slot, pulls)).await;
+    store_responses(node, slot, responses.unwrap_or_default()).await
 }
 
 /// Assigns each missing fragment to the fastest source that has not been asked for its stripe.

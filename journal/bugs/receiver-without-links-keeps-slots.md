@@ -1,12 +1,12 @@
-# A receiver that cannot reach its sources keeps its slots (open)
+# A receiver that cannot reach its sources keeps its slots
 
 **Found by** an independent test of the core, run by a model.
 
-**Symptom.** A rebuild does not finish while links between storage nodes are broken, although other nodes could take the slots. `status` reports it.
+**Symptom.** A rebuild did not finish while links between storage nodes were broken, although other nodes could take the slots.
 
-**Cause.** `needs_receiver` reacts only to a receiver that is full or down.
+**Cause.** `needs_receiver` reacted only to a receiver that is full or down.
 
-**No fix was built.** A failure report does not name its slots, or tell a broken link from a lost stripe. Moving on each report would pass the slots
-of a lost stripe through all nodes. The report could name the sources that are up and silent.
+**Fix.** The controller moves the slots of any [receiver that falls behind the others](../slow-receivers.md), whatever the cause. It cannot tell a broken
+link from a lost stripe, so a slot moves at most twice.
 
-**Test.** `known_issue_rebuild_replaces_a_receiver_that_cannot_reach_its_sources`.
+**Test.** `rebuild_replaces_a_receiver_that_cannot_reach_its_sources`.

@@ -224,12 +224,16 @@ fn removal_needs_accepted_loss_while_a_group_peer_has_damage() {
 fn a_slot_is_assigned_again_when_its_receiver_goes_down() {
     run_scenario(3, 9, async |cluster| {
         let failed_id = cluster.storage[0].get_id();
-        cluster.storage[1].state.lock().is_rebuild_stalled = true;
+        // A single stalled receiver would lose its slots for being slow.
+        cluster.storage.iter().for_each(|node| node.state.lock().is_rebuild_stalled = true);
         cluster.storage[0].machine.kill();
         cluster.world.sleep(NODE_OUT_TIMEOUT + 6 * SECOND).await;
         assert!(count_assignments(&cluster.get_status().await.unwrap(), failed_id) > 0);
         // The receiver is not out before a sixth of `node_out_timeout`, even if it is urgent.
         let receiver_id = cluster.storage[1].get_id();
+        let groups = cluster.fetch_map().await.placement_groups.clone();
+        let mut slots = groups.iter().flat_map(|group| &group.slots);
+        assert!(slots.any(|slot| !slot.is_complete && slot.holder == receiver_id));
         cluster.storage[1].machine.kill();
         let map = cluster.admin.wait_for_map(|map| !map.nodes[&receiver_id].is_up).await;
         cluster.world.sleep(SECOND).await;
@@ -237,6 +241,17 @@ fn a_slot_is_assigned_again_when_its_receiver_goes_down() {
         let mut slots = groups.iter().flat_map(|group| &group.slots);
         assert_eq!(map.nodes[&receiver_id].membership, Membership::In);
         assert!(slots.all(|slot| slot.is_complete || slot.holder != receiver_id));
+    });
+}
+
+#[test]
+fn a_rebuild_ends_although_one_receiver_is_stalled() {
+    run_scenario(3, 9, async |cluster| {
+        let failed_id = cluster.storage[0].get_id();
+        cluster.storage[1].state.lock().is_rebuild_stalled = true;
+        cluster.storage[0].machine.kill();
+        cluster.world.sleep(NODE_OUT_TIMEOUT + 15 * SECOND).await;
+        assert_eq!(count_assignments(&cluster.get_status().await.unwrap(), failed_id), 0);
     });
 }
 

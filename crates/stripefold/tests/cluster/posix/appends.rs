@@ -560,9 +560,12 @@ fn setxattr_does_not_wait_for_its_own_inode_lock_after_an_earlier_chmod() {
     assert!(!(0..10).all(waits_for_timeout), "each call has waited for 1 s");
 }
 
-fn check_appends_during_local_truncations(check_sync: SyncCheck) {
-    let cluster = TestCluster::start();
-    let [a, b] = cluster.get_mounts().map(|mount| mount.join("log"));
+fn check_appends_during_local_truncations(
+    cluster: &TestCluster,
+    name: &str,
+    check_sync: SyncCheck,
+) {
+    let [a, b] = cluster.get_mounts().map(|mount| mount.join(name));
     save_file(&a, [1; 64]).unwrap();
     let file = open_read_write(&a);
     let header = SharedMapping::new(&file, 1, true).unwrap();
@@ -595,13 +598,28 @@ fn check_appends_during_local_truncations(check_sync: SyncCheck) {
 
 #[test]
 fn remote_append_during_a_local_truncation_is_not_saved_as_zeros() {
-    check_appends_during_local_truncations(is_accepted);
+    check_appends_during_local_truncations(&TestCluster::start(), "log", is_accepted);
 }
 
 #[test]
 #[should_panic(expected = "a store to its own bytes was refused")]
 fn known_issue_stores_beside_local_truncations_and_remote_appends_are_saved() {
-    repeat_until_panic(|| check_appends_during_local_truncations(require_accepted));
+    // On an idle machine, one file shows the race only about once in 30 s.
+    const FILE_COUNT: usize = 8;
+    repeat_until_panic(|| {
+        let cluster = &TestCluster::start();
+        std::thread::scope(|scope| {
+            let threads: [_; FILE_COUNT] = std::array::from_fn(|index| {
+                let name = index.to_string();
+                scope.spawn(move || {
+                    check_appends_during_local_truncations(cluster, &name, require_accepted)
+                })
+            });
+            for thread in threads {
+                thread.join().unwrap_or_else(|panic| std::panic::resume_unwind(panic));
+            }
+        })
+    });
 }
 
 #[test]

@@ -60,3 +60,8 @@ directories, and the change of each waited for a revocation that another's lock 
 | 60 ms | 60 | 0 | 397 ms |
 
 A shorter wait leaves a reply unconfirmed more often where the lock's holder is only slow. That cost was not measured on real mounts.
+
+**One guess per 10 ms.** After a guess, the next waiting GETATTR is guessed within microseconds, before the first can have released the lock. A pause of 10 ms between
+guesses gained nothing and was removed: `missing_knowledge_of_calls_…` got a wrong `ESTALE` at 3 of 40 seed offsets, against 1 of 20 without it, and one of 20 offsets
+of the healthy workloads stalled for 4.2 s. In the traced failure the deadlock was real, and nothing told the two waiting GETATTRs apart. Healthy runs need the guess
+too, in about 4 of 200 seeds.

@@ -16,7 +16,7 @@ use stripefold_protocol::{Error, Name, Result};
 use crate::changes::UNCACHED_DURATION;
 use crate::directory::{CachedAnswer, Expiry, GetattrAction, Hazard, HazardKind, Sequence};
 use crate::repetitions::request_repetition;
-use crate::{Coherence, KernelId, Request, SystemCall};
+use crate::{Coherence, KernelId, NameInvalidation, Request, SystemCall};
 
 const MIN_POLL_INTERVAL: Tunable = Tunable::from_micros(500);
 const MAX_POLL_INTERVAL: Tunable = Tunable::from_millis(50);
@@ -240,6 +240,11 @@ impl Coherence {
                     }
                 }
                 directory.is_purging = !hazards.is_empty();
+                // A helper's LOOKUP would hash a removed directory again, and a late reply give it a timeout.
+                for (name, _) in names.iter().filter(|(_, kind)| *kind == NameInvalidation::Remove)
+                {
+                    state.aliases.clear_location(&(id, name.clone()));
+                }
                 (state.create_sequence(), state.list_purged_sources(id, &names))
             });
             if hazards.is_empty() {

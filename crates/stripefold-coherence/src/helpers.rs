@@ -372,7 +372,11 @@ impl Coherence {
             return Err(Errno::Interrupted.into());
         }
         helper.has_looked_up_name.fetch_or(is_last || is_temporary, SeqCst);
-        let (id, inode) = found.ok_or(Errno::NotFound)?;
+        let Some((id, inode)) = found else {
+            // The kernel unhashes the dentry, which a later helper must not hash again.
+            state.aliases.clear_location(location);
+            return Err(Errno::NotFound.into());
+        };
         state.aliases.count_lookup(id);
         Ok(Resolution::Node(id, inode))
     }

@@ -6,7 +6,7 @@ use stripefold_protocol::metadata::{AttributeChanges, RenameMode};
 use stripefold_protocol::{FileKind, InodeId, Name};
 use stripefold_sim::counters::CounterTotals;
 use stripefold_sim::kernel::{KernelOptions, Path, Thread, Visibility};
-use stripefold_sim::{ClusterOptions, SimulatedCluster};
+use stripefold_sim::{ClusterOptions, SimulatedCluster, create_location};
 use stripefold_sim_platform::Simulation;
 
 #[test]
@@ -269,6 +269,51 @@ fn late_revalidation_does_not_restore_an_expired_name() {
         futures::join!(starved.stat_path(&old), expire_name).0.unwrap();
         check_presence(&reader, &old, false).await;
     });
+}
+
+#[test]
+fn late_revalidation_does_not_restore_a_directory_that_a_helper_has_opened() {
+    for is_locked in [false, true] {
+        Simulation::new(1).run(|world| async move {
+            let cluster = SimulatedCluster::start(&world, ClusterOptions::default()).await;
+            let writer = cluster.add_mount("writer").await;
+            let id = writer.make_directory(InodeId::ROOT, "old").await.unwrap();
+            let visibility = Visibility::UnknownSystemCalls;
+            let options = KernelOptions { visibility, ..KernelOptions::HEALTHY };
+            let mount = cluster.with_kernel(Some(options)).add_mount("reader").await;
+            let [reader, starved] = [(); 2].map(|()| Thread::new(mount.get_kernel()));
+            let old = Path::new(&mount.get_kernel().root, "old");
+            for _ in 0..5 {
+                world.sleep(Duration::from_millis(200)).await;
+                reader.stat_path(&old).await.unwrap();
+            }
+            let directory = reader.resolve_directory("old").await.unwrap();
+            // The name times out, while the leases stay in use.
+            for _ in 0..30 {
+                world.sleep(Duration::from_millis(200)).await;
+                reader.stat_inode(&directory).await.unwrap();
+                reader.stat_inode(&old.0).await.unwrap();
+            }
+            starved.delay_next_reply(Duration::from_millis(900));
+            let move_directory = async {
+                world.sleep(Duration::from_millis(50)).await;
+                let lock = if is_locked { Some(old.0.lock.write().await) } else { None };
+                let changes = AttributeChanges { mode: Some(0o700), ..Default::default() };
+                writer.client.set_attributes(id, None, changes).await.unwrap();
+                let [source, target] =
+                    ["old", "new"].map(|name| create_location(InodeId::ROOT, name));
+                writer.rename(&source, &target, RenameMode::Replace).await.unwrap();
+                // A notification removes the dentry, or a helper if the parent is locked.
+                reader.stat_inode(&old.0).await.unwrap();
+                drop(lock);
+                world.sleep(Duration::from_millis(10)).await;
+                // For the new mode, a helper opens the directory by its recorded path.
+                drop(reader.stat_inode(&directory).await);
+            };
+            futures::join!(starved.stat_path(&old), move_directory).0.unwrap();
+            check_presence(&reader, &old, false).await;
+        });
+    }
 }
 
 #[test]

@@ -24,16 +24,26 @@ const SLOW_PROBE_SPACING: Tunable = Tunable::from_secs(1);
 const MAX_SHORT_STRIPE_LENGTH: u32 = 512 << 10;
 const PROBE_TIMEOUT: Tunable = Tunable::from_secs(2);
 
-/// Never returns. The result of a probe is no evidence for the failure detector.
-pub async fn keep_storage_connections(cluster: ClusterClient) {
+/// Never returns. `is_early` tells whether this is one of the first few clients, which need not wait.
+/// The result of a probe is no evidence for the failure detector.
+pub async fn keep_storage_connections(cluster: ClusterClient, is_early: impl Fn() -> bool) {
     let order_key = cluster.get_runtime().generate_u64();
-    join(probe_nodes(&cluster, order_key, true), probe_nodes(&cluster, order_key, false)).await;
+    let get_other_spacing = || if is_early() { PROBE_SPACING } else { SLOW_PROBE_SPACING };
+    join(
+        probe_nodes(&cluster, order_key, true, || PROBE_SPACING),
+        probe_nodes(&cluster, order_key, false, get_other_spacing),
+    )
+    .await;
 }
 
 /// The urgent nodes are those with a connection, and the cache group, or all if there is none.
-async fn probe_nodes(cluster: &ClusterClient, order_key: u64, is_urgent: bool) {
+async fn probe_nodes(
+    cluster: &ClusterClient,
+    order_key: u64,
+    is_urgent: bool,
+    get_spacing: impl Fn() -> Tunable,
+) {
     let (runtime, rpc) = (cluster.get_runtime(), cluster.get_rpc());
-    let spacing = if is_urgent { PROBE_SPACING } else { SLOW_PROBE_SPACING };
     loop {
         let members = list_group_members(cluster);
         let mut nodes = Vec::from_iter(cluster.get_map().nodes.values().cloned());
@@ -47,7 +57,7 @@ async fn probe_nodes(cluster: &ClusterClient, order_key: u64, is_urgent: bool) {
         for node in nodes {
             let min_time = Instant(runtime.now().0.saturating_sub(KEEPALIVE_INTERVAL.get_value()));
             if !rpc.has_received_since(&node.address, min_time) {
-                runtime.sleep(runtime.add_jitter(spacing.get_value())).await;
+                runtime.sleep(runtime.add_jitter(get_spacing().get_value())).await;
                 drop(rpc.call(&node.address, &ProbeStorage, PROBE_TIMEOUT.get_value()).await);
             }
         }

@@ -23,7 +23,7 @@ use std::time::Duration;
 use stripefold_platform::{Disk, Network, Runtime};
 use stripefold_protocol::clients::{FenceReason, MAX_IDENTITY_TEXT_LENGTH};
 use stripefold_protocol::metadata::SessionHandle;
-use stripefold_protocol::{ClientId, ClusterConfig, Result, ShardId};
+use stripefold_protocol::{ClientId, ClusterConfig, InodeId, Result, ShardId};
 use stripefold_rpc::ClusterClient;
 use stripefold_stripes::{ImageReader, keep_storage_connections};
 
@@ -43,6 +43,7 @@ use crate::locks::Locks;
 use crate::metadata::Metadata;
 use crate::open_files::OpenFiles;
 use crate::quota::Quotas;
+use crate::sessions::MAX_EARLY_RANK;
 use crate::statistics::StatisticsCache;
 use crate::watches::Watches;
 use crate::{FileSystemStatistics, KernelCache};
@@ -131,7 +132,10 @@ impl Client {
     pub fn keep_sessions_open(&self) {
         let Metadata { context, sessions, .. } = &*self.0.metadata;
         context.spawn_background(sessions.clone().keep_sessions_open());
-        context.spawn_background(keep_storage_connections(self.get_cluster().clone()));
+        let (sessions, shard) = (sessions.clone(), InodeId::ROOT.get_shard());
+        let is_early =
+            move || sessions.find_shard_rank(shard).is_some_and(|rank| rank <= MAX_EARLY_RANK);
+        context.spawn_background(keep_storage_connections(self.get_cluster().clone(), is_early));
     }
 
     pub fn find_session(&self, shard: ShardId) -> Option<SessionHandle> {

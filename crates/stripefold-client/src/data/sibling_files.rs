@@ -10,6 +10,7 @@ use stripefold_protocol::{Extent, ExtentData, Inode, InodeId, Result, SessionId,
 use stripefold_stripes::Piece;
 
 use super::{Context, Files};
+use crate::sessions::MAX_EARLY_RANK;
 
 const MAX_FILE_SIZE: u64 = 512 << 10;
 /// A storage node returns whole blocks.
@@ -19,8 +20,6 @@ const REQUIRED_MISS_COUNT: u32 = 3;
 /// A prefetch spends credit. A further miss in a directory earns half its weight, up to this. It is
 /// small, because each of a thousand jobs that read random files wastes it.
 const INITIAL_CREDIT: i64 = 1 << 20;
-/// Beyond this many sessions in the file's shard, the initial credit shrinks in proportion, to an eighth.
-const MAX_FULL_CREDIT_RANK: i64 = 64;
 const MAX_CREDIT: i64 = 32 << 20;
 /// A hit earns this multiple of its weight.
 const HIT_CREDIT_FACTOR: i64 = 4;
@@ -143,7 +142,9 @@ impl Context {
     /// Call when the start of `inode` is read.
     pub(super) fn prefetch_siblings(self: &Arc<Self>, inode: &Inode) {
         let Some(pieces) = self.list_remote_pieces(inode) else { return };
-        for piece in pieces.iter().filter(|_| inode.is_from_image) {
+        // With few clients, most reads through the cache group would wait for its fetch.
+        let rank = self.metadata.sessions.find_shard_rank(inode.id.get_shard());
+        for piece in pieces.iter().filter(|_| inode.is_from_image && rank > Some(MAX_EARLY_RANK)) {
             self.nodes.cache_group.record_shared_stripe(piece.stripe.id);
         }
         let is_absent = !self.prefetches.contains_all(&pieces);
@@ -223,11 +224,11 @@ impl Context {
         (self.get_settings().read_ahead_size.as_u64() / READ_AHEAD_SHARE_DIVISOR) as i64
     }
 
+    /// Shrinks with the number of sessions in `shard`, to an eighth.
     fn compute_initial_credit(&self, shard: ShardId) -> i64 {
-        let session = self.metadata.sessions.find_shard_session(shard);
-        let rank = session.map_or(0, |session| session.get_terms().rank as i64);
-        let rank = rank.clamp(MAX_FULL_CREDIT_RANK, 8 * MAX_FULL_CREDIT_RANK);
-        INITIAL_CREDIT * MAX_FULL_CREDIT_RANK / rank
+        let rank = self.metadata.sessions.find_shard_rank(shard).unwrap_or(0);
+        INITIAL_CREDIT * MAX_EARLY_RANK as i64
+            / rank.clamp(MAX_EARLY_RANK, 8 * MAX_EARLY_RANK) as i64
     }
 
     /// Returns the files to prefetch.

@@ -37,6 +37,8 @@ use crate::cache::MetadataCache;
 use crate::context::ClientContext;
 use crate::shard_table::ShardTable;
 
+/// Up to this rank, a client is one of too few to overload the storage nodes by starting together.
+pub(crate) const MAX_EARLY_RANK: u64 = 64;
 /// Limits the rate of log entries when a whole farm mounts at once.
 const SESSION_OPENING_INTERVAL: Duration = Duration::from_millis(50);
 
@@ -219,6 +221,11 @@ impl Sessions {
     /// The number of sessions that the shard had when it opened this one.
     pub fn get_session_rank(&self, handle: SessionHandle) -> u64 {
         self.find_session(handle).map_or(0, |session| session.get_terms().rank)
+    }
+
+    /// The number of sessions that `shard` had when it opened this client's, if that is open.
+    pub fn find_shard_rank(&self, shard: ShardId) -> Option<u64> {
+        Some(self.find_shard_session(shard)?.get_terms().rank)
     }
 
     /// Stops using the session of `shard` if `should_end` accepts it.

@@ -11,6 +11,8 @@ use stripefold_sim::{SimulatedMount, create_location, describe_new_inode, genera
 use crate::fixture::*;
 
 const NODE_COUNT: usize = 64;
+/// The last mount is one of many.
+const MOUNT_COUNT: usize = 66;
 const FILE_COUNT: u64 = 1000;
 const FILE_LENGTH: usize = 12 * KIB;
 
@@ -22,12 +24,20 @@ fn run_on_large_cluster(test: impl AsyncFn(&Fixture)) {
     run_test_on_cluster(1, configure, test);
 }
 
-/// Returns when the mount has connected to its cache group.
-async fn start_mount(fixture: &Fixture) -> SimulatedMount {
-    let mount = fixture.cluster.add_mount("job").await;
-    mount.client.keep_sessions_open();
+/// Returns when the last of `count` mounts has connected to its cache group.
+async fn start_mounts(fixture: &Fixture, count: usize) -> Vec<SimulatedMount> {
+    let mut mounts = Vec::new();
+    for index in 0..count {
+        let mount = fixture.cluster.add_mount(&format!("job-{index}")).await;
+        // The last one gets the highest rank in each shard.
+        if index + 1 == count {
+            fixture.sleep_milliseconds(1000).await;
+        }
+        mount.client.keep_sessions_open();
+        mounts.push(mount);
+    }
     fixture.sleep_milliseconds(2000).await;
-    mount
+    mounts
 }
 
 fn list_connected_nodes(mount: &SimulatedMount) -> BTreeSet<NodeId> {
@@ -67,14 +77,15 @@ async fn verify_file(mount: &SimulatedMount, tree: InodeId, index: u64) -> Inode
 fn new_mount_reads_an_image_without_a_handshake() {
     run_on_large_cluster(async |fixture| {
         let tree = import_files(fixture).await;
-        let mount = start_mount(fixture).await;
-        let initial_count = list_connected_nodes(&mount).len();
+        let mounts = start_mounts(fixture, MOUNT_COUNT).await;
+        let mount = mounts.last().unwrap();
+        let initial_count = list_connected_nodes(mount).len();
         assert!(initial_count < NODE_COUNT * 5 / 8, "{initial_count} connections");
         for index in (0..FILE_COUNT).step_by(10) {
-            verify_file(&mount, tree, index).await;
+            verify_file(mount, tree, index).await;
         }
         // The mount can have made a standby connection meanwhile. The files have 24 holders.
-        assert!(list_connected_nodes(&mount).len() <= initial_count + 1);
+        assert!(list_connected_nodes(mount).len() <= initial_count + 1);
     });
 }
 
@@ -83,9 +94,10 @@ fn new_mount_reads_an_image_while_a_holder_and_a_cache_node_are_silent_or_dead()
     for is_paused in [false, true] {
         run_on_large_cluster(async |fixture| {
             let tree = import_files(fixture).await;
-            let mount = start_mount(fixture).await;
-            let stripe = fixture.get_stripes(verify_file(&mount, tree, 0).await).await[0];
-            let connected_ids = list_connected_nodes(&mount);
+            let mounts = start_mounts(fixture, MOUNT_COUNT).await;
+            let mount = mounts.last().unwrap();
+            let stripe = fixture.get_stripes(verify_file(mount, tree, 0).await).await[0];
+            let connected_ids = list_connected_nodes(mount);
             let is_connected =
                 |node: &&_| connected_ids.contains(&fixture.cluster.find_node_id(node).unwrap());
             let holders = fixture.get_holders(&stripe);
@@ -94,7 +106,7 @@ fn new_mount_reads_an_image_while_a_holder_and_a_cache_node_are_silent_or_dead()
                 if is_paused { node.machine.pause() } else { node.machine.kill() }
             }
             for index in 0..FILE_COUNT {
-                let (_, latency) = fixture.measure_duration(verify_file(&mount, tree, index)).await;
+                let (_, latency) = fixture.measure_duration(verify_file(mount, tree, index)).await;
                 assert!(latency < Duration::from_secs(1), "file {index} takes {latency:?}");
             }
         });
@@ -122,12 +134,15 @@ fn first_short_stripe_opens_the_connections_to_its_whole_placement_group() {
 }
 
 #[test]
-fn idle_mount_connects_to_the_nodes_outside_its_cache_group_too() {
+fn first_mount_connects_to_all_nodes_at_once_and_the_last_one_later() {
     run_on_large_cluster(async |fixture| {
-        let mount = start_mount(fixture).await;
+        let mounts = start_mounts(fixture, MOUNT_COUNT).await;
+        let mount = mounts.last().unwrap();
+        fixture.sleep_milliseconds(2000).await;
+        assert_eq!(list_connected_nodes(&mounts[0]).len(), NODE_COUNT);
         for _ in 0..5 {
             fixture.sleep_milliseconds(65_000).await;
-            assert_eq!(list_connected_nodes(&mount).len(), NODE_COUNT);
+            assert_eq!(list_connected_nodes(mount).len(), NODE_COUNT);
         }
     });
 }

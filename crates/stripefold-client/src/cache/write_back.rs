@@ -51,7 +51,7 @@ impl ShardCache {
     /// The precondition for claiming an absent name in `directory`. Only its ctime shows that another
     /// client has claimed and removed the name. An outdated ctime can only refuse a replay.
     fn build_claim_precondition(&mut self, directory: InodeId) -> (InodeId, Timestamp) {
-        let inode = self.find_inode(directory).filter(|inode| inode.partitions.is_empty());
+        let inode = self.find_inode(directory).filter(|_| self.get_partitions(directory).is_none());
         let ctime = (inode.map(|inode| self.overlay_directory(inode).ctime))
             .or_else(|| Some(self.find_partition_attributes(directory)?.0.change_time));
         (directory, ctime.unwrap_or_default())

@@ -265,6 +265,10 @@ pub(crate) fn create_unlinked_inode(
     let mut record = applier.get_reader().get_inode(id)?;
     (record.inode.link_count, record.unnamed_index) = (0, Some(applier.index));
     applier.effects.inodes.clear();
+    // No name routes this request, so nothing else tells the client of a split.
+    if !partition.shards.is_empty() && directory.get_shard() == applier.state.id {
+        applier.effects.inodes.push(applier.get_reader().get_inode(directory)?.inode);
+    }
     write_inode(applier, record);
     garbage_queues::enqueue_unlinked_inode(applier, id);
     // A job writes all its outputs before it names one, so they would all be in this shard.

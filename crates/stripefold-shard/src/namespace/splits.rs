@@ -211,14 +211,6 @@ pub(crate) fn install_partition(
     read_leases::revoke_lease(applier, LeaseKey::Contents(directory));
 }
 
-/// Unlike another change, a split is no reason to refuse the lease afterwards. Without it, each
-/// create in the directory would ask the home shard for its mode.
-pub(crate) fn revoke_partition_list(applier: &mut Applier, directory: InodeId) {
-    if read_leases::revoke_lease(applier, LeaseKey::Attributes(directory)) {
-        applier.events.contention.pop();
-    }
-}
-
 /// Switches the home shard to the new partitions, which makes them reachable.
 pub(crate) fn finish_split(
     applier: &mut Applier,
@@ -244,7 +236,9 @@ pub(crate) fn finish_split(
     }
     record.inode.partitions = shards;
     applier.events.has_unlocked_entry = true;
-    revoke_partition_list(applier, directory);
+    // The holders keep this lease. `DirectorySplit` corrects their requests, and no later `Contents`
+    // lease validates their times.
+    applier.state.leases.record_change(LeaseKey::Attributes(directory), applier.index);
     inodes::write_inode(applier, record);
     Ok(())
 }

@@ -285,6 +285,12 @@ fn update_set<T: Ord>(set: &mut BTreeSet<T>, item: T, is_present: bool) {
 }
 
 impl Reader<'_> {
+    /// False for a split directory.
+    pub fn is_empty_directory(&self, id: InodeId) -> Result<bool> {
+        let partition = self.find_partition(id)?;
+        Ok(partition.is_some_and(|part| part.entry_count == 0 && part.shards.is_empty()))
+    }
+
     /// Returns [`Grant::entry_count`] and [`Grant::unchanged_duration`] at the time `now`.
     fn describe_contents(&self, key: LeaseKey, now: Timestamp) -> Result<(u64, Duration)> {
         let LeaseKey::Contents(directory) = key else {
@@ -315,8 +321,8 @@ pub(crate) fn grant_leases(
             tree_leases::mark_directory_changed(applier, LeaseKey::Contents(key.get_directory()))?;
         }
         let reader = applier.get_reader();
-        // A split needs all leases to end before another shard can change the entries.
-        if reader.is_splitting(key.get_directory())?
+        // A split needs all leases of names to end before another shard can change the entries.
+        if !matches!(key, LeaseKey::Attributes(_)) && reader.is_splitting(key.get_directory())?
             || !write_leases::is_compatible_grant(applier, key, session, cache)?
         {
             return Ok(None);

@@ -23,6 +23,10 @@ const MIN_REVOCATION_INTERVAL: Tunable = Tunable::from_millis(500);
 /// gets its lease then, because the next change would wait for every holder, even a dead one.
 const MIN_BUSY_WRITER_COUNT: usize = 6;
 const BUSY_PERIOD: Tunable = Tunable::from_secs(2);
+/// If more clients than this ask for the names of an empty directory within `BURST_PERIOD`, they are
+/// probably about to fill it, and the first change would revoke all their leases.
+const MAX_BURST_GRANT_COUNT: u32 = 8;
+const BURST_PERIOD: Tunable = Tunable::from_secs(1);
 /// Of the changes that make a directory hot.
 const RECENT_PERIOD: Duration = Duration::from_millis(200);
 const MAX_ENTRY_CHANGE_COUNT: usize = 32;
@@ -51,6 +55,23 @@ impl History {
     /// The last change by any other cache than `cache`.
     fn find_other_change(&self, cache: CacheId) -> Option<Instant> {
         if self.last_cache == cache { self.other_change } else { Some(self.last_change) }
+    }
+}
+
+/// For each empty directory, the time of the first request for its `Contents` lease and the count since.
+#[derive(Default)]
+pub struct RequestBursts(FxHashMap<InodeId, (Instant, u32)>);
+
+impl RequestBursts {
+    /// Returns false if the lease should be refused. A directory that stays empty is leased afterwards.
+    pub fn admit_request(&mut self, now: Instant, directory: InodeId) -> bool {
+        let (start, request_count) = self.0.entry(directory).or_insert((now, 0));
+        *request_count = request_count.saturating_add(1);
+        *request_count <= MAX_BURST_GRANT_COUNT || now - *start >= BURST_PERIOD.get_value()
+    }
+
+    pub fn remove_expired(&mut self, now: Instant) {
+        self.0.retain(|_, (start, _)| now - *start < RETENTION.get_value());
     }
 }
 

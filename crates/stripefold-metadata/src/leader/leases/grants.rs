@@ -23,13 +23,18 @@ impl Leader {
             };
             requested_keys.iter().map(is_eligible).collect()
         };
-        // A client with mapped pages needs the lease of a contended file most.
         for (key, is_eligible) in requested_keys.iter().zip(&mut is_eligible) {
-            if let (LeaseKey::Contents(id), false) = (*key, *is_eligible)
-                && urgent_keys.contains(key)
-            {
-                let inode = self.read(|reader| reader.read_inode(id))?;
-                *is_eligible = inode.is_some_and(|inode| inode.kind == FileKind::Regular);
+            let LeaseKey::Contents(id) = *key else { continue };
+            match (*is_eligible, urgent_keys.contains(key)) {
+                // A client with mapped pages needs the lease of a contended file most.
+                (false, true) => {
+                    let inode = self.read(|reader| reader.read_inode(id))?;
+                    *is_eligible = inode.is_some_and(|inode| inode.kind == FileKind::Regular);
+                }
+                (true, false) if self.read(|reader| reader.is_empty_directory(id))? => {
+                    *is_eligible = self.leases.bursts.lock().admit_request(self.runtime.now(), id);
+                }
+                _ => {}
             }
         }
         let keys: Vec<_> = requested_keys

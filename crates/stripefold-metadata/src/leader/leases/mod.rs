@@ -16,13 +16,14 @@ use stripefold_protocol::metadata::LeaseKey;
 use stripefold_protocol::{CacheId, InodeId};
 use stripefold_shard::Events;
 
-use self::contention::ContentionTracker;
+use self::contention::{ContentionTracker, RequestBursts};
 use self::deadlocks::BlockedRevocations;
 use self::file_leases::FileLeases;
 pub use self::handover::{HandOverFileLeases, RecentFileLeases};
 
 pub struct Leases {
     contention: Mutex<ContentionTracker>,
+    bursts: Mutex<RequestBursts>,
     /// The directories whose write lease is being recalled.
     recalls: Mutex<BTreeSet<InodeId>>,
     file_leases: Arc<FileLeases>,
@@ -32,8 +33,8 @@ pub struct Leases {
 impl Leases {
     pub fn new(last_inode_id: InodeId, now: Instant) -> Self {
         let file_leases = Arc::new(FileLeases::new(last_inode_id, now));
-        let (contention, recalls, blocked_revocations) = Default::default();
-        Self { contention, recalls, file_leases, blocked_revocations }
+        let (contention, bursts, recalls, blocked_revocations) = Default::default();
+        Self { contention, bursts, recalls, file_leases, blocked_revocations }
     }
 
     pub fn handle_events(&self, events: &Events, runtime: &Runtime) {
@@ -59,6 +60,7 @@ impl Leases {
 
     pub fn remove_expired(&self, now: Instant) {
         self.contention.lock().remove_idle_keys(now);
+        self.bursts.lock().remove_expired(now);
         self.file_leases.remove_expired(now);
         self.blocked_revocations.remove_expired(now);
     }

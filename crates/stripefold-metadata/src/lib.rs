@@ -5,6 +5,7 @@
 
 mod clock;
 mod guard;
+mod inline_budget;
 mod leader;
 mod node;
 pub mod recovery;

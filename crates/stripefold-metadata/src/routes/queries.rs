@@ -8,6 +8,7 @@ use stripefold_protocol::{Entry, Inode, InodeId, Peer, Result};
 use stripefold_shard::{Exposure, Prefetch, Reader, collect_reads};
 
 use super::registry::{Routes, check_length};
+use crate::inline_budget::InlineBudget;
 use crate::leader::{HandOverFileLeases, Leader, fall_back_to_image};
 use crate::stripe_states::{read_file_digests, read_stripe_states};
 
@@ -116,10 +117,17 @@ pub fn add_query_routes(routes: &mut Routes<'_>) {
             async move { leader.confirm_leadership().await.map(|()| clock.read_median_time()) }
         },
     );
+    let budget = Arc::<InlineBudget>::default();
+    let runtime = routes.shards.member.get_cluster().get_runtime().clone();
     routes.add(
         |request: &GetExtents| request.inode.get_shard(),
-        |leader, _, GetExtents { inode, start, end }| async move {
-            leader.query(move |reader| reader.read_extents(inode, start, end)).await
+        move |leader, _, request| {
+            let (budget, runtime) = (budget.clone(), runtime.clone());
+            async move {
+                leader
+                    .query(move |reader| budget.read_extents(reader, &request, runtime.now()))
+                    .await
+            }
         },
     );
     routes.add(

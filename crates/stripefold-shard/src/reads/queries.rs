@@ -1,6 +1,7 @@
 //! Reads of a shard's state.
 
 use std::ops::Bound::Unbounded;
+use std::ops::Range;
 
 use rustc_hash::FxHashSet;
 use stripefold_protocol::metadata::{
@@ -65,11 +66,21 @@ impl Reader<'_> {
     }
 
     pub fn read_extents(&self, id: InodeId, start: u64, end: u64) -> Result<ExtentPage> {
+        self.read_extent_page(id, start..end, MAX_PAGE_INLINE_BYTES)
+    }
+
+    /// The page ends once it holds `max_inline_bytes` of inline data.
+    pub fn read_extent_page(
+        &self,
+        id: InodeId,
+        Range { start, end }: Range<u64>,
+        max_inline_bytes: u64,
+    ) -> Result<ExtentPage> {
         let record = self.get_inode(id)?;
         let mut extents = Vec::<Extent>::new();
         let (mut covered_end, mut inline_bytes) = (end, 0);
         self.scan_extents(&record, start, end, |row| {
-            if extents.len() == MAX_PAGE_LENGTH || inline_bytes >= MAX_PAGE_INLINE_BYTES {
+            if extents.len() == MAX_PAGE_LENGTH || inline_bytes >= max_inline_bytes {
                 covered_end = row.extent.offset;
                 return false;
             }

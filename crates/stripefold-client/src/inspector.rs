@@ -128,13 +128,27 @@ impl<'a> Inspector<'a> {
 
     /// A path from the root as printable text. It starts with `<inode ID>` at the first inode whose
     /// name cannot be found.
-    pub async fn describe_path(&self, mut id: InodeId) -> String {
+    pub async fn describe_path(&self, id: InodeId) -> String {
+        self.describe_known_path(id, |_| None).await
+    }
+
+    /// Like [`Self::describe_path`], but asks the shards only where `find_known_location` has no
+    /// parent and name.
+    pub(crate) async fn describe_known_path(
+        &self,
+        mut id: InodeId,
+        find_known_location: impl Fn(InodeId) -> Option<(InodeId, Name)>,
+    ) -> String {
         let mut path = String::new();
         for _ in 0..MAX_PATH_DEPTH {
             if id == InodeId::ROOT {
                 return if path.is_empty() { "/".to_owned() } else { path };
             }
-            let Ok((parent, name)) = self.find_location(id).await else { break };
+            let location = match find_known_location(id) {
+                Some(location) => Ok(location),
+                None => self.find_location(id).await,
+            };
+            let Ok((parent, name)) = location else { break };
             path = format!("/{}{path}", escape_text(name.as_bytes()));
             id = parent;
         }

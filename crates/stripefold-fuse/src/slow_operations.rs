@@ -155,7 +155,7 @@ impl SlowOperation {
         let cause =
             cause.as_deref().unwrap_or("no blocker and no completed slow request was found");
         let guard = self.inspection_lock.lock().await;
-        let mut path = self.create_inspector().describe_path(self.inode).await;
+        let mut path = self.client.describe_path(&self.create_inspector(), self.inode).await;
         drop(guard);
         if let Some(name) = &self.name {
             path = format!("{}/{}", path.trim_end_matches('/'), escape_text(name.as_bytes()));

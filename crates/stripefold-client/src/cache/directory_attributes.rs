@@ -122,13 +122,19 @@ impl ShardCache {
         if is_report_needless {
             return;
         }
+        let is_busy = !self.has_lease(key) && self.was_directory_hot(inode.id);
+        let early_count = report_count.min(EARLY_REPORT_COUNT);
+        let required_count = match inode.partitions.is_empty() {
+            true if is_busy && self.has_many_clients => WALKS_PER_REPORT,
+            true => 0,
+            false => {
+                WALKS_PER_EARLY_REPORT * early_count
+                    + WALKS_PER_REPORT * (report_count - early_count)
+            }
+        };
         let state = &mut self.ensure_scope(LeaseKey::Attributes(inode.id)).directory;
         state.walk_count += 1;
-        let early_count = report_count.min(EARLY_REPORT_COUNT);
-        let required_count =
-            WALKS_PER_EARLY_REPORT * early_count + WALKS_PER_REPORT * (report_count - early_count);
-        let is_due = inode.partitions.is_empty() || state.walk_count >= required_count;
-        if is_due && now >= state.next_refresh_time {
+        if state.walk_count >= required_count && now >= state.next_refresh_time {
             (state.next_refresh_time, state.walk_count) = (now + HOT_REFRESH_AGE.get_value(), 0);
             self.requests.push(CacheRequest::RefreshDirectory(inode.id));
         }

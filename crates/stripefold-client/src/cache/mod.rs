@@ -103,6 +103,8 @@ pub(crate) struct ShardCache {
     /// The time of the current access.
     now: Instant,
     session: Option<SessionId>,
+    /// The session is not among the shard's first, so many clients can be doing the same at once.
+    pub has_many_clients: bool,
     term_end: Instant,
     /// The end of the term that a restart of the mount has interrupted. Data leases last until then.
     interrupted_term_end: Instant,
@@ -199,6 +201,7 @@ impl ShardCache {
             shard,
             now: Instant::default(),
             session: None,
+            has_many_clients: false,
             term_end: Instant::default(),
             interrupted_term_end: Instant::default(),
             file_lease_cutoff: Instant::default(),

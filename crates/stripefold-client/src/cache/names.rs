@@ -20,6 +20,8 @@ const ENTRIES_PER_MISS: u64 = 16;
 const OLD_DIRECTORY_AGE: Tunable = Tunable::from_secs(60);
 /// The misses in such a directory that fetch no listing, unless it is very short.
 const OLD_DIRECTORY_MISS_COUNT: u64 = 2;
+/// Among many clients a longer directory counts as old, since all can need one name of it at once.
+const MAX_EAGER_LISTING_LENGTH: u64 = 256;
 /// About as many lookups cost as much as the lease of one name.
 const SUBDIRECTORY_MISS_COUNT: u32 = 3;
 /// A job uses each partition of a split directory about twice, and a lease costs more than that.
@@ -134,7 +136,7 @@ impl ShardCache {
                 self.recent_splits.clear();
             }
             if self.recent_splits.insert(directory, partitions).is_none() {
-                // The shard refuses this lease only until the split has ended.
+                // A shard of release 0.5.0 refuses this lease until the split has ended.
                 self.context.refusals.remove_refusal(LeaseKey::Attributes(directory));
             }
         }
@@ -192,6 +194,13 @@ impl ShardCache {
         }
         let scope = self.scopes.get(&LeaseKey::Contents(directory))?;
         scope.names.items.get(&create_item_key(directory, name))?.entry
+    }
+
+    /// The newest cached name of `inode` in `directory`, whether or not it is valid.
+    pub fn find_last_known_name(&self, directory: InodeId, inode: InodeId) -> Option<Name> {
+        let items = self.scopes.get(&LeaseKey::Contents(directory))?.names.items.iter();
+        let items = items.filter(|(_, item)| item.entry.is_some_and(|entry| entry.inode == inode));
+        items.max_by_key(|(_, item)| item.index).map(|((_, name), _)| name.clone())
     }
 
     /// All entries in readdir order, if the listing is valid.
@@ -264,6 +273,7 @@ impl ShardCache {
     /// Misses pay for each fetch in advance, so a lease that keeps being revoked, or a partition
     /// that is too long, costs a constant factor at most.
     pub(super) fn consider_listing_fetch(&mut self, key: LeaseKey) {
+        let has_many_clients = self.has_many_clients;
         let Some((scope, unchanged_since)) = self.find_leased_scope(key) else { return };
         let names = &mut scope.names;
         let Some((partition, miss_count)) = names.misses else { return };
@@ -280,7 +290,8 @@ impl ShardCache {
         let is_old = scope
             .grant
             .is_some_and(|grant| grant.unchanged_duration >= OLD_DIRECTORY_AGE.get_value());
-        let old_miss_count = if is_old { OLD_DIRECTORY_MISS_COUNT } else { 0 };
+        let is_long = has_many_clients && granted_count > MAX_EAGER_LISTING_LENGTH;
+        let old_miss_count = if is_old || is_long { OLD_DIRECTORY_MISS_COUNT } else { 0 };
         let required_miss_count =
             required_miss_count.max(old_miss_count.min(granted_count / ENTRIES_PER_MISS));
         if names.is_complete(partition, unchanged_since) {

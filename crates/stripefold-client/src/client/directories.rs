@@ -6,6 +6,7 @@
 
 use std::sync::OnceLock;
 
+use futures::future::try_join_all;
 use stripefold_protocol::metadata::{
     DirectoryPosition, LeaseKey, MAX_PAGE_LENGTH, OwnershipChange,
 };
@@ -14,7 +15,7 @@ use stripefold_protocol::{
 };
 
 use super::Client;
-use crate::cache::Partition;
+use crate::cache::{Partition, ShardCache};
 use crate::data::CompletingCall;
 use crate::metadata::{PartitionPage, list_subdirectories};
 use crate::open_files::DirectoryPin;
@@ -33,6 +34,10 @@ fn sort_entries<T>(entries: &mut [T], get_name: fn(&T) -> &Name) {
 
 pub(super) fn compute_sort_key(name: &Name) -> u64 {
     name.compute_hash(InodeId::default()) % (SORTED_COOKIE_END / 2)
+}
+
+fn build_partition_position(index: usize, partition_count: usize) -> DirectoryPosition {
+    DirectoryPosition::AtHash(get_partition_start(index, partition_count))
 }
 
 pub(super) struct OpenDirectory {
@@ -56,6 +61,11 @@ struct DirectoryStream {
     next_position: Option<DirectoryPosition>,
     /// `entries` is the whole directory, in the order of `sort_entries`.
     is_sorted: bool,
+    /// False once a shard has refused a lease for a page. The later pages are then read without leases and
+    /// inodes, which many clients that list a busy directory would each fetch during its next pause.
+    should_lease: bool,
+    /// Of the last page.
+    is_leased: bool,
 }
 
 impl DirectoryStream {
@@ -66,6 +76,8 @@ impl DirectoryStream {
             entries: Vec::new(),
             next_position: None,
             is_sorted: false,
+            should_lease: true,
+            is_leased: false,
         }
     }
 
@@ -126,8 +138,9 @@ impl Client {
     /// Returns false at the end of the directory.
     async fn read_next_page(&self, stream: &mut DirectoryStream) -> Result<bool> {
         let Some(position) = &stream.next_position else { return Ok(false) };
-        let attempt = || self.read_page(stream.directory, position);
+        let attempt = || self.read_page(stream.directory, position, stream.should_lease);
         let (page, next_partition) = self.0.metadata.context.follow_splits(attempt).await?;
+        stream.is_leased = page.is_leased;
         stream.replace_page(page, next_partition);
         Ok(true)
     }
@@ -146,7 +159,25 @@ impl Client {
             let estimate =
                 entries.last().filter(|_| entries.len() >= MAX_PAGE_LENGTH).map(estimate_length);
             if entries.len() > MAX_SORTED_LENGTH || estimate > Some(2 * MAX_SORTED_LENGTH as u64) {
-                return Ok(DirectoryStream { start_cookie, entries, ..stream });
+                // Such a listing can outlast the changes.
+                return Ok(DirectoryStream { start_cookie, entries, should_lease: true, ..stream });
+            }
+            let is_refused =
+                |cache: &mut ShardCache| cache.is_backing_off(LeaseKey::Contents(directory));
+            stream.should_lease &= stream.is_leased
+                || !self.0.metadata.cache.access_shard(directory.get_shard(), is_refused);
+            let partition_count =
+                self.0.metadata.cache.get_partitions(directory).map_or(1, |shards| shards.len());
+            let is_at_second_partition = partition_count > 1
+                && stream.next_position == Some(build_partition_position(1, partition_count));
+            if is_at_second_partition
+                && !stream.should_lease
+                && entries.len() * partition_count <= MAX_SORTED_LENGTH / 2
+            {
+                let reads = (1..partition_count)
+                    .map(|index| self.read_unleased_partition(directory, index, partition_count));
+                entries.extend(try_join_all(reads).await?.into_iter().flatten());
+                stream.next_position = None;
             }
         }
         sort_entries(&mut entries, |entry| &entry.name);
@@ -156,6 +187,28 @@ impl Client {
             entry.cookie = cookie;
         }
         Ok(DirectoryStream { start_cookie, entries, is_sorted: true, ..stream })
+    }
+
+    async fn read_unleased_partition(
+        &self,
+        directory: InodeId,
+        index: usize,
+        partition_count: usize,
+    ) -> Result<Vec<DirectoryEntry>> {
+        let next_position = Some(build_partition_position(index, partition_count));
+        let mut stream = DirectoryStream {
+            next_position,
+            should_lease: false,
+            ..DirectoryStream::new(directory)
+        };
+        let mut entries = Vec::new();
+        loop {
+            self.read_next_page(&mut stream).await?;
+            entries.append(&mut stream.entries);
+            if !matches!(stream.next_position, Some(DirectoryPosition::After(_))) {
+                return Ok(entries);
+            }
+        }
     }
 
     /// Up to `max_count` entries after `cookie`, without `.` and `..`. Empty at the end. Under a
@@ -221,6 +274,7 @@ impl Client {
         &self,
         directory: InodeId,
         position: &DirectoryPosition,
+        should_lease: bool,
     ) -> Result<(PartitionPage, Option<DirectoryPosition>)> {
         let metadata = &self.0.metadata;
         let is_walk = metadata.begin_listing(directory).await;
@@ -232,11 +286,16 @@ impl Client {
             DirectoryPosition::After(name) => name.compute_hash(directory),
         };
         let index = get_partition_index(hash, shards.len());
-        let get_start = |index| DirectoryPosition::AtHash(get_partition_start(index, shards.len()));
+        let get_start = |index| build_partition_position(index, shards.len());
         let partition =
             Partition { directory, shard: shards[index], is_split: partitions.is_some() };
         let page = metadata
-            .read_partition(partition, position.clone(), *position == get_start(index))
+            .read_partition(
+                partition,
+                position.clone(),
+                *position == get_start(index),
+                should_lease,
+            )
             .await?;
         // A walk visits the subdirectories in this order.
         let mut subdirectories = page.entries.clone();
@@ -249,7 +308,7 @@ impl Client {
         }
         if page.is_leased {
             metadata.cache.access_shard(partition.shard, |cache| cache.record_listing(directory));
-            if let Some(&shard) = shards.get(index + 1).filter(|_| page.is_last) {
+            if let Some(&shard) = shards.get(index + 1).filter(|_| page.is_last && should_lease) {
                 let key = LeaseKey::Contents(directory);
                 metadata.cache.access_shard(shard, |cache| cache.request_urgent_lease(key));
             }

@@ -3,12 +3,28 @@
 use stripefold_protocol::{Errno, InodeId, Name, Result};
 
 use super::Client;
-use crate::LookupReply;
+use crate::{Inspector, LookupReply};
 
 /// A path of `PATH_MAX` bytes has at most this many components.
 const MAX_DEPTH: usize = 2048;
 
 impl Client {
+    /// Like [`Inspector::describe_path`], with the last known names. The operations of all mounts become
+    /// slow together, and their paths lead through the same few shards.
+    pub async fn describe_path(&self, inspector: &Inspector<'_>, id: InodeId) -> String {
+        let cache = &self.0.metadata.cache;
+        let find_known_location = |id: InodeId| {
+            let parent =
+                cache.access_shard(id.get_shard(), |cache| cache.find_stale_inode(id))?.parent;
+            let mut shards = cache.iterate_shards();
+            let name = shards.find_map(|shard| {
+                cache.access_shard(shard, |cache| cache.find_last_known_name(parent, id))
+            });
+            Some((parent, name?))
+        };
+        inspector.describe_known_path(id, find_known_location).await
+    }
+
     /// The path from the root of the file system, or of the certificate's subtree. Fails with
     /// `NotFound` if the directory is removed, or is moved meanwhile.
     pub async fn find_directory_path(&self, directory: InodeId) -> Result<Vec<Name>> {

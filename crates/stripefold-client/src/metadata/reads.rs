@@ -151,6 +151,19 @@ impl Metadata {
             return Ok(inode);
         }
         let stale_inode = self.cache.access_shard(shard, |cache| cache.find_stale_inode(inode));
+        // All idle mounts can wake at once, and each of them requests a term anyway.
+        let lacks_only_term = |key| {
+            self.cache.access_shard(shard, |cache| {
+                cache.has_many_clients && cache.has_lease(key) && !cache.has_term()
+            })
+        };
+        if stale_inode.as_ref().and_then(|inode| inode.get_lease_key()).is_some_and(lacks_only_term)
+        {
+            Box::pin(self.sessions.wait_for_resumed_term(shard)).await;
+            if let Some(inode) = self.cache.access_shard(shard, find_inode) {
+                return Ok(inode);
+            }
+        }
         let stale_file = stale_inode.filter(|inode| inode.kind == FileKind::Regular);
         let fetch =
             self.fetch_and_lease_inode(inode, stale_file.map(|file| file.parent).or(directory));
@@ -319,12 +332,13 @@ impl Metadata {
         }
     }
 
-    /// Returns entries of `partition` from `start`.
+    /// Returns entries of `partition` from `start`. Requests its lease if `should_lease` is set.
     pub async fn read_partition(
         &self,
         partition: Partition,
         start: DirectoryPosition,
         is_partition_start: bool,
+        should_lease: bool,
     ) -> Result<PartitionPage> {
         let (shard, key) = (partition.shard, LeaseKey::Contents(partition.directory));
         self.mutations.release_reservations(partition.directory);
@@ -336,7 +350,9 @@ impl Metadata {
             return Ok(page);
         }
         let may_be_refused = self.cache.access_shard(shard, |cache| {
-            cache.request_urgent_lease(key);
+            if should_lease {
+                cache.request_urgent_lease(key);
+            }
             cache.is_backing_off(key)
         });
         // A page is fetched with its inodes only if a lease is likely to cover them.
@@ -386,7 +402,10 @@ impl Metadata {
                     cache.insert_listing(partition, &entries, index)
                 });
             }
-            if page.is_last || entry_count > Some(MAX_LISTING_LENGTH) {
+            let key = LeaseKey::Contents(partition.directory);
+            let is_revoked =
+                !self.cache.access_shard(partition.shard, |cache| cache.has_lease(key));
+            if page.is_last || is_revoked || entry_count > Some(MAX_LISTING_LENGTH) {
                 break;
             }
         }

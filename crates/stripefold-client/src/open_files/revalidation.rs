@@ -43,6 +43,8 @@ struct DataLease {
     grant_time: Instant,
     query_time: Instant,
     unchanged_query_count: u32,
+    /// A query has found a commit of another client.
+    has_changed: bool,
     is_requested: bool,
     /// Set once stores to mapped pages can depend on the lease. It then lasts until the last close, since the
     /// cache does not evict it.
@@ -155,10 +157,12 @@ impl OpenFiles {
         }
         lease.confirm_grant(grant, file.get_data_version());
         lease.query_time = now;
+        lease.has_changed |= !is_unchanged;
         lease.unchanged_query_count = match cause {
             _ if !is_unchanged => 0,
-            RevalidationCause::Read => lease.unchanged_query_count.saturating_add(1),
-            RevalidationCause::Timer => MIN_UNCHANGED_QUERY_COUNT,
+            // Otherwise all waiters for a lock would lease its file during each turn of half a second.
+            RevalidationCause::Timer if !lease.has_changed => MIN_UNCHANGED_QUERY_COUNT,
+            _ => lease.unchanged_query_count.saturating_add(1),
         };
         if lease.unchanged_query_count >= MIN_UNCHANGED_QUERY_COUNT {
             drop(lease);

@@ -5,6 +5,7 @@
 //! clients at once, so renewals keep their schedule when it changes (journal/tail-latency.md).
 
 use std::collections::BTreeMap;
+use std::pin::pin;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
@@ -218,6 +219,35 @@ impl Sessions {
                 || now < session.get_liveness_end(self.get_idle_interval(session)))
     }
 
+    /// Requires a term for `session`. If it has none, waits for the renewal of its node, and for longer
+    /// than `TERM_WAIT_TIMEOUT` only while that node is merely slow, since further requests would add to its load.
+    async fn wait_for_scheduled_renewal(self: &Arc<Self>, session: &Session) {
+        let (cluster, handle) = (&self.context.cluster, session.get_handle());
+        let (runtime, mut term_extended) =
+            (cluster.get_runtime(), pin!(session.term_extended.notified()));
+        let start = runtime.now();
+        self.cache.require_term(handle.shard);
+        if session.get_term_end() > start || !self.is_session_live(session) {
+            return;
+        }
+        let is_slow_leader = |node| {
+            cluster.get_leader_hint(handle.shard.into()) == Some(node)
+                && !cluster.is_node_suspected(node)
+        };
+        let timeout = TERM_WAIT_TIMEOUT.get_value();
+        while runtime.run_with_timeout(timeout, &mut term_extended).await.is_err()
+            && runtime.now() - start < session.get_renewal_interval()
+            && self.find_assigned_node(handle).is_some_and(is_slow_leader)
+        {}
+    }
+
+    /// Like [`Self::verify_session`], but can return without a term, and sends no request of its own.
+    pub async fn wait_for_resumed_term(self: &Arc<Self>, shard: ShardId) {
+        if let Some(session) = self.find_shard_session(shard) {
+            self.wait_for_scheduled_renewal(&session).await;
+        }
+    }
+
     /// Returns once `session` has a term.
     pub async fn verify_session(
         self: &Arc<Self>,
@@ -226,11 +256,7 @@ impl Sessions {
     ) -> Result<()> {
         let (runtime, handle) = (self.context.get_runtime(), session.get_handle());
         let (time, mut backoff) = (runtime.now(), Backoff::FOREGROUND);
-        let term_extended = session.term_extended.notified();
-        self.cache.require_term(handle.shard);
-        if session.get_term_end() <= time && self.is_session_live(session) {
-            drop(runtime.run_with_timeout(TERM_WAIT_TIMEOUT.get_value(), term_extended).await);
-        }
+        self.wait_for_scheduled_renewal(session).await;
         while !session.is_expired() && !session.has_verified_term(time) {
             self.wait_for_leader(handle.shard, deadline).await?;
             // A concurrent call can clear the leader hint, so all replicas are candidates.
@@ -261,11 +287,12 @@ impl Sessions {
                     sessions.cursors.lock().remove(&handle);
                     continue;
                 };
-                let demand = self.cache.access_shard(handle.shard, |cache| {
-                    cache.update_term_demand(TERM_IDLE_TIMEOUT.get_value())
-                });
                 let (idle_interval, is_eager) =
                     (self.get_idle_interval(&session), self.is_renewed_eagerly(&session));
+                let demand = self.cache.access_shard(handle.shard, |cache| {
+                    cache.has_many_clients = !is_eager;
+                    cache.update_term_demand(TERM_IDLE_TIMEOUT.get_value())
+                });
                 let due_time = session.get_next_renewal_time(demand, idle_interval, is_eager);
                 let next = (due_time, session.get_renewal_interval());
                 schedule = Some(next.min(schedule.unwrap_or(next)));

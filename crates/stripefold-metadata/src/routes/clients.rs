@@ -34,7 +34,7 @@ pub fn add_client_routes(routes: &mut Routes<'_>) {
     );
     routes.add(
         |request: &ListBlockers| request.shard,
-        |leader, _, request| async move { leader.list_blockers(request.inode).await },
+        |leader, peer, request| async move { leader.list_blockers(request.inode, peer.role).await },
     );
     routes.add(
         |request: &PeekInode| request.inode.get_shard(),

@@ -43,6 +43,7 @@ mod scopes;
 mod sessions;
 mod settings;
 mod shared_quotas;
+mod simultaneous_mounts;
 mod snapshot_quotas;
 mod snapshots;
 mod starved_leaders;

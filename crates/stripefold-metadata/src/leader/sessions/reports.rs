@@ -6,10 +6,13 @@ use std::sync::Arc;
 use stripefold_platform::Instant;
 use stripefold_protocol::clients::*;
 use stripefold_protocol::metadata::LeaseKey;
-use stripefold_protocol::{ClientId, InodeId, Result, SessionId};
+use stripefold_protocol::{ClientId, InodeId, Result, Role, SessionId};
 use stripefold_shard::{Command, find_covering_directory};
 
 use crate::leader::Leader;
+
+/// Each mount that waits for a lock asks once, for the report of its slow operation.
+const MAX_CLIENT_BLOCKER_COUNT: usize = 32;
 
 /// The latest report of each fenced client, with its expiry time.
 pub type FenceReports = BTreeMap<ClientId, (Instant, ReportFence)>;
@@ -77,7 +80,12 @@ impl Leader {
         }))
     }
 
-    pub async fn list_blockers(self: &Arc<Self>, inode: InodeId) -> Result<Vec<Blocker>> {
+    pub async fn list_blockers(
+        self: &Arc<Self>,
+        inode: InodeId,
+        role: Role,
+    ) -> Result<Vec<Blocker>> {
+        let max_count = if role == Role::Client { MAX_CLIENT_BLOCKER_COUNT } else { MAX_ROW_COUNT };
         // A moved file stays under the lease of its first directory, which need not be on its path.
         let file = self.query(move |reader| reader.read_inode(inode)).await?.value;
         let moved_file = file.as_ref().filter(|file| file.is_relinked);
@@ -94,7 +102,7 @@ impl Leader {
                     }
                 }
             }
-            let rows = rows.into_iter().chain(waiters).take(MAX_ROW_COUNT);
+            let rows = rows.into_iter().chain(waiters).take(max_count);
             rows.map(|(id, kind)| Blocker {
                 kind,
                 session: timers.describe_session(state, id, now),

@@ -98,7 +98,15 @@ impl SimulatedMount {
     }
 
     async fn sync_name(&self, (directory, _): &Location) -> Result<()> {
-        if self.should_sync_names { self.client.sync_directory(*directory).await } else { Ok(()) }
+        if self.should_sync_names { self.save_names(*directory).await } else { Ok(()) }
+    }
+
+    /// An `fsync` of the root, which all workloads share, would also report the refused stores of the others.
+    pub(crate) async fn save_names(&self, directory: InodeId) -> Result<()> {
+        match directory {
+            InodeId::ROOT => self.client.drain_inode_log(directory).await,
+            _ => self.client.sync_directory(directory).await,
+        }
     }
 
     /// # Panics

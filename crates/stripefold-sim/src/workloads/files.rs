@@ -5,7 +5,7 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use stripefold_client::{AllocateMode, OpenOptions};
 use stripefold_protocol::metadata::AttributeChanges;
-use stripefold_protocol::{InodeId, Result};
+use stripefold_protocol::{FileKind, InodeId, Result};
 
 use super::{ObjectPool, PooledWorkload, generate_content, generate_length};
 use crate::register::Register;
@@ -183,7 +183,8 @@ async fn copy_content(
         length += part_length;
     }
     source.close().await?;
-    mount.unlink(&location).await
+    mount.remove_without_sync(&location, FileKind::Regular).await?;
+    mount.save_names(location.0).await
 }
 
 /// Returns the lengths of `versions`.

@@ -54,6 +54,7 @@ alternately three times at a load average of 75, which makes the last row noisy.
 | 2 ms | 3.4, 11.6, 6.1 ms | 6.5, 5.7, 6.7 ms |
 
 Each uncached query costs one more round trip between metadata nodes. The heartbeats that this adds were not measured on many machines.
+A mount now wins that round trip back by [confirming the term itself](confirmed-reads.md).
 
 **What was missed.** To check the tests, the rule that a bound follower refuses votes was removed. The
 random fault search did not notice: the ordinary protection of a healthy leader hides the window

@@ -61,6 +61,8 @@ shards. With equal costs per request, that allows 43%. Only the bytes of the fil
 
 ## Not built
 
+A later design, [reserved renames](rename-reservations.md), combines the logged lease with the last option.
+
 | Option | Reason |
 |---|---|
 | Choose the partition by a longer stem, as for `NAME.XXXXXX` | Mounts of 0.4.0 stay connected and compute the hash themselves, for routing, leases and listings. A new hash needs a release that refuses them. It would not help `tmpXXXXXX` |

@@ -1,6 +1,7 @@
 //! Mutations that return on the replicas' acknowledgements, and reads whose client confirms the term.
 
 use stripefold_protocol::NodeKind;
+use stripefold_sim::counters::CounterTotals;
 use stripefold_sim_platform::Machine;
 
 use crate::*;
@@ -155,9 +156,14 @@ fn read_succeeds_for_a_client_that_reaches_only_the_leader() {
 
 #[test]
 fn client_rejects_the_reply_of_a_leader_that_was_replaced_while_its_clock_stopped() {
+    let counters = CounterTotals::default();
+    let _recorder = metrics::set_default_local_recorder(&counters);
     run_with_latency(LATENCY, async |scenario| {
-        let (leader, followers) = get_leader_and_followers(scenario);
+        prepare_reader(scenario).await;
+        let (leader, mut followers) = get_leader_and_followers(scenario);
         let network = scenario.cluster.get_world().get_network();
+        // A create that waited in the former leader would also delay its reads.
+        followers.push(scenario.a.machine.clone());
         network.partition_machines(std::slice::from_ref(&leader), &followers);
         let (cluster, group) = (scenario.b.client.get_cluster(), ROOT.get_shard().into());
         let leader_id = cluster.get_leader_hint(group).unwrap();
@@ -166,5 +172,9 @@ fn client_rejects_the_reply_of_a_leader_that_was_replaced_while_its_clock_stoppe
         leader.pause_with_stopped_clocks(create).await;
         cluster.note_leader(group, leader_id);
         assert_eq!(measure_uncached_lookup(scenario, "file").await.0, inode);
+        assert!(
+            counters.get_total("stripefold_rpc_repeated_reads_total") > 0,
+            "no reply was stale"
+        );
     });
 }

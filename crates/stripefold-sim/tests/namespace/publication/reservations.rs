@@ -5,6 +5,7 @@ use stripefold_protocol::timing::{MAX_USAGE_DELAY, RESERVATION_TIMEOUT};
 use stripefold_protocol::{Errno, NodeKind, get_entry_shard};
 use stripefold_sim::SimulatedNode;
 use stripefold_sim::checks::{check_namespace, check_usage};
+use stripefold_sim::counters::CounterTotals;
 
 use super::count_transactions;
 use crate::*;
@@ -145,5 +146,23 @@ fn cancelled_reservation_cannot_be_used() {
         let rename = a.rename(&names.source, &names.target, RenameMode::Replace);
         assert_eq!(futures::join!(rename, remove_source).0, Err(Errno::NotFound.into()));
         assert_eq!(b.lookup(&names.target).await, Ok(None));
+    });
+}
+
+#[test]
+fn shards_learn_of_ended_reservations_without_an_ordinary_step() {
+    let counters = CounterTotals::default();
+    let _recorder = metrics::set_default_local_recorder(&counters);
+    run_with_reservation(async |Scenario { cluster, a, .. }, names| {
+        let count_steps = || counters.get_total("stripefold_rpc_server_requests_total ExecuteStep");
+        let (initial_count, shard_count) =
+            (count_steps(), cluster.get_admin().get_map().shard_count);
+        for index in 0..40 * shard_count {
+            let target = create_location(names.source.0, format!("published-{index}"));
+            a.rename(&names.source, &target, RenameMode::Replace).await.unwrap();
+            assert_eq!(a.lookup(&names.source).await, Ok(None));
+            write_temporary_file(a, &names.source).await;
+        }
+        assert_eq!(count_steps() - initial_count, u64::from(shard_count));
     });
 }

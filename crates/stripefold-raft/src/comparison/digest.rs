@@ -12,7 +12,7 @@ use stripefold_platform::Instant;
 use stripefold_protocol::{Error, Result};
 use xxhash_rust::xxh3::Xxh3Default;
 
-use super::{ANSWER_TIMEOUT, ComparisonStep, PREFER_LEADER_KEY};
+use super::{ComparisonStep, MAX_ANSWER_TIMEOUT, PREFER_LEADER_KEY};
 use crate::GroupStore;
 use crate::entry::EntryId;
 use crate::group::GroupCore;
@@ -126,7 +126,7 @@ pub(super) async fn compute_digest(
 ) -> Result<RangeDigest> {
     group.update(node, |replica| replica.learn_commit(node, id));
     node.runtime
-        .run_with_timeout(ANSWER_TIMEOUT, group.wait_until_applied(node, id.index))
+        .run_with_timeout(MAX_ANSWER_TIMEOUT, group.wait_until_applied(node, id.index))
         .await??;
     let capture = group.capture.0.lock().take_if(|capture| capture.id == id).ok_or(Error::Busy)?;
     let digest = node.runtime.run_blocking(move || hash_range(&capture.range)).await?;

@@ -28,6 +28,8 @@ pub const PREFER_LEADER_KEY: &[u8] = b"";
 
 /// Limits each wait for another replica.
 pub(crate) const ANSWER_TIMEOUT: Duration = Duration::from_secs(2);
+/// Failed rounds raise that limit up to this, which is two syncs of the slowest disk that is not hung.
+pub(crate) const MAX_ANSWER_TIMEOUT: Duration = Duration::from_secs(20);
 /// The time between two passes over a group's keys, unless `scrub_interval` is shorter.
 pub(crate) const MAX_PASS_INTERVAL: Duration = Duration::from_secs(3600);
 /// The cores that all groups of a node use while a replica is unverified, and otherwise.
@@ -77,11 +79,12 @@ enum Body {
 async fn send_message(
     node: &Node,
     receiver: NodeId,
-    group: RaftGroupId,
+    group: &GroupCore,
     body: Body,
 ) -> Result<Option<RangeDigest>> {
     let peer = node.find_peer(receiver).ok_or(Error::WrongNode)?;
-    peer.exchange(node, ComparisonMessage { group, body }, ANSWER_TIMEOUT).await
+    let timeout = group.replica.lock().trust.get_answer_timeout();
+    peer.exchange(node, ComparisonMessage { group: group.id, body }, timeout).await
 }
 
 pub(crate) async fn receive_message(

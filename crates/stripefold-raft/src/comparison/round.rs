@@ -9,9 +9,7 @@ use futures::stream::FuturesUnordered;
 use stripefold_protocol::{Error, NodeId, Result};
 
 use super::digest::{choose_range_end, compute_digest};
-use super::{
-    ANSWER_TIMEOUT, Body, ComparisonStep, PREFER_LEADER_KEY, RangeDigest, Verdict, send_message,
-};
+use super::{Body, ComparisonStep, PREFER_LEADER_KEY, RangeDigest, Verdict, send_message};
 use crate::entry::EntryId;
 use crate::group::{GroupCore, receive_result};
 use crate::node::Node;
@@ -62,7 +60,8 @@ pub(super) async fn log_step(
     step: ComparisonStep,
 ) -> Result<EntryId> {
     let (id, receiver) = group.propose(node, |replica| replica.propose_step(node, step))?;
-    node.runtime.run_with_timeout(ANSWER_TIMEOUT, receive_result(receiver)).await??;
+    let timeout = group.replica.lock().trust.get_answer_timeout();
+    node.runtime.run_with_timeout(timeout, receive_result(receiver)).await??;
     Ok(id)
 }
 
@@ -90,7 +89,7 @@ async fn run_round(node: &Arc<Node>, group: &Arc<GroupCore>) -> Result<()> {
     let fetch_digest = async |member| {
         let digest = match member == node.id {
             true => compute_digest(node, group, id).await.ok(),
-            false => send_message(node, member, group.id, Body::GetDigest(id)).await.ok()?,
+            false => send_message(node, member, group, Body::GetDigest(id)).await.ok()?,
         };
         Some((member, digest?))
     };
@@ -112,7 +111,7 @@ async fn run_round(node: &Arc<Node>, group: &Arc<GroupCore>) -> Result<()> {
     judge_leader(&verdicts);
     let receivers = verdicts.iter().map(|(id, _)| *id).filter(|id| *id != node.id);
     let body = Body::Verdicts(id, verdicts.clone());
-    join_all(receivers.map(|id| send_message(node, id, group.id, body.clone()))).await;
+    join_all(receivers.map(|id| send_message(node, id, group, body.clone()))).await;
 
     if !verdicts.contains(&(node.id, Verdict::Confirmed)) {
         return Err(Error::Unavailable(format!("the verdicts are {verdicts:?}")));

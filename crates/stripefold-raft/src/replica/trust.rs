@@ -10,7 +10,7 @@ use stripefold_protocol::{Error, NodeId, Result};
 
 use super::Replica;
 use super::leader::OutputReceiver;
-use crate::comparison::{ANSWER_TIMEOUT, ComparisonStep, RangeDigest, Verdict};
+use crate::comparison::{ANSWER_TIMEOUT, ComparisonStep, MAX_ANSWER_TIMEOUT, RangeDigest, Verdict};
 use crate::entry::{EntryId, Payload};
 use crate::node::Node;
 
@@ -112,6 +112,12 @@ impl Trust {
     pub fn record_round(&mut self, start: Instant, end: Instant, is_confirmed: bool) {
         let start = self.failed_rounds.map_or(start, |(first_start, _)| first_start);
         self.failed_rounds = (!is_confirmed).then_some((start, end));
+    }
+
+    /// Doubles with each round that times out, so that one ends however slow the disks are.
+    pub fn get_answer_timeout(&self) -> Duration {
+        let failure_duration = self.failed_rounds.map(|(start, end)| end - start);
+        MAX_ANSWER_TIMEOUT.min(ANSWER_TIMEOUT + failure_duration.unwrap_or_default())
     }
 
     pub fn request_pass(&mut self) {

@@ -275,3 +275,24 @@ fn values_from_before_version_4_get_checksums() {
         assert!(matches!(result, Err(Error::Corrupt(_))));
     });
 }
+
+#[test]
+fn restarted_leader_serves_although_its_majority_needs_a_slow_disk() {
+    for sync_latency in [1600, 2500].map(Duration::from_millis) {
+        Simulation::new(0).run(|world| async move {
+            let cluster = start_cluster(world, Settings::default(), 100).await;
+            let leader = cluster.wait_for_leader(GROUP).await;
+            cluster.machines[(leader + 1) % 3].kill();
+            let slow_disk = cluster.machines[(leader + 2) % 3].get_disk();
+            slow_disk.set_sync_latency(sync_latency..=sync_latency);
+            // Only the restarted node has this entry, so the other one cannot be elected.
+            let network = cluster.world.get_network();
+            network.isolate_machine(&cluster.machines[leader]);
+            cluster.write(leader, GROUP, 8).await.unwrap_err();
+            cluster.machines[leader].cut_power();
+            cluster.start_node(leader);
+            network.reconnect_machine(&cluster.machines[leader]);
+            cluster.write_many(GROUP, 2, 8).await;
+        });
+    }
+}

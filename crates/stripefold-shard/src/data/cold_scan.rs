@@ -46,7 +46,7 @@ impl RepackCriteria {
     }
 }
 
-/// A stripe with all the extents that refer to it.
+/// A stripe with all the extents that refer to it, except for a pack: see [`Reader::list_cold_pack`].
 pub struct ColdStripe {
     pub stripe: Stripe,
     pub files: Vec<FileRanges>,
@@ -127,10 +127,10 @@ impl Reader<'_> {
         }
     }
 
-    /// Adds the other files of a pack. Returns `None` unless a move would free the stripe and can save space.
+    /// Returns `None` unless a move can save space, and would free a stripe that is no pack.
     fn complete_candidate(
         &self,
-        ColdStripe { stripe, mut files, needs_sample }: ColdStripe,
+        ColdStripe { stripe, files, needs_sample }: ColdStripe,
         criteria: RepackCriteria,
     ) -> Result<Option<ColdStripe>> {
         // This saves the read of the count.
@@ -145,10 +145,15 @@ impl Reader<'_> {
         if !has_overhead && !needs_sample {
             return Ok(None);
         }
-        if stripe.id.is_pack() {
-            files = self.list_pack_extents(stripe.id)?;
-        }
-        let is_freed = files.iter().map(FileRanges::count_bytes).sum::<u64>() == referenced_bytes;
-        Ok(is_freed.then_some(ColdStripe { stripe, files, needs_sample: !has_overhead }))
+        let is_candidate = stripe.id.is_pack() || files[0].count_bytes() == referenced_bytes;
+        Ok(is_candidate.then_some(ColdStripe { stripe, files, needs_sample: !has_overhead }))
+    }
+
+    /// Returns the extents of `pack`, and whether their move would free it. A page can have 1,024 packs of
+    /// 4,096 extents, so each needs a read of its own, or the shard would apply no entry for seconds.
+    pub fn list_cold_pack(&self, pack: StripeId) -> Result<(Vec<FileRanges>, bool)> {
+        let files = self.list_pack_extents(pack)?;
+        let listed_bytes: u64 = files.iter().map(FileRanges::count_bytes).sum();
+        Ok((files, listed_bytes == self.read_reference_count(pack)?))
     }
 }

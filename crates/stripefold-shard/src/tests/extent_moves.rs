@@ -9,7 +9,7 @@ use stripefold_protocol::*;
 
 use crate::tests::cluster::{SESSIONS, TestCluster};
 use crate::tests::files::{SHARD, build_data, commit, create_file};
-use crate::{Command, ExtentMove, FileRanges, PackSource};
+use crate::{Command, ExtentMove, FileRanges, PackSource, RepackCriteria};
 
 /// A stripe and an offset in it.
 type ByteAddress = (StripeId, u32);
@@ -115,4 +115,33 @@ fn file_moves_only_after_the_release_of_its_data_lease() {
     cluster.apply(SHARD, Command::ReleaseLeases { session, leases: vec![(key, index)] });
     move_file(&mut cluster);
     assert_ne!(read_bytes(&cluster, inode), previous_bytes);
+}
+
+#[test]
+fn page_of_a_cold_scan_does_not_list_the_members_of_its_packs() {
+    const EXTENT_COUNT: u64 = 1500;
+    let (mut cluster, inode) = create_file();
+    for index in 0..EXTENT_COUNT {
+        let change = FileChange::Write { offset: 2 * index, data: build_data(index, 1) };
+        commit(&mut cluster, inode, change).unwrap();
+    }
+    let session =
+        SessionId(cluster.apply(SHARD, Command::BeginPacking(PackSource::ColdFiles)).index);
+    let create_extent = |index| Extent { offset: 2 * index, data: build_data(index, 1) };
+    let extents = (0..EXTENT_COUNT).map(create_extent).collect();
+    let file = FileRanges { extents, ..FileRanges::new(inode, session.0) };
+    let data = Extent { offset: 0, data: build_data(0, EXTENT_COUNT as u32) };
+    let id = StripeId { shard: SHARD, session, sequence: StripeId::PACK_BIT };
+    let stripe = Stripe { id, ..data.find_stripe().unwrap() };
+    cluster.apply(SHARD, Command::MoveExtents(ExtentMove { stripe, files: vec![file] }));
+
+    let (reader, code) = (cluster.get_reader(SHARD), "8+3".parse().unwrap());
+    let criteria = RepackCriteria { cold_index: u64::MAX, sampled_index: 0, scan_number: 0, code };
+    let page = reader.read_cold_page((inode, 0), criteria).unwrap();
+    let count_extents =
+        |files: &[FileRanges]| files.iter().map(|file| file.extents.len() as u64).sum::<u64>();
+    assert_eq!(page.stripes.len(), 1);
+    assert!(count_extents(&page.stripes[0].files) <= page.read_count);
+    let (files, is_freed) = reader.list_cold_pack(id).unwrap();
+    assert_eq!((count_extents(&files), is_freed), (EXTENT_COUNT, true));
 }

@@ -11,10 +11,11 @@ use stripefold_platform::Instant;
 use stripefold_protocol::timing::Tunable;
 use stripefold_protocol::{
     ErasureCode, Error, InodeId, MAX_FRAGMENT_LENGTH, Membership, NodeKind, Result, Stripe,
+    StripeId,
 };
 use stripefold_shard::{
-    Command, ExtentMove, FileDigest, FileRanges, FileRecords, PackSource, Reader, RepackCriteria,
-    ScanPosition, collect_reads,
+    ColdStripe, Command, ExtentMove, FileDigest, FileRanges, FileRecords, PackSource, Reader,
+    RepackCriteria, ScanPosition, collect_reads,
 };
 use stripefold_stripes::PackStore;
 
@@ -129,6 +130,15 @@ impl Leader {
         self.runtime.sleep_until(end).await;
     }
 
+    /// Returns no extent unless their move would free `pack`.
+    async fn list_freeable_extents(self: &Arc<Self>, pack: StripeId) -> Result<Vec<FileRanges>> {
+        let list_pack = move |reader: Reader<'_>| reader.list_cold_pack(pack);
+        let (files, is_freed) = self.read_for_packing(list_pack).await?;
+        let extent_count: usize = files.iter().map(|file| file.extents.len()).sum();
+        self.spend_repack_budget(extent_count as u64 * RECORD_COST_BYTES).await;
+        Ok(if is_freed { files } else { Vec::new() })
+    }
+
     /// Returns what can still be moved of `files`, and what a majority stores as this replica does. The
     /// entry copies those records to all replicas, so a scan would spread any damage of this store (I10).
     async fn select_confirmed_files(
@@ -180,11 +190,14 @@ impl Repacker {
             let read_page = move |reader: Reader<'_>| reader.read_cold_page(start, criteria);
             let page = leader.read_for_packing(read_page).await?;
             leader.spend_repack_budget(page.read_count * RECORD_COST_BYTES).await;
-            for cold_stripe in page.stripes {
-                if cold_stripe.needs_sample && !self.is_compressible(cold_stripe.stripe).await {
+            for ColdStripe { stripe, mut files, needs_sample } in page.stripes {
+                if stripe.id.is_pack() {
+                    files = leader.list_freeable_extents(stripe.id).await?;
+                }
+                if files.is_empty() || needs_sample && !self.is_compressible(stripe).await {
                     continue;
                 }
-                self.add_files(cold_stripe.files);
+                self.add_files(files);
                 if self.batch.len() >= MAX_BATCH_EXTENT_COUNT || self.batch_bytes >= MAX_BATCH_BYTES
                 {
                     self.flush_batch().await;

@@ -71,9 +71,10 @@ struct ControlLoop<'a> {
     last_plan: (Instant, u64),
     slow_receivers: SlowReceivers,
     last_unfit_receivers: UnfitReceivers,
-    /// The map version at the last change of the metadata tier, the reports and the slow nodes, as
-    /// last planned.
-    last_replica_inputs: (u64, BTreeMap<RaftGroupId, LeaderReport>, BTreeSet<NodeId>),
+    /// The map version at the last change of the metadata tier, the reports, and the slow and the starved
+    /// nodes, as last planned.
+    last_replica_inputs:
+        (u64, BTreeMap<RaftGroupId, LeaderReport>, BTreeSet<NodeId>, BTreeSet<NodeId>),
     next_exclusion_time: Instant,
 }
 
@@ -121,14 +122,16 @@ impl ControlLoop<'_> {
         let node_versions = state.iterate_nodes(NodeKind::Metadata).map(|node| node.version);
         let now = self.last_tick_time;
         let mut slow_ids = leader.slow_nodes.lock().update_exclusions(&state.map, now);
-        leader.starved_nodes.lock().add_exclusions(&state.map, &mut slow_ids, now);
+        let starved_ids =
+            leader.starved_nodes.lock().add_exclusions(&state.map, &mut slow_ids, now);
         let slow_ids = self.pace_exclusions(&state.map, slow_ids);
-        let inputs =
-            (node_versions.fold(state.map.replica_plan.version, u64::max), reports, slow_ids);
+        let version = node_versions.fold(state.map.replica_plan.version, u64::max);
+        let inputs = (version, reports, slow_ids, starved_ids);
         if inputs != self.last_replica_inputs {
             let plan = |draft: &mut ClusterState| {
                 draft.map.policy.slow_nodes.clone_from(&inputs.2);
-                replicas::plan_replicas(&mut draft.map, leader.cluster.get_settings(), &inputs.1);
+                let settings = leader.cluster.get_settings();
+                replicas::plan_replicas(&mut draft.map, settings, &inputs.1, &inputs.3);
                 Ok(())
             };
             leader.edit_locked_state(plan).await?;

@@ -11,21 +11,24 @@ use stripefold_platform::Instant;
 use stripefold_protocol::{ClusterMap, Membership, NodeId, NodeKind};
 
 use super::slow_nodes::compute_median;
+use crate::planning::replicas::iterate_group_ids;
 
-/// A report's *severity* is its delay divided by the greater of this delay and this multiple of the
-/// median node's.
-const MIN_STARVED_DELAY: Duration = Duration::from_millis(1);
-const STARVED_FACTOR: u32 = 4;
+/// Each delay is divided by the median node's, or by this if that is shorter.
+const MIN_MEDIAN_DELAY: Duration = Duration::from_micros(400);
 const MAX_REPORT_AGE: Duration = Duration::from_secs(3);
-/// A node is starved once most of this many reports have a severity of 1. A single stall is in one.
-const REPORT_COUNT: usize = 5;
-/// From then on, this severity keeps it starved.
-const MIN_RENEWING_SEVERITY: f64 = 0.5;
+/// A node is starved if most of this many last reports have this ratio. A single stall is in one report,
+/// and a lower ratio needs more reports to differ from noise.
+const STARVED_RATIOS: [(usize, f64); 2] = [(5, 4.0), (MAX_REPORT_COUNT, 2.0)];
+const MAX_REPORT_COUNT: usize = 21;
+/// Its *severity* is 1 at that limit. From then on, this severity keeps it starved.
+const MIN_RENEWING_SEVERITY: f64 = 0.7;
 /// Its highest severity decays with this half-life, and it has recovered below the minimum.
 const SEVERITY_HALF_LIFE: Duration = Duration::from_secs(15);
-const MIN_SEVERITY: f64 = 0.125;
-/// Limits the time from a node's recovery to its return, to 150 s.
+const MIN_SEVERITY: f64 = MIN_RENEWING_SEVERITY / 4.0;
+/// Limits the time from a node's recovery to its return, to about 150 s.
 const MAX_SEVERITY: f64 = 128.0;
+/// With more, not every group of five could have a majority on the other nodes.
+const MAX_STARVED_PERCENT: usize = 40;
 /// A node replaces an excluded one only with this multiple of its severity.
 const REPLACEMENT_FACTOR: f64 = 2.0;
 
@@ -39,12 +42,21 @@ struct NodeState {
     report_time: Instant,
     delay: Duration,
     /// Of the last reports, oldest first.
-    severities: VecDeque<f64>,
+    ratios: VecDeque<f64>,
     /// At `report_time`.
     peak_severity: f64,
 }
 
 impl NodeState {
+    fn compute_recent_severity(&self) -> f64 {
+        let compute_severity = |(count, starved_ratio): (usize, f64)| {
+            let mut ratios = Vec::from_iter(self.ratios.iter().rev().take(count));
+            ratios.sort_unstable_by(|left, right| right.total_cmp(left));
+            ratios.get(count / 2).map_or(0.0, |ratio| **ratio / starved_ratio)
+        };
+        STARVED_RATIOS.map(compute_severity).into_iter().fold(0.0, f64::max).min(MAX_SEVERITY)
+    }
+
     /// Returns `None` unless the node is starved.
     fn get_severity(&self, now: Instant) -> Option<f64> {
         let half_life_count = (now - self.report_time).div_duration_f64(SEVERITY_HALF_LIFE);
@@ -62,15 +74,12 @@ impl StarvedNodes {
         let delays = peers.map(|(_, peer)| peer.delay).chain([delay]);
         // The lower median, since half of the nodes can be starved.
         let Reverse(median_delay) = compute_median(delays.map(Reverse));
-        let threshold = median_delay.saturating_mul(STARVED_FACTOR).max(MIN_STARVED_DELAY);
         let node = self.nodes.entry(id).or_default();
-        node.severities.push_back(delay.div_duration_f64(threshold).min(MAX_SEVERITY));
-        if node.severities.len() > REPORT_COUNT {
-            node.severities.pop_front();
+        node.ratios.push_back(delay.div_duration_f64(median_delay.max(MIN_MEDIAN_DELAY)));
+        if node.ratios.len() > MAX_REPORT_COUNT {
+            node.ratios.pop_front();
         }
-        let mut severities = Vec::from_iter(node.severities.iter().copied());
-        severities.sort_unstable_by(|left, right| right.total_cmp(left));
-        let severity = severities.get(REPORT_COUNT / 2).copied().unwrap_or_default();
+        let severity = node.compute_recent_severity();
         node.peak_severity = match node.get_severity(now) {
             Some(peak) if severity >= MIN_RENEWING_SEVERITY => peak.max(severity),
             Some(peak) => peak,
@@ -80,36 +89,45 @@ impl StarvedNodes {
         (node.report_time, node.delay) = (now, delay);
     }
 
-    /// Adds starved nodes to `excluded_ids`, the most starved first, while each of their groups keeps a
-    /// majority that can lead. So no node leads over twice its share, and no quorum needs an added node.
+    /// Adds starved nodes to `excluded_ids`, the most starved first, while those stay a minority of each
+    /// group. So no node leads over twice its share. Returns the nodes that have to wait for that.
     pub fn add_exclusions(
         &self,
         map: &ClusterMap,
         excluded_ids: &mut BTreeSet<NodeId>,
         now: Instant,
-    ) {
-        let is_in_service = |id: &NodeId| {
-            map.nodes.get(id).is_some_and(|node| node.is_up && node.membership == Membership::In)
-        };
-        let rate_node = |(id, node): (&NodeId, &NodeState)| {
+    ) -> BTreeSet<NodeId> {
+        let tier = map.nodes.values().filter(|node| node.kind == NodeKind::Metadata);
+        let tier = tier.filter(|node| node.is_up && node.membership == Membership::In);
+        let tier_ids = BTreeSet::from_iter(tier.map(|node| node.id));
+        let rate_node = |id: &NodeId| {
             let factor = if map.policy.slow_nodes.contains(id) { REPLACEMENT_FACTOR } else { 1.0 };
-            Some((factor * node.get_severity(now)?, *id)).filter(|_| is_in_service(id))
+            Some((factor * self.nodes.get(id)?.get_severity(now)?, *id))
         };
-        let mut candidates = Vec::from_iter(self.nodes.iter().filter_map(rate_node));
+        let mut candidates =
+            Vec::from_iter(tier_ids.difference(excluded_ids).filter_map(rate_node));
         candidates.sort_by(|left, right| right.0.total_cmp(&left.0));
+        let slow_count = tier_ids.intersection(excluded_ids).count();
+        // Rounded up, so that the failure of one node ends no exclusion.
+        let max_count = (tier_ids.len() * MAX_STARVED_PERCENT).div_ceil(100);
+        candidates.truncate(max_count.saturating_sub(slow_count));
+        let mut waiting_ids = BTreeSet::new();
         for (_, id) in candidates {
-            let can_lead = |peer: &&NodeId| {
-                **peer != id && is_in_service(peer) && !excluded_ids.contains(peer)
+            let can_spare_node = |mut replicas: Vec<NodeId>| {
+                let count = replicas.len();
+                replicas.retain(|peer| *peer != id && !excluded_ids.contains(peer));
+                2 * replicas.len() > count
+                    && replicas.iter().filter(|peer| tier_ids.contains(peer)).count() >= 2
             };
-            let mut groups = map.raft_groups.iter().filter(|replicas| replicas.contains(&id));
-            if groups.all(|replicas| 2 * replicas.iter().filter(can_lead).count() > replicas.len())
-                && excluded_ids.insert(id)
-                && !map.policy.slow_nodes.contains(&id)
-            {
+            let groups = iterate_group_ids(map).map(|group| map.list_target_replicas(group));
+            if !groups.filter(|replicas| replicas.contains(&id)).all(can_spare_node) {
+                waiting_ids.insert(id);
+            } else if excluded_ids.insert(id) && !map.policy.slow_nodes.contains(&id) {
                 let (name, wakeup_delay) = (&map.nodes[&id].name, self.nodes[&id].delay);
                 tracing::warn!(node = ?name, ?wakeup_delay, "excluding a starved node");
             }
         }
+        waiting_ids
     }
 }
 
@@ -144,10 +162,10 @@ mod tests {
     }
 
     #[test]
-    fn each_group_keeps_a_majority_that_can_lead() {
+    fn excluded_nodes_are_a_minority_of_each_group_and_leave_two_leaders() {
         let delays = [2000, 9000, 5000, 100, 100, 3000, 100, 100, 100, 100];
         for (down_ids, expected_ids) in
-            [(&[][..], &[1, 2, 5][..]), (&[3], &[1, 5]), (&[6, 7], &[1, 2])]
+            [(&[][..], &[1, 2, 5][..]), (&[3], &[1, 2, 5]), (&[3, 4], &[1, 5])]
         {
             let exclusions = list_exclusions(4, down_ids, |_, id| delays[id as usize]);
             assert_eq!(exclusions[3], expected_ids);
@@ -155,13 +173,23 @@ mod tests {
     }
 
     #[test]
-    fn node_near_the_threshold_stays_excluded_until_30_s_after_its_recovery() {
+    fn twice_the_median_delay_excludes_a_node_only_if_it_lasts() {
+        let exclusions = list_exclusions(100, &[], |period, id| match id {
+            0 => 2000,
+            5 if period % 25 < 10 => 3500,
+            _ => 1000,
+        });
+        assert!(exclusions[9].is_empty() && exclusions[11..].iter().all(|ids| *ids == [0]));
+    }
+
+    #[test]
+    fn node_near_the_threshold_stays_excluded_until_35_s_after_its_recovery() {
         let exclusions = list_exclusions(500, &[], |period, id| match (id, period) {
-            (0, ..400) if (1..4).contains(&(period % 100)) => 1000,
-            (0, ..400) => 500,
+            (0, ..20) => 1000,
+            (0, ..400) => 600,
             _ => 100,
         });
-        assert!(exclusions[4..460].iter().all(|ids| *ids == [0]) && exclusions[470].is_empty());
+        assert!(exclusions[11..470].iter().all(|ids| *ids == [0]) && exclusions[480].is_empty());
     }
 
     #[test]

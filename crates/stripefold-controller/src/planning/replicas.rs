@@ -59,10 +59,12 @@ pub fn add_groups(map: &mut ClusterMap, settings: &Settings, group_count: usize)
 }
 
 /// `reports` holds the current leaders' reports. Slow nodes lead only groups that no other node can.
+/// `starved_ids` are slow too, but keep their shards until enough replicas have left them.
 pub fn plan_replicas(
     map: &mut ClusterMap,
     settings: &Settings,
     reports: &BTreeMap<RaftGroupId, LeaderReport>,
+    starved_ids: &BTreeSet<NodeId>,
 ) {
     let plan = &mut map.replica_plan;
     while reports.contains_key(&RaftGroupId(plan.founded_group_count))
@@ -74,6 +76,7 @@ pub fn plan_replicas(
     map.shard_count = map.shard_count.max(plan.founded_group_count.saturating_sub(1) as u16);
 
     let mut planner = Planner::new(map, settings);
+    planner.slow_ids.extend(starved_ids);
     let mut stable_groups = Vec::new();
     for group in founded_groups {
         let targets: BTreeSet<_> = planner.map.list_target_replicas(group).into_iter().collect();
@@ -112,6 +115,8 @@ struct Planner<'a> {
     nodes: BTreeMap<NodeId, Arc<Node>>,
     /// Leaving replicas are not counted.
     replica_counts: BTreeMap<NodeId, usize>,
+    /// Each group should have a majority without these, or its commits wait for one of them.
+    slow_ids: BTreeSet<NodeId>,
 }
 
 impl<'a> Planner<'a> {
@@ -122,7 +127,8 @@ impl<'a> Planner<'a> {
         for node in iterate_group_ids(map).flat_map(|group| map.list_target_replicas(group)) {
             *replica_counts.entry(node).or_default() += 1;
         }
-        Self { map, settings, nodes, replica_counts }
+        let slow_ids = map.policy.slow_nodes.clone();
+        Self { map, settings, nodes, replica_counts, slow_ids }
     }
 
     fn can_receive(&self, id: NodeId) -> bool {
@@ -167,7 +173,8 @@ impl<'a> Planner<'a> {
         (self.nodes.keys().copied())
             .filter(|node| self.can_receive(*node) && !targets.contains(node))
             .min_by_key(|node| {
-                (self.count_in_domain(&targets, *node, replaced), self.replica_counts[node])
+                let domain_count = self.count_in_domain(&targets, *node, replaced);
+                (domain_count, self.slow_ids.contains(node), self.replica_counts[node])
             })
     }
 
@@ -217,14 +224,18 @@ impl<'a> Planner<'a> {
         }
     }
 
-    /// Starts one change of the replica count, a drain, or a move that improves the spread.
+    /// Starts one change of the replica count, a drain, or a move that improves the spread or
+    /// the quorum.
     fn improve_group(&mut self, group: RaftGroupId) -> bool {
         let targets = self.map.list_target_replicas(group);
+        let slow_count = targets.iter().filter(|node| self.slow_ids.contains(node)).count();
         let rank = |node: NodeId, excluded: NodeId| {
             let is_draining = self.nodes[&node].membership == Membership::Draining;
             let added_count = usize::from(node != excluded);
             let domain_count = self.count_in_domain(&targets, node, Some(excluded));
-            (is_draining, domain_count, self.replica_counts[&node] + added_count)
+            let is_too_slow = self.slow_ids.contains(&node)
+                && (node != excluded || 2 * slow_count >= targets.len());
+            (is_draining, domain_count, is_too_slow, self.replica_counts[&node] + added_count)
         };
         let Some(donor) = targets.iter().copied().max_by_key(|node| rank(*node, *node)) else {
             return false;

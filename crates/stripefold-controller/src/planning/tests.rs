@@ -352,7 +352,7 @@ fn replicas_and_leaders_spread_over_a_growing_metadata_tier() {
             )
         });
         let reports = reports.collect();
-        replicas::plan_replicas(&mut state.map, &settings, &reports);
+        replicas::plan_replicas(&mut state.map, &settings, &reports, &BTreeSet::new());
         state.map.raft_groups == old_groups
     });
     assert!(is_converged);

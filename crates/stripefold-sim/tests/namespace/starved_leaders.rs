@@ -13,8 +13,12 @@ const SECOND: Duration = Duration::from_secs(1);
 const NODE_COUNT: usize = 5;
 
 fn run_cluster(scenario: impl AsyncFnOnce(&SimulatedCluster)) {
+    run_cluster_of_size(NODE_COUNT, scenario);
+}
+
+fn run_cluster_of_size(metadata_node_count: usize, scenario: impl AsyncFnOnce(&SimulatedCluster)) {
     Simulation::new(0).run(async |world| {
-        let options = ClusterOptions { metadata_node_count: NODE_COUNT, ..Default::default() };
+        let options = ClusterOptions { metadata_node_count, ..Default::default() };
         let cluster = SimulatedCluster::start(&world, options).await;
         world.get_network().set_latency(Duration::from_micros(800)..=Duration::from_micros(1200));
         world.sleep(10 * SECOND).await;
@@ -169,5 +173,33 @@ fn single_pauses_and_a_starved_tier_exclude_no_node() {
         starve_machines(cluster, &Vec::from_iter(machines), world.sleep(20 * SECOND)).await;
         world.sleep(5 * SECOND).await;
         assert_eq!(list_excluded_ids(cluster), BTreeSet::new());
+    });
+}
+
+#[test]
+fn replicas_leave_starved_nodes_that_are_the_majority_of_a_group() {
+    run_cluster_of_size(2 * NODE_COUNT, async |cluster| {
+        let (world, mount) = (cluster.get_world(), cluster.add_mount("job").await);
+        world.sleep(30 * SECOND).await;
+        let [normal_median, _] = measure_creates(cluster, &mount, 2 * SECOND).await;
+        let map = cluster.get_admin().get_map();
+        let starved_ids = &map.get_replicas(ROOT.get_shard().into())[..4];
+        let nodes = cluster.get_nodes(NodeKind::Metadata);
+        let machines = nodes.iter().zip(list_node_ids(cluster)).filter_map(|(node, id)| {
+            starved_ids.contains(&id).then_some((&node.machine, Duration::from_millis(20)))
+        });
+        starve_machines(cluster, &Vec::from_iter(machines), async {
+            let [_, longest] = measure_creates(cluster, &mount, 25 * SECOND).await;
+            let [median, _] = measure_creates(cluster, &mount, 2 * SECOND).await;
+            println!("{normal_median:?}, then up to {longest:?}, then {median:?}");
+            assert!(median <= normal_median * 5 / 4 && longest <= 2 * SECOND);
+            assert_eq!(list_excluded_ids(cluster), starved_ids.iter().copied().collect());
+            world.sleep(20 * SECOND).await;
+            let groups = cluster.get_admin().get_map().raft_groups.clone();
+            world.sleep(20 * SECOND).await;
+            assert_eq!(cluster.get_admin().get_map().raft_groups, groups);
+            assert!(count_led_shards(cluster).await.iter().all(|count| *count <= 4));
+        })
+        .await;
     });
 }

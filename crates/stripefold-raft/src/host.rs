@@ -252,6 +252,7 @@ async fn recover_node(
     let (apply_queues, apply_receivers) = ApplyQueues::new();
     let node = Arc::new(Node {
         id,
+        bulk_rpc: rpc.create_sibling(),
         rpc,
         timing: Timing::new(&settings),
 

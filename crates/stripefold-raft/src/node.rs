@@ -33,7 +33,10 @@ const MAX_GROUP_ENTRY_MEMORY: usize = 16 << 20;
 pub(crate) struct Node {
     pub id: NodeId,
     pub runtime: Runtime,
+    /// For heartbeats and votes.
     pub rpc: RpcClient,
+    /// For appends, snapshots and comparisons, which can occupy a connection for seconds.
+    pub bulk_rpc: RpcClient,
     pub timing: Timing,
     pub disk: Arc<dyn Disk>,
     pub log_limits: LogLimits,

@@ -1,22 +1,22 @@
 //! Exchanges messages and heartbeats with the other nodes, batched over all groups.
 
-use std::collections::{BTreeSet, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use parking_lot::Mutex;
-use stripefold_platform::Task;
+use stripefold_platform::{Instant, Task};
 use stripefold_protocol::acknowledgement::Acknowledgement;
 use stripefold_protocol::confirmation::GetFollowedTerm;
 use stripefold_protocol::{Address, Error, NodeId, RaftGroupId, Request, Result};
-use stripefold_rpc::Router;
+use stripefold_rpc::{Router, RpcClient};
 use tokio::sync::Notify;
 
 use crate::group::GroupCore;
 use crate::log_writer::BatchNumber;
-use crate::message::{Envelope, Header, Heartbeat, HeartbeatAnswer, HeartbeatBatch, Message};
+use crate::message::{Body, Envelope, Header, Heartbeat, HeartbeatAnswer, HeartbeatBatch, Message};
 use crate::node::{Node, Timing};
 use crate::replica::{Answers, HeartbeatOutcome};
 use crate::round_trips::RoundTrips;
@@ -34,6 +34,25 @@ const TARGET_REQUEST_LENGTH: usize = 2 << 20;
 const MAX_OUTBOX_LENGTH: usize = 64 << 20;
 /// For requests that wait for the peer's disk.
 pub(crate) const WRITE_TIMEOUT: Duration = Duration::from_secs(10);
+const MIN_LONG_APPEND_LENGTH: usize = 16 << 10;
+/// Long appends extend that timeout by their duration at this rate, in bytes per second and peer.
+const MIN_APPEND_RATE: f64 = 32e3;
+
+/// Each has its own outbox and connection, so that no heartbeat or vote waits behind an append.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Channel {
+    Control,
+    Bulk,
+}
+
+impl Channel {
+    fn get_rpc(self, node: &Node) -> &RpcClient {
+        match self {
+            Self::Control => &node.rpc,
+            Self::Bulk => &node.bulk_rpc,
+        }
+    }
+}
 
 #[derive(Default)]
 struct Outbox {
@@ -46,8 +65,12 @@ struct Outbox {
 pub(crate) struct Peer {
     pub id: NodeId,
     pub address: Address,
-    outbox: Mutex<Outbox>,
-    outbox_wakeup: Notify,
+    /// By [`Channel`], each with the wake-up of its sender.
+    outboxes: [(Mutex<Outbox>, Notify); 2],
+    /// The bytes of each group's long appends that are queued or unanswered.
+    long_append_lengths: Mutex<BTreeMap<RaftGroupId, usize>>,
+    /// Since when an append has always been unanswered.
+    append_wait_start: Mutex<Option<Instant>>,
     /// Groups whose reads wait for a heartbeat.
     reading_groups: Mutex<BTreeSet<RaftGroupId>>,
     heartbeat_wakeup: Notify,
@@ -62,19 +85,25 @@ impl Peer {
         let peer = Arc::new(Self {
             id,
             address,
-            outbox: Mutex::default(),
-            outbox_wakeup: Notify::new(),
+            outboxes: Default::default(),
+            long_append_lengths: Mutex::default(),
+            append_wait_start: Mutex::default(),
             reading_groups: Mutex::default(),
             heartbeat_wakeup: Notify::new(),
             round_trips: Mutex::default(),
             announced_delay: Mutex::default(),
         });
         let Node { runtime, lifecycle, .. } = &**node;
+        let spawn_sender = |channel| {
+            let sender = peer.clone().send_messages(node.clone(), channel);
+            runtime.spawn_scoped(lifecycle.supervise(sender))
+        };
         let tasks = vec![
             runtime.spawn_scoped(
                 lifecycle.supervise(peer.clone().query_witness_until_answered(node.clone())),
             ),
-            runtime.spawn_scoped(lifecycle.supervise(peer.clone().send_messages(node.clone()))),
+            spawn_sender(Channel::Control),
+            spawn_sender(Channel::Bulk),
             runtime.spawn_scoped(lifecycle.supervise(peer.clone().send_heartbeats(node.clone()))),
         ];
         (peer, tasks)
@@ -82,18 +111,41 @@ impl Peer {
 
     /// Drops the message if the outbox is full.
     pub fn queue_message(&self, message: Message, required_batch: BatchNumber) {
-        let mut outbox = self.outbox.lock();
+        let is_append = matches!(message.body, Body::Append { .. });
+        let channel = if is_append { Channel::Bulk } else { Channel::Control };
+        let (outbox, wakeup) = &self.outboxes[channel as usize];
+        let (mut outbox, length) = (outbox.lock(), message.estimate_length());
         if outbox.length < MAX_OUTBOX_LENGTH {
-            outbox.length += message.estimate_length();
+            if length >= MIN_LONG_APPEND_LENGTH {
+                *self.long_append_lengths.lock().entry(message.group).or_default() += length;
+            }
+            outbox.length += length;
             outbox.messages.push_back((message, required_batch));
         }
         drop(outbox);
-        self.outbox_wakeup.notify_one();
+        wakeup.notify_one();
     }
 
     pub fn queue_group(&self, group: &Arc<GroupCore>) {
-        self.outbox.lock().groups.push(group.clone());
-        self.outbox_wakeup.notify_one();
+        let (outbox, wakeup) = &self.outboxes[Channel::Bulk as usize];
+        outbox.lock().groups.push(group.clone());
+        wakeup.notify_one();
+    }
+
+    pub fn has_long_append(&self, group: RaftGroupId) -> bool {
+        self.long_append_lengths.lock().get(&group).is_some_and(|length| *length > 0)
+    }
+
+    /// True if appends wait, and their connection shows no progress and answers no ping.
+    fn is_bulk_channel_stalled(&self, node: &Node) -> bool {
+        let (now, timeout) = (node.runtime.now(), get_heartbeat_timeout(node));
+        let wait_start = *self.append_wait_start.lock();
+        wait_start.is_some_and(|start| {
+            now - start >= timeout / 2
+                && node.bulk_rpc.is_suspected(&self.address)
+                && now - start >= timeout
+                && !node.bulk_rpc.has_received_since(&self.address, Instant(now.0 - timeout))
+        })
     }
 
     pub fn request_heartbeat(&self, group: RaftGroupId) {
@@ -106,18 +158,39 @@ impl Peer {
     where
         Envelope<T>: Request<Response = Envelope<U>>,
     {
+        self.exchange_on_channel(node, Channel::Bulk, body, timeout).await
+    }
+
+    async fn exchange_on_channel<T, U>(
+        &self,
+        node: &Node,
+        channel: Channel,
+        body: T,
+        timeout: Duration,
+    ) -> Result<U>
+    where
+        Envelope<T>: Request<Response = Envelope<U>>,
+    {
+        // A node whose appends do not arrive, as with a wrong MTU, must not stay or become the leader.
+        if channel == Channel::Control && self.is_bulk_channel_stalled(node) {
+            return Err(Error::Timeout);
+        }
         let request = Envelope { header: create_header(node, self.id), body: Some(body) };
-        let response = node.rpc.call(&self.address, &request, timeout).await?;
+        let response = channel.get_rpc(node).call(&self.address, &request, timeout).await?;
         if response.header.sender != self.id {
             return Err(Error::WrongNode);
         }
         check_header(node, &response.header)?;
+        if channel == Channel::Control {
+            node.bulk_rpc.open_connection(&self.address);
+        }
         response.body.ok_or(Error::Busy)
     }
 
     /// Exchanges the log counters and nothing else.
     pub async fn query_witness(&self, node: &Node) -> Result<()> {
-        self.exchange(node, Vec::<Heartbeat>::new(), node.timing.election_timeout).await.map(drop)
+        let (body, timeout) = (Vec::<Heartbeat>::new(), node.timing.election_timeout);
+        self.exchange_on_channel(node, Channel::Control, body, timeout).await.map(drop)
     }
 
     /// Two followers exchange no other messages, but one can be the other's only witness.
@@ -128,19 +201,24 @@ impl Peer {
         Ok(())
     }
 
-    async fn send_messages(self: Arc<Self>, node: Arc<Node>) -> Result<()> {
+    async fn send_messages(self: Arc<Self>, node: Arc<Node>, channel: Channel) -> Result<()> {
         let mut requests = FuturesUnordered::new();
         loop {
+            if channel == Channel::Bulk {
+                let mut start = self.append_wait_start.lock();
+                *start =
+                    (!requests.is_empty()).then(|| start.unwrap_or_else(|| node.runtime.now()));
+            }
             let may_send = requests.len() < MIN_REQUESTS_IN_FLIGHT
                 || Arc::strong_count(&node.request_token) <= MAX_NODE_REQUESTS_IN_FLIGHT
                     && requests.len() < self.get_request_limit(&node);
             tokio::select! {
                 biased;
                 Some(()) = requests.next() => {}
-                () = self.outbox_wakeup.notified(), if may_send => {
-                    let (messages, required_batch) = self.take_messages(&node);
+                () = self.outboxes[channel as usize].1.notified(), if may_send => {
+                    let (messages, required_batch) = self.take_messages(&node, channel);
                     if !messages.is_empty() {
-                        requests.push(self.deliver_messages(&node, messages, required_batch));
+                        requests.push(self.deliver_messages(&node, channel, messages, required_batch));
                     }
                 }
             }
@@ -153,12 +231,13 @@ impl Peer {
         MIN_REQUESTS_IN_FLIGHT + added_count
     }
 
-    fn take_messages(&self, node: &Arc<Node>) -> (Vec<Message>, BatchNumber) {
-        let groups = std::mem::take(&mut self.outbox.lock().groups);
+    fn take_messages(&self, node: &Arc<Node>, channel: Channel) -> (Vec<Message>, BatchNumber) {
+        let (outbox, wakeup) = &self.outboxes[channel as usize];
+        let groups = std::mem::take(&mut outbox.lock().groups);
         for group in groups {
             group.update(node, |replica| replica.send_appends(self.id));
         }
-        let mut outbox = self.outbox.lock();
+        let mut outbox = outbox.lock();
         let (mut messages, mut length, mut required_batch) = (Vec::new(), 0, 0);
         while length < TARGET_REQUEST_LENGTH
             && let Some((message, batch)) = outbox.messages.pop_front()
@@ -169,7 +248,7 @@ impl Peer {
         }
         outbox.length -= length;
         if !outbox.messages.is_empty() {
-            self.outbox_wakeup.notify_one();
+            wakeup.notify_one();
         }
         (messages, required_batch)
     }
@@ -177,12 +256,23 @@ impl Peer {
     async fn deliver_messages(
         &self,
         node: &Arc<Node>,
+        channel: Channel,
         messages: Vec<Message>,
         required_batch: BatchNumber,
     ) {
         let _token = node.request_token.clone();
         node.log_queue.wait_until_durable(required_batch).await;
-        match self.exchange(node, messages, WRITE_TIMEOUT).await {
+        let lengths = messages.iter().map(|message| (message.group, message.estimate_length()));
+        let long_appends =
+            Vec::from_iter(lengths.filter(|(_, length)| *length >= MIN_LONG_APPEND_LENGTH));
+        let pending_length: usize = self.long_append_lengths.lock().values().sum();
+        let timeout =
+            WRITE_TIMEOUT + Duration::from_secs_f64(pending_length as f64 / MIN_APPEND_RATE);
+        let result = self.exchange_on_channel(node, channel, messages, timeout).await;
+        for (group, length) in long_appends {
+            *self.long_append_lengths.lock().entry(group).or_default() -= length;
+        }
+        match result {
             Ok(answers) => {
                 for answer in answers {
                     if let Some(group) = node.find_group(answer.group) {
@@ -193,7 +283,7 @@ impl Peer {
             }
             Err(error) => {
                 tracing::debug!(peer = %self.id, %error, "cannot deliver Raft messages");
-                for group in node.list_groups() {
+                for group in node.list_groups().iter().filter(|_| channel == Channel::Bulk) {
                     group.update(node, |replica| replica.stop_streaming(node, self.id));
                 }
             }
@@ -234,7 +324,8 @@ impl Peer {
         timeout: Duration,
     ) -> Result<Vec<HeartbeatAnswer>> {
         let heartbeat_count = heartbeats.len();
-        let runs: Vec<_> = self.exchange(node, HeartbeatBatch(heartbeats), timeout).await?;
+        let batch = HeartbeatBatch(heartbeats);
+        let runs: Vec<_> = self.exchange_on_channel(node, Channel::Control, batch, timeout).await?;
         let answers =
             runs.into_iter().flat_map(|(answer, count)| std::iter::repeat_n(answer, count));
         Ok(answers.take(heartbeat_count).collect())
@@ -261,9 +352,7 @@ impl Peer {
         }
         let heartbeats: Vec<Heartbeat> = sent.iter().map(|(_, sent)| sent.heartbeat).collect();
         self.round_trips.lock().record_start(now);
-        let Timing { election_timeout, max_election_timeout, .. } = node.timing;
-        let timeout = if node.is_congested() { max_election_timeout } else { election_timeout };
-        let result = self.deliver_heartbeats(node, heartbeats, timeout).await;
+        let result = self.deliver_heartbeats(node, heartbeats, get_heartbeat_timeout(node)).await;
         self.round_trips.lock().record_end(now, result.is_ok().then(|| node.runtime.now()));
         match result {
             Ok(answers) => {
@@ -291,6 +380,11 @@ impl Peer {
             Err(error) => tracing::debug!(peer = %self.id, %error, "Raft heartbeat failed"),
         }
     }
+}
+
+fn get_heartbeat_timeout(node: &Node) -> Duration {
+    let Timing { election_timeout, max_election_timeout, .. } = node.timing;
+    if node.is_congested() { max_election_timeout } else { election_timeout }
 }
 
 fn create_header(node: &Node, receiver: NodeId) -> Header {

@@ -232,6 +232,11 @@ impl RpcClient {
         self.ensure_connection(address).start_call(method, frame)
     }
 
+    /// Saves the next call to `address` the handshake.
+    pub fn open_connection(&self, address: &Address) {
+        self.ensure_connection(address);
+    }
+
     /// Starts a handshake unless a connection is open, opening or in its reconnect delay.
     pub(crate) fn ensure_connection(&self, address: &Address) -> Arc<ClientConnection> {
         let is_usable = |connection: &Arc<ClientConnection>| !connection.needs_replacement();

@@ -189,7 +189,9 @@ impl Replica {
     ) -> HeartbeatOutcome {
         let (term, base_index) = (sent.heartbeat.term, self.raft.store().get_base_index());
         let mut outcome = HeartbeatOutcome::Done;
-        let is_receiving_broadcasts = self.is_receiving_broadcasts(node, id);
+        // Heartbeats overtake a long append, so their answers do not show that it is lost.
+        let is_receiving_appends = self.is_receiving_broadcasts(node, id)
+            || node.find_peer(id).is_some_and(|peer| peer.has_long_append(self.group));
         let Some((follower, progress)) = self.find_follower(term, id) else { return outcome };
         let needs_snapshot = match answer {
             HeartbeatAnswer::Following { lease_milliseconds, unapplied_count, is_verified } => {
@@ -215,7 +217,7 @@ impl Replica {
         } else if sent.is_periodic {
             // Sends the deferred entries, and repeats an append that may have been lost.
             follower.is_append_queued = false;
-            if !is_receiving_broadcasts {
+            if !is_receiving_appends {
                 self.step_local_message(MessageType::MsgHeartbeatResponse, id);
             }
         }

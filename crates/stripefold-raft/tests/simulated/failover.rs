@@ -209,3 +209,53 @@ fn a_restart_with_a_shorter_election_timeout_honors_the_earlier_lease() {
         assert!(cluster.read(0, GROUP).await.is_err());
     });
 }
+
+#[test]
+fn long_entry_on_slow_links_causes_no_election_and_is_sent_once() {
+    const ENTRY_LENGTH: usize = 2 << 20;
+    // A follower that has missed an append is probed, and the others get a stream of appends.
+    for is_probed in [false, true] {
+        Simulation::new(6).run(|world| async move {
+            let cluster = Cluster::start(world.clone(), 3, 1, Settings::default()).await;
+            let (leader, network) = (cluster.wait_for_leader(GROUP).await, world.get_network());
+            let (term, follower) = (cluster.get_term(leader, GROUP), (leader + 1) % 3);
+            world.sleep(Duration::from_secs(1)).await;
+            if is_probed {
+                cluster.machines[follower].kill();
+                world.sleep(Duration::from_secs(1)).await;
+            }
+            network.set_link_rate(&cluster.machines[leader], 1 << 20);
+            let sent_bytes = network.get_sent_bytes(&cluster.machines[leader]);
+            let read = async {
+                world.sleep(Duration::from_millis(500)).await;
+                let start = world.now();
+                cluster.read(leader, GROUP).await.unwrap();
+                assert!(world.now() - start < Duration::from_millis(300));
+            };
+            futures::join!(cluster.write(leader, GROUP, ENTRY_LENGTH), read).0.unwrap();
+            if is_probed {
+                cluster.start_node(follower);
+            }
+            world.sleep(Duration::from_secs(20)).await;
+            cluster.check_convergence(GROUP).await;
+            assert_eq!(cluster.get_term(leader, GROUP), term);
+            let sent_bytes = network.get_sent_bytes(&cluster.machines[leader]) - sent_bytes;
+            assert!(sent_bytes < 5 * ENTRY_LENGTH as u64 / 2, "{sent_bytes} bytes");
+        });
+    }
+}
+
+#[test]
+fn leader_whose_long_appends_never_arrive_steps_down() {
+    Simulation::new(7).run(|world| async move {
+        let cluster = Cluster::start(world.clone(), 3, 1, Settings::default()).await;
+        let leader = cluster.wait_for_leader(GROUP).await;
+        for follower in [1, 2].map(|offset| &cluster.machines[(leader + offset) % 3]) {
+            world.get_network().block_inbound_writes(follower, 1500);
+        }
+        let start = world.now();
+        let result = cluster.write(leader, GROUP, 4096).await;
+        assert!(matches!(result, Err(Error::NotLeader { .. })), "{result:?}");
+        assert!(world.now() - start < Duration::from_secs(2));
+    });
+}

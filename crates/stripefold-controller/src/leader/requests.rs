@@ -57,9 +57,11 @@ pub(super) fn add_routes(controller: &Controller, router: &mut Router) {
         leader.observations.lock().record_client_traffic(&samples);
         Ok(leader.slow_nodes.lock().record_report(samples, leader.cluster.get_runtime().now()))
     });
-    add_route(controller, router, |leader, _, ReportWakeupDelay { node, delay }| async move {
+    add_route(controller, router, |leader, _, report: ReportWakeupDelay| async move {
         let (state, now) = (leader.get_state(), leader.cluster.get_runtime().now());
-        leader.starved_nodes.lock().record_report(&state.map, node, delay, now);
+        let process = leader.observations.lock().get(report.node).and_then(|node| node.process);
+        let machine_id = process.and_then(|process| Some(process.hardware?.machine_id));
+        leader.starved_nodes.lock().record_report(&state.map, report, machine_id, now);
         Ok(())
     });
 

@@ -11,10 +11,14 @@ use stripefold_platform::Instant;
 use stripefold_protocol::{ClusterMap, Membership, NodeId, NodeKind};
 
 use super::slow_nodes::compute_median;
+use crate::messages::ReportWakeupDelay;
 use crate::planning::replicas::iterate_group_ids;
 
 /// Each delay is divided by the median node's, or by this if that is shorter.
 const MIN_MEDIAN_DELAY: Duration = Duration::from_micros(400);
+/// Replaces that for a node that shares its machine with another. On a busy machine, the delays of two
+/// threads differ by milliseconds for seconds, only because they wake on different cores.
+const MIN_SHARED_MEDIAN_DELAY: Duration = Duration::from_millis(10);
 const MAX_REPORT_AGE: Duration = Duration::from_secs(3);
 /// A node is starved if most of this many last reports have this ratio. A single stall is in one report,
 /// and a lower ratio needs more reports to differ from noise.
@@ -41,6 +45,7 @@ pub struct StarvedNodes {
 struct NodeState {
     report_time: Instant,
     delay: Duration,
+    machine_id: Option<u128>,
     /// Of the last reports, oldest first.
     ratios: VecDeque<f64>,
     /// At `report_time`.
@@ -65,17 +70,26 @@ impl NodeState {
 }
 
 impl StarvedNodes {
-    pub fn record_report(&mut self, map: &ClusterMap, id: NodeId, delay: Duration, now: Instant) {
+    pub fn record_report(
+        &mut self,
+        map: &ClusterMap,
+        ReportWakeupDelay { node: id, delay }: ReportWakeupDelay,
+        machine_id: Option<u128>,
+        now: Instant,
+    ) {
         if !map.nodes.get(&id).is_some_and(|node| node.kind == NodeKind::Metadata) {
             return;
         }
+        let is_shared = machine_id.is_some()
+            && self.nodes.iter().any(|(other, peer)| *other != id && peer.machine_id == machine_id);
+        let min_median = if is_shared { MIN_SHARED_MEDIAN_DELAY } else { MIN_MEDIAN_DELAY };
         let peers = (self.nodes.iter())
             .filter(|(peer_id, peer)| **peer_id != id && now - peer.report_time < MAX_REPORT_AGE);
         let delays = peers.map(|(_, peer)| peer.delay).chain([delay]);
         // The lower median, since half of the nodes can be starved.
         let Reverse(median_delay) = compute_median(delays.map(Reverse));
         let node = self.nodes.entry(id).or_default();
-        node.ratios.push_back(delay.div_duration_f64(median_delay.max(MIN_MEDIAN_DELAY)));
+        node.ratios.push_back(delay.div_duration_f64(median_delay.max(min_median)));
         if node.ratios.len() > MAX_REPORT_COUNT {
             node.ratios.pop_front();
         }
@@ -86,7 +100,7 @@ impl StarvedNodes {
             None if severity >= 1.0 => severity,
             None => 0.0,
         };
-        (node.report_time, node.delay) = (now, delay);
+        (node.report_time, node.delay, node.machine_id) = (now, delay, machine_id);
     }
 
     /// Adds starved nodes to `excluded_ids`, the most starved first, while those stay a minority of each
@@ -136,7 +150,7 @@ mod tests {
     use super::*;
     use crate::leader::slow_nodes::tests::build_map;
 
-    /// Two sets of five nodes have their own groups. Returns the excluded nodes after each period of
+    /// Two sets of five nodes have their own groups, and the last two share a machine. Returns the excluded nodes after each period of
     /// 0.5 s. `get_microseconds` maps a period and a node's index to its delay.
     fn list_exclusions(
         period_count: u32,
@@ -152,7 +166,8 @@ mod tests {
             let (now, mut ids) = (Instant(Duration::from_millis(500) * period), BTreeSet::new());
             for id in (0..10).filter(|id| !down_ids.contains(id)) {
                 let delay = Duration::from_micros(get_microseconds(period, id));
-                starved_nodes.record_report(&map, NodeId(id), delay, now);
+                let report = ReportWakeupDelay { node: NodeId(id), delay };
+                starved_nodes.record_report(&map, report, Some(id.min(8).into()), now);
             }
             starved_nodes.add_exclusions(&map, &mut ids, now);
             map.policy.slow_nodes = ids;
@@ -200,6 +215,15 @@ mod tests {
             _ => 100,
         });
         assert!(exclusions[4..].iter().all(|ids| ids.len() == 2 && *ids == exclusions[4]));
+    }
+
+    #[test]
+    fn node_on_a_shared_machine_needs_a_longer_delay() {
+        for (microseconds, expected_ids) in [(15_000, &[][..]), (40_000, &[9])] {
+            let exclusions =
+                list_exclusions(30, &[], |_, id| if id == 9 { microseconds } else { 100 });
+            assert_eq!(exclusions[29], expected_ids);
+        }
     }
 
     #[test]

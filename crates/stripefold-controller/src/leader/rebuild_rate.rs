@@ -46,7 +46,7 @@ struct ClassLatencies {
     window_step_count: u32,
     /// The p99 of each recent window without a rebuild, the newest first.
     normal_tails: VecDeque<Duration>,
-    /// The smoothed p99 of this rebuild's windows at the minimum rate.
+    /// The smoothed p99 of this rebuild's windows near the minimum rate.
     min_rate_tail: Option<Duration>,
     /// The rate that the last window allows, if it had samples.
     max_rate_percent: Option<f64>,
@@ -65,7 +65,8 @@ impl ClassLatencies {
         let Some(tail) = std::mem::take(&mut self.window).compute_p99() else { return };
         if let Some(percent) = rate_percent {
             let normal_tail = self.compute_normal_tail();
-            if percent <= MIN_RATE_PERCENT {
+            // The first window covers only a part of the rebuild, and raises the rate by up to one step.
+            if percent <= MIN_RATE_PERCENT * MAX_STEP {
                 self.min_rate_tail = Some((self.min_rate_tail.unwrap_or(tail) * 3 + tail) / 4);
             }
             let is_read = class < LatencySample::FIRST_WRITE_CLASS;

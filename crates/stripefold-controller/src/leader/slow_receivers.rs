@@ -15,9 +15,10 @@ use crate::state::ClusterState;
 
 const UPDATE_INTERVAL: Duration = Duration::from_millis(500);
 /// A node at this share of the median rate is never behind.
-const MIN_RATE_SHARE: f64 = 0.75;
-/// Nor is one that finishes within this multiple of the time that the rebuild takes with a move.
-const DEADLINE_FACTOR: f64 = 1.5;
+const MIN_RATE_SHARE: f64 = 0.9;
+/// Nor is one that finishes within this multiple of the time that the rebuild takes with a move. The
+/// default `min_rebuild_rate` is 1.25 times the promised rate.
+const DEADLINE_FACTOR: f64 = 1.2;
 /// The next receiver has more remaining bytes than the others, and so a multiple of their rate.
 const MOVED_SLOT_RATE_FACTOR: f64 = 3.0;
 /// The map update, the fences and the first listing of a moved slot.
@@ -229,9 +230,13 @@ mod tests {
 
     #[test]
     fn a_node_becomes_slow_early_if_it_would_prolong_the_rebuild() {
-        for (slot_seconds, percent, expected_seconds) in
-            [(20, 0, 3..4), (20, 30, 5..9), (3000, 0, 180..200), (3000, 50, 600..900)]
-        {
+        for (slot_seconds, percent, expected_seconds) in [
+            (20, 0, 3..4),
+            (20, 30, 4..8),
+            (3000, 0, 180..200),
+            (3000, 50, 400..600),
+            (3000, 70, 800..1300),
+        ] {
             let get_percent = |index, _| if index == 7 { percent } else { 100 };
             let slow_seconds = find_slow_nodes(slot_seconds, get_percent);
             assert!(
@@ -252,7 +257,7 @@ mod tests {
     fn delays_of_all_nodes_and_small_differences_make_no_node_slow() {
         assert!(find_slow_nodes(20, |_, _| 0).is_empty());
         assert!(find_slow_nodes(300, |_, second| if second < 10 { 1000 } else { 70 }).is_empty());
-        assert!(find_slow_nodes(300, |index, _| 80 + 2 * index).is_empty());
+        assert!(find_slow_nodes(300, |index, _| 90 + index).is_empty());
     }
 
     #[test]

@@ -90,7 +90,7 @@ receiver that lost half of its CPU time and worked alone at the end. A receiver 
 
 | Option | Result |
 |---|---|
-| The controller reassigns a slow receiver's slot | Not built. The new holder starts from zero, and the epoch changes again |
+| The controller reassigns a slow receiver's slot | [Built later](slow-receivers.md). The new holder starts from zero, and the epoch changes again |
 | Several slots per survivor, through more groups | Not built. 400 nodes are at the map's size limit, and more groups mean more fatal node combinations |
 | A source decodes, and sends the result | Chosen. The traffic stays 7 + 1 bytes, and the work moves with each batch |
 
@@ -310,7 +310,24 @@ A limit of one such query per shard is not built.
 
 [docs/scale.md](../docs/scale.md#without-disk-limits) has the figures. We had blamed a rate of 9.5 MB/s on a lack of CPU time, but the rate stays at the floor on 32 idle cores too. The controller's target for reads is 1.5 times their p99, and the benchmark
 sees 1.4 times at the floor, although its times include up to 2 ms of its own timer. So the control has no room to raise the rate. But the p99 is nearly flat above the floor: 2.5 times the rate gave 1.55 times.
-A control that probes this slope instead of comparing with a fixed ratio could approach 25 MB/s. It is not built, and the controller's own samples were not logged.
+
+So the target for reads is now a fifth above their p99 at the floor, between 1.5 and 1.8 times the normal one. Three runs on tmpfs with the first version gave 11.5, 10.7 and 10.7 MB/s from 10% to 90%,
+at 1.29, 1.35 and 3.8 times the p99 of reads. The host took CPU time during the third, whose p99 had tripled before the rebuild began.
+
+**That gained almost nothing**, and the controller's samples show why. It sees a fragment read's p99 rise from 1.1 or 1.3 ms to 2.0 ms at the floor, which is 1.5 to 1.8 times. The benchmark's 1.3 includes its timer.
+The first version also took its reference from the first window alone, which covers only a part of the rebuild. It now uses all windows within one step of the floor.
+
+The nodes return the controller's reference values with their heartbeats, so an election no longer ends the control. Replicating them would have cost a log entry per second.
+
+## The scrub beside clients
+
+A scrub of 12 TB reads 20 MB/s from the device. A script read that much with `O_DIRECT` from a virtual SSD of a busy machine, beside cold reads of 4 KiB. Their p99 in three alternating runs:
+
+| No scrub | Transfers of 3 MiB | Of 512 KiB (chosen, except on hard disks) |
+|---|---|---|
+| 0.20, 0.24, 0.57 ms | 1.53, 1.88, 0.61 ms | 0.51, 0.84, 0.40 ms |
+
+The other verifications were only read, not measured. They run after a start, a rollback or damage, and after a listing that has missed a holder.
 
 ## A slow receiver that decodes
 

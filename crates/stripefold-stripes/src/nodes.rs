@@ -34,6 +34,8 @@ use crate::placement::GroupAffinity;
 const MIN_CHECK_INTERVAL: Tunable = Tunable::from_millis(10);
 const MAX_CHECK_INTERVAL: Tunable = Tunable::from_millis(500);
 const MAX_FIRST_CHECK_DELAY: Tunable = Tunable::from_millis(25);
+/// Those of TCP, TLS, the greetings and the request.
+const FIRST_REQUEST_ROUND_TRIP_COUNT: u32 = 4;
 /// Silence is counted in timer expirations, so that a stall of this process counts only once.
 const SILENT_CHECK_COUNT: u32 = 4;
 /// A read on a connection that makes progress may take this multiple of `request_timeout`.
@@ -335,9 +337,13 @@ impl StorageNodes {
             probe_time = probe_time + policy.get_overload_margin(start) / 16;
             policy.get_hedge_delay(call.class)
         };
+        // The first request of a connection says nothing about its node.
+        let is_first = self.cluster.get_rpc().get_min_round_trip(&call.node.address).is_none();
+        let hedge_delay = hedge_delay * if is_first { FIRST_REQUEST_ROUND_TRIP_COUNT } else { 1 };
         let response = pin!(self.send_request(&call, request, payload, start));
         let lateness = pin!(self.wait_until_late(&call, start, probe_time, hedge_delay));
         let result = match select(response, lateness).await {
+            Either::Left((result, _)) if is_first => result,
             Either::Left((result, _)) => {
                 result.inspect(|_| self.record_latency(&call, self.runtime.now() - start))
             }

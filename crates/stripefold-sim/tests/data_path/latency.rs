@@ -279,3 +279,36 @@ fn write_avoids_a_silent_failure_domain_with_many_nodes() {
         assert!(latency < Duration::from_secs(3), "{latency:?}");
     });
 }
+
+#[test]
+fn handshake_causes_no_hedge() {
+    run_test(
+        2,
+        |_| {},
+        async |fixture| {
+            let (inode, data) = fixture.write_file(256 * KIB).await;
+            let stripe = fixture.get_stripes(inode).await[0];
+            let store = stripefold_stripes::PackStore::new(fixture.reader.get_cluster().clone());
+            let latency = Duration::from_millis(4);
+            fixture.world.get_network().set_latency(latency..=latency);
+            let read_byte = async |offset: u32| {
+                assert_eq!(
+                    store.read_range(stripe, offset, 1).await.unwrap()[0],
+                    data[offset as usize]
+                );
+            };
+            for _ in 0..100 {
+                read_byte(0).await;
+            }
+            // The handshake with the second holder takes as long as two requests.
+            let holder = &fixture.get_holders(&stripe)[1].machine;
+            holder.pause();
+            let resume = async {
+                fixture.sleep_milliseconds(16).await;
+                holder.resume();
+            };
+            futures::future::join(read_byte(stripe.get_fragment_length()), resume).await;
+            assert_eq!(fixture.take_count("stripefold_client_late_requests_total"), 0);
+        },
+    );
+}

@@ -17,4 +17,4 @@ Not built:
 
 - **Session resumption.** A mount meets each node once, so the nodes would have to share a ticket key, and any node could then forge any identity to the others.
 - **A cache of verified certificates.** It saves one of the two P-256 verifications, which together are under a tenth of the former cost.
-- **Slower standby connections under load.** A job then makes those handshakes itself, and waits four round trips for each.
+- **Slower standby connections under load.** A job then makes those handshakes itself, and waits four round trips for each. [Cache groups](cache-groups.md) later made that affordable.

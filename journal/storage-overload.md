@@ -106,5 +106,4 @@ lookups waited over 1 s for those holders. The limit is now 20 KiB, with at leas
 | 30 MB/s | **9.6**, in 4.0 s | **7.5**, in 2.2 s |
 | 10 MB/s | **A node is marked down** | **10.1**, in 8.6 s |
 
-The last two rows are an open bug. A client without latency samples suspects a node that is silent for 40 ms, and here it suspects most holders at once and asks all
-the others. Long reads have a guard, which suspects no node while requests to over three failure domains are overdue. Short reads need the same; that is not built.
+The last two rows were [a bug](bugs/cold-short-reads-were-decoded.md). Both now send 1.03 times the bytes.

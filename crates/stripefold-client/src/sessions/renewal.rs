@@ -5,7 +5,6 @@
 //! clients at once, so renewals keep their schedule when it changes (journal/tail-latency.md).
 
 use std::collections::BTreeMap;
-use std::pin::pin;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
@@ -219,30 +218,18 @@ impl Sessions {
                 || now < session.get_liveness_end(self.get_idle_interval(session)))
     }
 
-    /// Requires a term for `session`. If it has none, waits for the renewal of its node, and for longer
-    /// than `TERM_WAIT_TIMEOUT` only while that node is merely slow, since further requests would add to its load.
-    async fn wait_for_scheduled_renewal(self: &Arc<Self>, session: &Session) {
-        let (cluster, handle) = (&self.context.cluster, session.get_handle());
-        let (runtime, mut term_extended) =
-            (cluster.get_runtime(), pin!(session.term_extended.notified()));
-        let start = runtime.now();
-        self.cache.require_term(handle.shard);
-        if session.get_term_end() > start || !self.is_session_live(session) {
-            return;
+    /// Requires a term for `session`. If it has none, waits briefly for the renewal of its node.
+    async fn wait_for_scheduled_renewal(&self, session: &Session) {
+        let (runtime, term_extended) =
+            (self.context.get_runtime(), session.term_extended.notified());
+        self.cache.require_term(session.get_handle().shard);
+        if session.get_term_end() <= runtime.now() && self.is_session_live(session) {
+            drop(runtime.run_with_timeout(TERM_WAIT_TIMEOUT.get_value(), term_extended).await);
         }
-        let is_slow_leader = |node| {
-            cluster.get_leader_hint(handle.shard.into()) == Some(node)
-                && !cluster.is_node_suspected(node)
-        };
-        let timeout = TERM_WAIT_TIMEOUT.get_value();
-        while runtime.run_with_timeout(timeout, &mut term_extended).await.is_err()
-            && runtime.now() - start < session.get_renewal_interval()
-            && self.find_assigned_node(handle).is_some_and(is_slow_leader)
-        {}
     }
 
     /// Like [`Self::verify_session`], but can return without a term, and sends no request of its own.
-    pub async fn wait_for_resumed_term(self: &Arc<Self>, shard: ShardId) {
+    pub async fn wait_for_resumed_term(&self, shard: ShardId) {
         if let Some(session) = self.find_shard_session(shard) {
             self.wait_for_scheduled_renewal(&session).await;
         }

@@ -49,6 +49,13 @@ Serial creates. A starved node is stopped for 60 to 80% of the time, in pauses o
 The processes ran on one machine at a load average of 70, and **each run of the new build also excluded a healthy node**, with delays of 4 and 9 ms. We had expected the
 threads of one machine to wait equally long. So nodes that share a machine now need 20 ms, and the last two rows no longer apply to them. The thresholds are not calibrated on the starved machines.
 
+With that rule, and pauses of 24 to 120 ms on the leader of the only busy shard, no healthy node was excluded. Three alternating runs each, mean latency in ms:
+
+| | Normal | The first 4 s | The next 4 s |
+|---|---|---|---|
+| Before | 5.3, 4.3, 8.1 | 79, 61, 87 | 70, 55, 72 |
+| After | 4.7, 3.7, 6.4 | 10.6, 7.1, 10.5; the longest 407 | 4.9, 4.8, 6.1 |
+
 ## The stall after a failure
 
 One metadata and two storage machines fell silent during a burst, and the longest append took 2.9 s. The failover was not the cause: both shards had leaders after 0.4 s, and the slowest append of

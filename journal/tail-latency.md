@@ -124,4 +124,4 @@ protect hot nodes protected it too.
 | It led one of two hot shards | 842 ms; 319 ms on the other | The same branch, and no peer was fast | After 3 s with a p75 of 500 ms, the node is excluded as a trial, at most one per 30 s |
 
 Unit tests replay both shapes. The gain on machines is not measured. A node's own report of its stolen CPU time would decide the second case without a trial, but
-covers only that one cause.
+covers only that one cause. [Such a report](starved-leaders.md) has since replaced the trial.

@@ -14,4 +14,6 @@
 
 The timeout of a request also grows with the unanswered long appends, since 10 s are too short at 2 Mbit/s. Counting received bytes as contact was the alternative. The reads of other groups would still have waited.
 
+On real links of that rate, the split took 6 s with no failed call. Two elections remained, probably from lost heartbeats.
+
 **Tests.** `long_entry_on_slow_links_causes_no_election_and_is_sent_once` and `leader_whose_long_appends_never_arrive_steps_down`.

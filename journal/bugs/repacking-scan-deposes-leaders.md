@@ -9,4 +9,6 @@ all later readers behind it. Which of those threads held up the heartbeats was n
 
 **Fix.** Each pack is listed in a read of its own, whose extents count against `repack_rate`. A page still passes any number of tombstones under the lock.
 
+With a debug build at a load average of 70, the data then moved. Two elections remained, and the longest change took 0.69 s.
+
 **Test.** `page_of_a_cold_scan_does_not_list_the_members_of_its_packs`.

@@ -9,4 +9,6 @@
 **Fix.** Each wait of a round grows by the duration of the rounds that have failed in a row, up to 20 s. An unlimited wait would deadlock: if the majority needs a replica that
 needs a snapshot, only a failed round releases that snapshot.
 
+On real processes the groups then served, but two calls failed in the first 22 s.
+
 **Test.** `restarted_leader_serves_although_its_majority_needs_a_slow_disk`.

@@ -309,8 +309,18 @@ impl LeaderBalancer {
         let has_logged_lapses =
             now - *self.serving_time.get_or_insert(now) >= lease_term + LAPSE_MARGIN;
         let is_up = map.nodes.get(&preferred_leader).is_some_and(|node| node.is_up);
-        let Some(follower) =
-            status.followers.get(&preferred_leader).filter(|follower| is_up && follower.is_active)
+        // Without a spare voter, one slow disk makes the transfer and the following elections time out.
+        let voters = &status.members.voters;
+        let active_count = voters
+            .iter()
+            .filter_map(|id| status.followers.get(id))
+            .filter(|follower| follower.is_active)
+            .count();
+        let has_spare_voter = 2 * active_count > voters.len() || active_count + 1 == voters.len();
+        let Some(follower) = status
+            .followers
+            .get(&preferred_leader)
+            .filter(|follower| is_up && follower.is_active && has_spare_voter)
         else {
             self.ready_time = None;
             return None;

@@ -340,6 +340,13 @@ impl Replica {
         }
     }
 
+    /// Otherwise a successor needs this node's disk for its election and for each commit.
+    fn has_quorum_of_followers(&self, node: &Node) -> bool {
+        let statuses =
+            self.members.voters.iter().filter_map(|id| self.get_follower_status(node, *id));
+        2 * statuses.filter(|status| status.is_active).count() > self.members.voters.len()
+    }
+
     pub(super) fn check_leader_health(&mut self, node: &Node, now: Instant, is_late: bool) {
         let timeout = self.election.get_timeout(node, now);
         let last_contact = self.get_quorum_value(Some(now), |follower| follower.answer_time);
@@ -366,6 +373,7 @@ impl Replica {
                 .into_iter()
                 .flatten()
                 .any(|start| now - start > max_stall_duration)
+                && self.has_quorum_of_followers(node)
         {
             let last_index = Some(self.raft.raft_log.last_index());
             let has_whole_log = |id: &&NodeId| {

@@ -44,6 +44,7 @@ mod sessions;
 mod settings;
 mod shared_quotas;
 mod simultaneous_mounts;
+mod slow_quorum;
 mod snapshot_quotas;
 mod snapshots;
 mod starved_leaders;

@@ -7,8 +7,8 @@ use stripefold_protocol::metadata::{
 };
 use stripefold_protocol::usage::GetQuotaUsage;
 use stripefold_protocol::{
-    CacheId, EXECUTE_ACCESS, Errno, Error, FileKind, Inode, InodeId, Name, Result, UserCredentials,
-    WRITE_ACCESS, get_entry_shard,
+    CacheId, EXECUTE_ACCESS, Errno, Error, Feature, FileKind, Inode, InodeId, Name, Result,
+    UserCredentials, WRITE_ACCESS, get_entry_shard,
 };
 
 use crate::CaptureContext;
@@ -22,6 +22,8 @@ pub struct PreparedSnapshot<I> {
     pub snapshot: Snapshot,
     tree: ImageTree,
     path_ids: Vec<InodeId>,
+    /// Of the source.
+    owner_uid: u32,
     _image: I,
 }
 
@@ -199,10 +201,16 @@ async fn capture_snapshot<C: CaptureContext>(
         ancestor_rules,
         schedule: None,
     };
-    Ok(PreparedSnapshot { snapshot, tree, path_ids, _image: image })
+    Ok(PreparedSnapshot {
+        snapshot,
+        tree,
+        path_ids,
+        owner_uid: directories[depth].uid,
+        _image: image,
+    })
 }
 
-/// Fails with `Exists` if a snapshot has the same key.
+/// Fails with `Exists` if a snapshot of root, of the creator or of the source's owner has the same key.
 pub async fn publish_snapshot<C: CaptureContext>(
     context: &C,
     mut prepared: PreparedSnapshot<C::Image>,
@@ -211,7 +219,11 @@ pub async fn publish_snapshot<C: CaptureContext>(
         let Some(directory) = create_snapshot_directory(context).await? else { continue };
         prepared.snapshot.directory = directory;
         let (snapshot, tree) = (prepared.snapshot.clone(), Box::new(prepared.tree.clone()));
-        let change = SnapshotChange::CreateWithPathIds(snapshot, tree, prepared.path_ids.clone());
+        let path_ids = prepared.path_ids.clone();
+        let change = match context.get_cluster().get_map().supports(Feature::SharedSnapshotNames) {
+            true => SnapshotChange::CreateWithOwner(snapshot, tree, path_ids, prepared.owner_uid),
+            false => SnapshotChange::CreateWithPathIds(snapshot, tree, path_ids),
+        };
         match change_snapshots(context, change).await {
             Err(Error::Posix(Errno::NotFound)) => {}
             result => return result.map(|()| prepared.snapshot),

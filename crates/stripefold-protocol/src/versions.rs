@@ -20,6 +20,8 @@ pub enum Feature {
     FileUses,
     /// The records of the directories that stay whole for the replay of an expired session.
     DeferredSplits,
+    /// The variants of `SnapshotChange` that let several users have one key.
+    SharedSnapshotNames,
     /// A write set that exceeds a log entry is logged in parts.
     SplitWriteSets,
     /// Heartbeats that report pending verifications, `ReadStoredFragment` and `AnnounceRevocations`.

@@ -11,6 +11,8 @@ use stripefold_protocol::{Errno, Error, InodeId, Name};
 
 use super::{CommandContext, DirectoryToken, MountCommand, Refusal};
 
+const OTHER_CREATOR_MESSAGE: &str = "another user has created it";
+
 /// The kernel's names save listings of the ancestors, which the certificate need not permit.
 async fn find_directory_path(context: &CommandContext, directory: InodeId) -> Result<Vec<Name>> {
     let expected_names = context.adapter.coherence.list_last_names(directory);
@@ -198,18 +200,26 @@ impl MountCommand for DeleteSnapshot {
 
     async fn execute(self, context: &CommandContext) -> Result<()> {
         let path = build_path(context, self.removed_names).await?;
+        let mut user = context.credentials.clone();
         let key = match self.name {
             Some(name) => SnapshotKey { source: path, name },
             None => {
                 let mut snapshots = context.client.get_trees().list_snapshots().await?.into_iter();
                 match snapshots.find(|snapshot| snapshot.get_path().as_ref() == Ok(&path)) {
-                    Some(snapshot) => snapshot.key,
+                    Some(Snapshot { key, creator_uid, .. }) => {
+                        if !user.is_owner(creator_uid) {
+                            bail!(OTHER_CREATOR_MESSAGE);
+                        }
+                        // Other users can have snapshots with that key.
+                        (user.uid, user.capabilities) = (creator_uid, 0);
+                        key
+                    }
                     None => bail!("that is not the path of a snapshot; a source needs a NAME"),
                 }
             }
         };
         describe_refusal(
-            context.client.get_trees().delete_snapshot(key, &context.credentials).await,
+            context.client.get_trees().delete_snapshot(key, &user).await,
             Refusal::NoSuchSnapshot.into(),
         )
     }
@@ -239,7 +249,7 @@ impl MountCommand for SetSnapshotSchedule {
 fn describe_refusal(result: Result<(), Error>, not_found_error: anyhow::Error) -> Result<()> {
     match result {
         Err(Error::Posix(Errno::NotFound)) => Err(not_found_error),
-        Err(Error::Posix(Errno::NotPermitted)) => bail!("another user has created it"),
+        Err(Error::Posix(Errno::NotPermitted)) => bail!(OTHER_CREATOR_MESSAGE),
         result => Ok(result?),
     }
 }

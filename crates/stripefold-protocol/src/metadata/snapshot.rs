@@ -128,11 +128,17 @@ pub struct SnapshotSchedule {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum SnapshotChange {
     Create(Snapshot, Box<ImageTree>),
+    /// Fails if the user may delete several snapshots with that key.
     Delete(SnapshotKey, UserCredentials),
     /// `None` removes the schedule and keeps its snapshots.
     SetSchedule(SnapshotKey, UserCredentials, Option<SchedulePolicy>),
     /// Like `Create`, and records the ids of the root and of each directory of the source's path.
     CreateWithPathIds(Snapshot, Box<ImageTree>, Vec<InodeId>),
+    /// Like `CreateWithPathIds`. Only a snapshot of root, of the creator or of the source's owner, whose uid this
+    /// is, takes the key.
+    CreateWithOwner(Snapshot, Box<ImageTree>, Vec<InodeId>, u32),
+    /// Like `SetSchedule`, with the same rule for the key.
+    SetScheduleWithOwner(SnapshotKey, UserCredentials, SchedulePolicy, u32),
 }
 
 /// Selects the newest snapshot of a source that has a given name or series.

@@ -103,11 +103,13 @@ impl ShardState {
     /// The schedules without a snapshot in their interval that contains `now`.
     pub fn list_due_schedules(&self, now: Timestamp) -> Vec<u64> {
         let latest_times: FxHashMap<_, _> = (self.snapshots.records.values())
-            .filter_map(|row| Some(((&row.key.source, row.schedule.as_ref()?), row.time)))
+            .filter_map(|row| {
+                Some(((&row.key.source, row.schedule.as_ref()?, row.creator_uid), row.time))
+            })
             .collect();
-        self.snapshots.schedules.find_keys(|_, SnapshotSchedule { key, policy, .. }| {
+        self.snapshots.schedules.find_keys(|_, SnapshotSchedule { key, policy, creator }| {
             let get_period = |time: &Timestamp| time.0 / policy.interval.as_nanos() as i128;
-            let latest_time = latest_times.get(&(&key.source, &key.name));
+            let latest_time = latest_times.get(&(&key.source, &key.name, creator.uid));
             latest_time.filter(|time| !is_beyond_clock_skew(**time, now)).map(get_period)
                 < Some(get_period(&now))
         })
@@ -164,33 +166,70 @@ pub(crate) fn change_snapshots(
     change: SnapshotChange,
 ) -> Result<Option<Workflow>> {
     let workflow = match change {
-        SnapshotChange::Create(snapshot, tree) => Some(create_snapshot(applier, snapshot, *tree)?),
-        SnapshotChange::CreateWithPathIds(snapshot, tree, mut path_ids) => {
-            path_ids.truncate(snapshot.key.source.len() + 1);
-            let workflow = create_snapshot(applier, snapshot, *tree)?;
-            applier.store.put_new(
-                build_encoded_key(Prefix::SnapshotPathIds, applier.index),
-                encode(&path_ids),
-            );
-            Some(workflow)
+        SnapshotChange::Create(snapshot, tree) => {
+            Some(create_snapshot(applier, snapshot, *tree, None)?)
+        }
+        SnapshotChange::CreateWithPathIds(snapshot, tree, path_ids) => {
+            Some(create_with_path_ids(applier, (snapshot, *tree), path_ids, None)?)
+        }
+        SnapshotChange::CreateWithOwner(snapshot, tree, path_ids, owner_uid) => {
+            Some(create_with_path_ids(applier, (snapshot, *tree), path_ids, Some(owner_uid))?)
         }
         SnapshotChange::Delete(key, user) => delete_snapshot(applier, &key, &user)?,
         SnapshotChange::SetSchedule(key, user, policy) => {
-            set_schedule(applier, key, user, policy).map(|()| None)?
+            set_schedule(applier, key, user, policy, None).map(|()| None)?
+        }
+        SnapshotChange::SetScheduleWithOwner(key, user, policy, owner_uid) => {
+            set_schedule(applier, key, user, Some(policy), Some(owner_uid)).map(|()| None)?
         }
     };
     Ok(workflow.map(Workflow::Snapshot))
+}
+
+/// True if a row of `creator_uid` keeps `uid` from using its key. Any reader of a source can create one, so
+/// only those count that [`Reader::find_snapshot`] would select. Without `owner_uid` all do.
+fn is_key_taken(creator_uid: u32, uid: u32, owner_uid: Option<u32>) -> bool {
+    owner_uid.is_none_or(|owner_uid| [0, uid, owner_uid].contains(&creator_uid))
+}
+
+/// The number of the only row that `user` may change. Each of `rows` is a number and a creator's uid.
+fn select_row(rows: &[(u64, u32)], user: &UserCredentials) -> Result<Option<u64>> {
+    match Vec::from_iter(rows.iter().filter(|(_, uid)| user.is_owner(*uid)))[..] {
+        [] if rows.is_empty() => Ok(None),
+        [] => Err(Errno::NotPermitted.into()),
+        [(number, _)] => Ok(Some(*number)),
+        _ => Err(Error::Invalid(
+            "several users have used that name; run the command as the creator, or pass a snapshot's path".into(),
+        )),
+    }
+}
+
+fn create_with_path_ids(
+    applier: &mut Applier,
+    (snapshot, tree): (Snapshot, ImageTree),
+    mut path_ids: Vec<InodeId>,
+    owner_uid: Option<u32>,
+) -> Result<SnapshotWorkflow> {
+    path_ids.truncate(snapshot.key.source.len() + 1);
+    let workflow = create_snapshot(applier, snapshot, tree, owner_uid)?;
+    let key = build_encoded_key(Prefix::SnapshotPathIds, applier.index);
+    applier.store.put_new(key, encode(&path_ids));
+    Ok(workflow)
 }
 
 fn create_snapshot(
     applier: &mut Applier,
     snapshot: Snapshot,
     tree: ImageTree,
+    owner_uid: Option<u32>,
 ) -> Result<SnapshotWorkflow> {
     snapshot.key.validate()?;
     let (directory, name) = (snapshot.directory, snapshot.get_entry_name()?);
     let snapshots = applier.state.snapshots.records.values();
-    if snapshots.clone().any(|other| other.key == snapshot.key) {
+    if snapshots.clone().any(|other| {
+        other.key == snapshot.key
+            && is_key_taken(other.creator_uid, snapshot.creator_uid, owner_uid)
+    }) {
         return Err(Errno::Exists.into());
     }
     check_room("snapshot", snapshots.map(|row| row.creator_uid), snapshot.creator_uid, &snapshot)?;
@@ -248,11 +287,11 @@ fn delete_snapshot(
     key: &SnapshotKey,
     user: &UserCredentials,
 ) -> Result<Option<SnapshotWorkflow>> {
-    let row = applier.state.snapshots.records.iter().find(|(_, snapshot)| snapshot.key == *key);
-    let (&number, snapshot) = row.ok_or(Errno::NotFound)?;
-    if !user.is_owner(snapshot.creator_uid) {
-        return Err(Errno::NotPermitted.into());
-    }
+    let records = &applier.state.snapshots.records;
+    let rows = records.iter().filter(|(_, snapshot)| snapshot.key == *key);
+    let rows = Vec::from_iter(rows.map(|(number, snapshot)| (*number, snapshot.creator_uid)));
+    let number = select_row(&rows, user)?.ok_or(Errno::NotFound)?;
+    let snapshot = &records[&number];
     let (directory, name) = (snapshot.directory, snapshot.get_entry_name()?);
     let entry = match applier.get_reader().read_name(directory, name.clone()) {
         // Root has moved the snapshot directory into a tree, and removed that.
@@ -273,14 +312,18 @@ fn set_schedule(
     key: SnapshotKey,
     creator: UserCredentials,
     policy: Option<SchedulePolicy>,
+    owner_uid: Option<u32>,
 ) -> Result<()> {
     key.validate()?;
     let schedules = &mut applier.state.snapshots.schedules;
-    let previous = schedules.iter().find(|(_, schedule)| schedule.key == key);
-    if previous.is_some_and(|(_, schedule)| !creator.is_owner(schedule.creator.uid)) {
-        return Err(Errno::NotPermitted.into());
-    }
-    let number = previous.map_or(applier.index, |(number, _)| *number);
+    let rows = schedules.iter().filter(|(_, schedule)| schedule.key == key);
+    let mut rows = Vec::from_iter(rows.map(|(number, schedule)| (*number, schedule.creator.uid)));
+    let has_own_row = rows.iter().any(|(_, uid)| *uid == creator.uid);
+    rows.retain(|(_, uid)| match has_own_row {
+        true => *uid == creator.uid,
+        false => is_key_taken(*uid, creator.uid, owner_uid),
+    });
+    let number = select_row(&rows, &creator)?.unwrap_or(applier.index);
     let Some(policy) = policy else {
         return schedules.remove(applier.store, number).map(drop).ok_or(Errno::NotFound.into());
     };

@@ -9,7 +9,7 @@ use stripefold_protocol::metadata::{
     ScheduleFailure, SchedulePolicy, Snapshot, SnapshotChange, SnapshotKey, SnapshotQuery,
     SnapshotSchedule, Versioned,
 };
-use stripefold_protocol::{InodeId, Request, Result, UserCredentials};
+use stripefold_protocol::{Errno, Error, Feature, InodeId, Request, Result, UserCredentials};
 
 use super::Trees;
 use crate::ImageWriter;
@@ -40,9 +40,16 @@ impl Trees<'_> {
         publish_snapshot(self.client, prepared).await
     }
 
-    /// Fails with `EPERM` unless `user` has created the snapshot or is root.
+    /// Fails with `EPERM` unless `user` has created the snapshot or is root. Root's own snapshot comes first.
     pub async fn delete_snapshot(self, key: SnapshotKey, user: &UserCredentials) -> Result<()> {
-        change_snapshots(self.client, SnapshotChange::Delete(key, user.clone())).await
+        let delete_as =
+            |user| change_snapshots(self.client, SnapshotChange::Delete(key.clone(), user));
+        match delete_as(UserCredentials { capabilities: 0, ..user.clone() }).await {
+            Err(Error::Posix(Errno::NotPermitted)) if user.capabilities != 0 => {
+                delete_as(user.clone()).await
+            }
+            result => result,
+        }
     }
 
     /// Without a `policy`, removes the schedule and keeps its snapshots.
@@ -52,10 +59,15 @@ impl Trees<'_> {
         user: &UserCredentials,
         policy: Option<SchedulePolicy>,
     ) -> Result<()> {
-        if policy.is_some() {
-            resolve_directory_path(self.client, &key.source, user).await?;
+        let mut change = SnapshotChange::SetSchedule(key.clone(), user.clone(), policy);
+        if let Some(policy) = policy {
+            let directories = resolve_directory_path(self.client, &key.source, user).await?;
+            if self.client.get_cluster().get_map().supports(Feature::SharedSnapshotNames) {
+                let owner_uid = directories[key.source.len()].uid;
+                change = SnapshotChange::SetScheduleWithOwner(key, user.clone(), policy, owner_uid);
+            }
         }
-        change_snapshots(self.client, SnapshotChange::SetSchedule(key, user.clone(), policy)).await
+        change_snapshots(self.client, change).await
     }
 
     pub async fn find_snapshot(self, query: SnapshotQuery) -> Result<Option<Snapshot>> {

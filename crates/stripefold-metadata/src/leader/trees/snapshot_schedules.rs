@@ -98,6 +98,8 @@ impl Leader {
                 .map(|snapshot| snapshot.key.clone())
                 .collect()
         });
+        // Other users can have snapshots with these keys.
+        let creator = stripefold_protocol::UserCredentials { capabilities: 0, ..creator.clone() };
         for key in keys {
             change_snapshots(context, SnapshotChange::Delete(key, creator.clone())).await?;
         }

@@ -123,13 +123,28 @@ fn known_issue_base_with_a_read_only_directory_is_updated_from_a_job_needs_root(
 }
 
 #[test]
-#[should_panic(expected = "a reader has taken the snapshot's name")]
-fn known_issue_reader_takes_no_snapshot_name_of_the_owner_needs_root() {
+fn reader_takes_no_snapshot_name_of_the_owner_needs_root() {
     let cluster = TestCluster::start();
     let farm = create_farm(&cluster, OWNER, "touch file");
-    let command = "stripefold snapshot create base main-2";
-    run_user_script(&farm, OTHER_USER, &format!("{command} || true"));
-    assert_owner_succeeds(&farm, command, "exists", "a reader has taken the snapshot's name");
+    let schedule = "stripefold snapshot schedule base daily --every 1000d --keep 1";
+    let command = format!("{schedule}; stripefold snapshot create base main-2");
+    let reader_path = run_user_script(&farm, OTHER_USER, &command);
+    assert_owner_succeeds(&farm, &command, "exists", "a reader has taken the snapshot's name");
+
+    // The owner's names are taken for all, and no deletion hits another user's snapshot.
+    let owner_path = run_cli_script(&farm, "stripefold snapshot resolve base@main-2");
+    let refusals = "stripefold snapshot create base main-1 2>&1 || true";
+    assert!(run_user_script(&farm, OTHER_USER, refusals).contains("exists"));
+    let deletion = format!("stripefold snapshot delete {reader_path} 2>&1");
+    assert!(run_user_script(&farm, OWNER, &format!("{deletion} || true")).contains("another user"));
+    for command in ["delete base main-2", "unschedule base daily"] {
+        let error = run_cli_script(&farm, &format!("! stripefold snapshot {command} 2>&1"));
+        assert!(error.contains("several users"), "{error}");
+    }
+    run_cli_script(&farm, &deletion);
+    assert!(!Path::new(&reader_path).exists() && Path::new(&owner_path).exists());
+    run_user_script(&farm, OTHER_USER, "stripefold snapshot unschedule base daily");
+    run_user_script(&farm, OWNER, "stripefold snapshot unschedule base daily");
 }
 
 #[test]

@@ -189,3 +189,14 @@ fn known_issue_loss_ends_with_a_truncation_by_another_client() {
         assert_eq!(sync_file(client, inode).await, Ok(()), "the loss has outlasted the truncation");
     });
 }
+
+#[test]
+#[should_panic(expected = "the former directory has reported the loss")]
+fn known_issue_loss_is_not_reported_in_a_former_directory() {
+    run_loss_test(async |fixture, client| {
+        let LostFile { job, .. } = lose_write_and_exit(fixture).await;
+        assert_fails_once("rename", async || rename_to_root(client, job, "output").await).await;
+        let result = client.sync_directory(job).await;
+        assert_eq!(result, Ok(()), "the former directory has reported the loss");
+    });
+}

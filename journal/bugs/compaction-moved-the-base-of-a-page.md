@@ -4,8 +4,11 @@
 
 **Cause.** Unlike repacking, compaction ignored data leases, so that stripe could be deleted.
 
-**Fix.** The leader skips leased files when it reads a pack, and the entry skips one that was leased since. Repacking moves them after their last close.
+**Fix.** The leader skips leased files when it reads a pack, and the entry skips one that was leased since. Both queue the pack again.
 
-**Cost.** With `repack_rate = 0`, such a pack keeps its space until more of it is deleted.
+**A regression.** At first the leader dropped the pack from the queue and left it to repacking, so its space returned only after `repack_age`, or never with `repack_rate = 0`.
+The simulator's check of packs failed for that in 7 of 200 seeds.
+
+**Cost.** While a file in a sparse pack is leased, its shard logs an entry about every 2 s.
 
 **Test.** `store_without_a_copy_outlasts_the_compaction_of_its_pack`. Without the fix it fails because the stripe has moved; it did not show the loss itself.

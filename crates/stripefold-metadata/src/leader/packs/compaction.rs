@@ -23,20 +23,21 @@ impl Leader {
             && !self.read_queue::<Stripe>(cursor, index).await?.is_empty())
     }
 
-    /// Returns the ranges that refer to `pack`, with their bytes inline.
-    async fn read_sparse_pack(self: &Arc<Self>, pack: Stripe) -> Result<Vec<FileRanges>> {
+    /// Returns the ranges that refer to `pack`, with their bytes inline, and whether a data lease excludes some.
+    async fn read_sparse_pack(self: &Arc<Self>, pack: Stripe) -> Result<(Vec<FileRanges>, bool)> {
         let list_extents = move |reader: Reader<'_>| reader.list_pack_extents(pack.id);
         let mut files = self.read_for_packing(list_extents).await?;
         // Most of these are closed soon. Repacking moves the others.
-        self.read(|reader| {
-            files.retain(|file| !file.is_unlinked && !reader.has_data_lease(file.inode))
-        });
+        files.retain(|file| !file.is_unlinked);
+        let file_count = files.len();
+        self.read(|reader| files.retain(|file| !reader.has_data_lease(file.inode)));
+        let has_leased_file = files.len() < file_count;
         let extents = Vec::from_iter(files.iter().flat_map(|file| &file.extents));
         let contents = self.load_extents(&extents).await;
         for (extent, content) in files.iter_mut().flat_map(|file| &mut file.extents).zip(contents) {
             extent.data = ExtentData::Inline(content?.into());
         }
-        Ok(files)
+        Ok((files, has_leased_file))
     }
 }
 
@@ -86,7 +87,8 @@ impl Packer {
         }
     }
 
-    /// Compacts the first packs that were queued up to `last_index`, and returns their number.
+    /// Compacts the first packs that were queued up to `last_index`, and returns their number. That is 0 if
+    /// each waits for a lease, so that the next attempt is delayed.
     async fn compact_batch(
         &self,
         cursor: &mut Cursor,
@@ -99,16 +101,19 @@ impl Packer {
         let (mut open_pack, mut requeued_packs) = (PackContent::default(), PackContent::default());
         requeued_packs.commit.is_incomplete = true;
         let mut read_error: Option<Error> = None;
+        let mut leased_count = 0;
         for item in &items {
             match self.leader.read_sparse_pack(item.value).await {
-                Ok(files) => {
+                Ok((files, has_leased_file)) => {
                     let parts = split_files(files);
                     // The last entry cannot tell whether an earlier one has met a conflict.
                     let is_split = parts.len() > 1;
                     for part in parts {
                         self.commit_packs(Vec::from_iter(open_pack.add_files(part))).await?;
                     }
-                    let pack = if is_split { &mut requeued_packs } else { &mut open_pack };
+                    leased_count += usize::from(has_leased_file);
+                    let is_incomplete = is_split || has_leased_file;
+                    let pack = if is_incomplete { &mut requeued_packs } else { &mut open_pack };
                     pack.commit.sparse_packs.push(*item);
                 }
                 Err(error) => {
@@ -118,6 +123,6 @@ impl Packer {
             }
         }
         self.commit_packs(vec![open_pack, requeued_packs]).await?;
-        read_error.map_or(Ok(items.len()), Err)
+        read_error.map_or(Ok(if leased_count == items.len() { 0 } else { items.len() }), Err)
     }
 }

@@ -412,12 +412,33 @@ fn restart_ends_no_fence_under_a_running_job_needs_linux_6_9() {
     save_file(a.join("done"), "").unwrap();
 }
 
+/// Returns the paused storage nodes once the mount has buffered 1 MiB of `file`. It buffers nothing before
+/// those nodes have reported their space, so an attempt that precedes their reports is repeated.
+fn buffer_write_and_pause_storage(cluster: &TestCluster, file: &File) -> Vec<String> {
+    let storage_nodes = Vec::from_iter((0..8).map(|index| format!("storage-{index}")));
+    let is_write_buffered = || {
+        storage_nodes.iter().for_each(|name| cluster.pause_process(name));
+        let (sender, receiver) = std::sync::mpsc::channel();
+        thread::scope(|scope| {
+            scope.spawn(|| sender.send(file.write_all_at(&generate_content(0, 1 << 20), 0)));
+            let result = receiver.recv_timeout(Duration::from_secs(10));
+            if result.is_err() {
+                storage_nodes.iter().for_each(|name| cluster.resume_process(name));
+                receiver.recv().unwrap().and_then(|()| file.sync_all()).unwrap();
+            }
+            result.map(Result::unwrap).is_ok()
+        })
+    };
+    wait_until("the mount buffers a write", is_write_buffered);
+    storage_nodes
+}
+
 #[test]
 fn next_holder_sees_the_rename_of_a_child_that_is_killed_with_the_holder() {
     let cluster = TestCluster::configure().with_setting("request_timeout=10min").start();
     let mountpoint = cluster.get_mountpoint(0);
     run_script(&mountpoint, "touch lock; mkdir job; echo -n old > job/result");
-    let mut source = File::create(mountpoint.join("job/source")).unwrap();
+    let source = File::create(mountpoint.join("job/source")).unwrap();
     let lock = open_read_write(mountpoint.join("lock"));
     let script = "exec flock --close lock bash -c 'echo; read; exec mv job/source job/result'";
     let mut command = build_shell_command(&mountpoint, script);
@@ -425,9 +446,7 @@ fn next_holder_sees_the_rename_of_a_child_that_is_killed_with_the_holder() {
     let mut holder = command.spawn().unwrap();
     holder.stdout.take().unwrap().read_exact(&mut [0]).unwrap();
     // A rename first commits its file, which has to wait for the storage nodes.
-    let storage_nodes = Vec::from_iter((0..8).map(|index| format!("storage-{index}")));
-    storage_nodes.iter().for_each(|name| cluster.pause_process(name));
-    source.write_all(&generate_content(0, 1 << 20)).unwrap();
+    let storage_nodes = buffer_write_and_pause_storage(&cluster, &source);
     drop(holder.stdin.take());
     let read_length = || mountpoint.join("job/result").metadata().unwrap().len();
     thread::scope(|scope| {
@@ -451,15 +470,13 @@ fn rename_of_an_unreaped_killed_process_blocks_no_later_lock() {
     let cluster = TestCluster::configure().with_setting("request_timeout=10min").start();
     let mountpoint = cluster.get_mountpoint(0);
     run_script(&mountpoint, "touch lock; mkdir job; echo -n old > job/result");
-    let mut source = File::create(mountpoint.join("job/source")).unwrap();
+    let source = File::create(mountpoint.join("job/source")).unwrap();
     let lock = open_read_write(mountpoint.join("lock"));
     let mut command = build_shell_command(&mountpoint, "echo; read; exec mv job/source job/result");
     let mut child = command.stdin(Stdio::piped()).stdout(Stdio::piped()).spawn().unwrap();
     child.stdout.take().unwrap().read_exact(&mut [0]).unwrap();
     // A rename first commits its file, which has to wait for the storage nodes.
-    let storage_nodes = Vec::from_iter((0..8).map(|index| format!("storage-{index}")));
-    storage_nodes.iter().for_each(|name| cluster.pause_process(name));
-    source.write_all(&generate_content(0, 1 << 20)).unwrap();
+    let storage_nodes = buffer_write_and_pause_storage(&cluster, &source);
     child.stdin.take().unwrap().write_all(b"\n").unwrap();
     thread::sleep(Duration::from_secs(1));
     assert!(child.try_wait().unwrap().is_none(), "the rename has not blocked");
@@ -490,10 +507,8 @@ fn next_holder_sees_the_rename_of_a_killed_holder() {
         let mut holder =
             build_shell_command(&mounts[0], script).stdin(Stdio::piped()).spawn().unwrap();
         // A rename first commits its file, which has to wait for the storage nodes.
-        let mut source = File::create(mounts[0].join("source")).unwrap();
-        let storage_nodes = Vec::from_iter((0..8).map(|index| format!("storage-{index}")));
-        storage_nodes.iter().for_each(|name| cluster.pause_process(name));
-        source.write_all(&generate_content(0, 1 << 20)).unwrap();
+        let source = File::create(mounts[0].join("source")).unwrap();
+        let storage_nodes = buffer_write_and_pause_storage(&cluster, &source);
         drop(holder.stdin.take());
         super::signals::kill_blocked_process(&mut holder);
         let successor = &mounts[successor_index];

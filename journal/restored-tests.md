@@ -31,7 +31,7 @@ would return. The complete fix is a replay whose operations are transactions bet
 `repeat_until_panic` repeats the trigger for up to 4 minutes, and the test expects one symptom. Two tests did not fit that:
 
 - `status` during transfers did not show in over 35 drains of 128 shards, because the command asks twice. The simulator asks the controller without a pause, and showed it on each seed. It is [fixed](bugs/status-unavailable-during-a-leadership-transfer.md).
-- The `repair` on full metadata disks stalled in 2 of 9 runs of 70 s. Its expected failure is ignored, so CI does not run it. CI shows its cause on the store alone, and requires that the repair succeeds once the disks are enlarged.
+- The `repair` on full metadata disks stalled in 2 of 9 runs of 70 s. It is a manual reproduction, which CI does not run. CI shows its cause on the store alone, and requires that the repair succeeds once the disks are enlarged.
 
 ## Tests that fail on some seeds
 

@@ -23,9 +23,9 @@ A timeout would let shards serve with one replica, which has lost saved data bef
 **Workaround.** After the disks were enlarged to 128 MiB, a second `repair` finished in 4 of 5 stalled clusters. In the fifth, no compaction failed any more,
 but one node installed no snapshot of the new timeline before the timeout of 60 s, at a load average above 150. That is not traced.
 
-**Test.** `known_issue_repair_finishes_on_full_metadata_disks_needs_root` repeats the restore, because the repair's writes must
+**Test.** The manual reproduction `repair_finishes_on_full_metadata_disks_needs_root` repeats the restore, because the repair's writes must
 arrive during step 2. Extended attributes did not show the bug; the repair does not rewrite them.
 In 20 runs, the repair stalled in 6. In one more it exited with `request timed out` while a node's compactions failed, and in another with
 `node is not the leader`. By reading, a call that finds no leader until its deadline returns the error of its last attempt, which can be
-a follower's refusal. Why that shard had no leader is not traced. The test expects only the stall, and [CI does not run it](../restored-tests.md#bugs-that-need-a-race).
+a follower's refusal. Why that shard had no leader is not traced. [CI does not run it](../restored-tests.md#bugs-that-need-a-race).
 CI runs steps 2 to 4 on the store alone, where they need no race: `known_issue_overwrites_after_a_failed_compaction_return_their_space_needs_root`.

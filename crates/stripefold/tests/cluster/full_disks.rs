@@ -429,9 +429,8 @@ fn repair_finishes_after_full_metadata_disks_are_enlarged_needs_root() {
 }
 
 #[test]
-#[ignore = "the writes of the repair have to meet a failed compaction, which no setting forces"]
-#[should_panic(expected = "has not finished while compactions fail")]
-fn known_issue_repair_finishes_on_full_metadata_disks_needs_root() {
+#[ignore = "a manual reproduction of an open bug that needs a race; see docs/testing.md"]
+fn repair_finishes_on_full_metadata_disks_needs_root() {
     restore_and_repair_full_disks(Duration::from_secs(45), 2 * WAIT_TIMEOUT, |_| {});
 }
 

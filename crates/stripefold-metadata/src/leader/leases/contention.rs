@@ -25,7 +25,7 @@ const MIN_BUSY_WRITER_COUNT: usize = 6;
 const BUSY_PERIOD: Tunable = Tunable::from_secs(2);
 /// If more clients than this ask for the names of an empty directory within `BURST_PERIOD`, they are
 /// probably about to fill it, and the first change would revoke all their leases.
-const MAX_BURST_GRANT_COUNT: u32 = 8;
+const MAX_BURST_GRANT_COUNT: usize = 8;
 const BURST_PERIOD: Tunable = Tunable::from_secs(1);
 /// Of the changes that make a directory hot.
 const RECENT_PERIOD: Duration = Duration::from_millis(200);
@@ -58,16 +58,18 @@ impl History {
     }
 }
 
-/// For each empty directory, the time of the first request for its `Contents` lease and the count since.
+/// For each empty directory, the time of the first request for its `Contents` lease, and the admitted caches.
 #[derive(Default)]
-pub struct RequestBursts(FxHashMap<InodeId, (Instant, u32)>);
+pub struct RequestBursts(FxHashMap<InodeId, (Instant, Vec<CacheId>)>);
 
 impl RequestBursts {
     /// Returns false if the lease should be refused. A directory that stays empty is leased afterwards.
-    pub fn admit_request(&mut self, now: Instant, directory: InodeId) -> bool {
-        let (start, request_count) = self.0.entry(directory).or_insert((now, 0));
-        *request_count = request_count.saturating_add(1);
-        *request_count <= MAX_BURST_GRANT_COUNT || now - *start >= BURST_PERIOD.get_value()
+    pub fn admit_request(&mut self, now: Instant, directory: InodeId, cache: CacheId) -> bool {
+        let (start, caches) = self.0.entry(directory).or_insert((now, Vec::new()));
+        if caches.len() < MAX_BURST_GRANT_COUNT && !caches.contains(&cache) {
+            caches.push(cache);
+        }
+        caches.contains(&cache) || now - *start >= BURST_PERIOD.get_value()
     }
 
     pub fn remove_expired(&mut self, now: Instant) {

@@ -32,7 +32,8 @@ impl Leader {
                     *is_eligible = inode.is_some_and(|inode| inode.kind == FileKind::Regular);
                 }
                 (true, false) if self.read(|reader| reader.is_empty_directory(id))? => {
-                    *is_eligible = self.leases.bursts.lock().admit_request(self.runtime.now(), id);
+                    *is_eligible =
+                        self.leases.bursts.lock().admit_request(self.runtime.now(), id, cache);
                 }
                 _ => {}
             }

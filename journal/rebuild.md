@@ -316,6 +316,8 @@ at 1.29, 1.35 and 3.8 times the p99 of reads. The host took CPU time during the 
 
 **That gained almost nothing**, and the controller's samples show why. It sees a fragment read's p99 rise from 1.1 or 1.3 ms to 2.0 ms at the floor, which is 1.5 to 1.8 times. The benchmark's 1.3 includes its timer.
 The first version also took its reference from the first window alone, which covers only a part of the rebuild. It now uses all windows within one step of the floor.
+Three more runs then gave 13.0, 11.1 and 11.7 MB/s, tail included, at 1.24, 1.17 and 1.28 times the p99 of reads and at most 1.14 times that of creates. The floor is 10.5, and the old control was not run beside them.
+**The goal of 25 MB/s is still missed**, because the p99 that the controller sees is at its limit of 1.8 times.
 
 The nodes return the controller's reference values with their heartbeats, so an election no longer ends the control. Replicating them would have cost a log entry per second.
 

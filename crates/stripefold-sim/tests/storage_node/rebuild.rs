@@ -1,5 +1,8 @@
+use std::collections::BTreeSet;
+
 use stripefold_protocol::controller::{Administer, Health};
-use stripefold_protocol::{SessionId, Stripe};
+use stripefold_protocol::metadata::GetExtents;
+use stripefold_protocol::{ExtentData, SessionId, Stripe};
 
 use crate::requests::{call_node, create_stripe, create_write};
 use crate::{Fixture, TIMEOUT, run_scenario, run_scenario_on_cluster};
@@ -135,7 +138,7 @@ fn rebuild_completes_if_a_decoder_is_paused() {
 }
 
 /// Returns the restored bytes per second and survivor while one survivor has a slow link: until the
-/// slots of the other survivors are complete, and until all are.
+/// slots that the other survivors first received are complete, and until all are.
 async fn measure_rebuild_rates(
     fixture: &mut Fixture,
     file_count: usize,
@@ -157,11 +160,13 @@ async fn measure_rebuild_rates(
     fixture.wait_for_incomplete_slots().await;
     let start = world.now();
     let slow_id = fixture.cluster.find_node_id(&fixture.nodes[1]).unwrap();
-    let measure_rate = async |ignored_holder| {
+    let measure_rate = async |ignored_holder: Option<_>| {
         let is_complete = || {
             let map = admin.get_map();
             let mut slots = map.placement_groups.iter().flat_map(|group| &group.slots);
-            slots.all(|slot| slot.is_complete || Some(slot.holder) == ignored_holder)
+            slots.all(|slot| {
+                slot.is_complete || ignored_holder.is_some_and(|id| slot.has_source(id))
+            })
         };
         assert!(world.wait_until(TIMEOUT, is_complete).await);
         let seconds = (world.now() - start).as_secs_f64();
@@ -211,18 +216,37 @@ fn slots_leave_a_receiver_with_a_slow_disk_and_keep_all_fragments() {
                     fixture.write_file(16 << 20).await.unwrap();
                 }
                 let world = fixture.cluster.get_world().clone();
-                let (admin, slow_node) =
-                    (fixture.cluster.get_admin().clone(), fixture.nodes[1].clone());
-                let slow_id = fixture.cluster.find_node_id(&slow_node).unwrap();
+                let admin = fixture.cluster.get_admin().clone();
+                let mut used_groups = BTreeSet::new();
+                for &(inode, _) in &fixture.files {
+                    let request = GetExtents { inode, start: 0, end: u64::MAX };
+                    let page = fixture.cluster.call_leader(inode.get_shard(), &request).await;
+                    for extent in page.unwrap().value.extents {
+                        if let ExtentData::Stripe { stripe, .. } = extent.data {
+                            used_groups.insert(stripe.group);
+                        }
+                    }
+                }
                 let network = world.get_network();
                 fixture
                     .nodes
                     .iter()
                     .for_each(|node| network.set_link_rate(&node.machine, LINK_RATE));
-                slow_node.machine.get_disk().set_write_rate(SLOW_LINK_RATE / 10);
                 fixture.nodes[0].machine.kill();
                 fixture.wait_for_incomplete_slots().await;
-                fixture.write_files(20).await;
+                let map = admin.get_map();
+                let groups =
+                    map.placement_groups.iter().filter(|group| used_groups.contains(&group.id));
+                let slow_id = groups
+                    .flat_map(|group| &group.slots)
+                    .find(|slot| !slot.is_complete)
+                    .unwrap()
+                    .holder;
+                let (slow_nodes, other_nodes): (Vec<_>, Vec<_>) =
+                    (fixture.nodes[1..].iter().cloned())
+                        .partition(|node| fixture.cluster.find_node_id(node) == Some(slow_id));
+                let slow_machine = &slow_nodes[0].machine;
+                slow_machine.get_disk().set_write_rate(SLOW_LINK_RATE / 10);
                 let has_moved_slot = || {
                     let map = admin.get_map();
                     let mut slots = map.placement_groups.iter().flat_map(|group| &group.slots);
@@ -230,14 +254,17 @@ fn slots_leave_a_receiver_with_a_slow_disk_and_keep_all_fragments() {
                         slot.previous_holders.len() > 1 && slot.previous_holders[0] == slow_id
                     })
                 };
-                assert!(world.wait_until(TIMEOUT, has_moved_slot).await, "no slot has moved");
-                match is_slow_node_killed {
-                    true => slow_node.machine.cut_power(),
-                    false => slow_node.machine.get_disk().set_write_rate(LINK_RATE),
-                }
+                let end_slowness = async {
+                    assert!(world.wait_until(TIMEOUT, has_moved_slot).await, "no slot has moved");
+                    match is_slow_node_killed {
+                        true => slow_machine.cut_power(),
+                        false => slow_machine.get_disk().set_write_rate(LINK_RATE),
+                    }
+                };
+                futures::join!(fixture.write_files(20), end_slowness);
                 fixture.sleep_seconds(10).await;
                 fixture.wait_for_redundancy().await;
-                fixture.nodes[2..4].iter().for_each(|node| node.machine.kill());
+                other_nodes[..2].iter().for_each(|node| node.machine.kill());
                 fixture.verify_files().await;
             },
         );

@@ -23,8 +23,9 @@ It can: it cancels the step in all partitions. That costs an entry in each, but 
 The reservation is a request of its own and not a part of the commit, which can wait for fragments or have nothing to save. A publication has three log entries for
 its rename, as before. It saves a lookup and a step between shards, and adds the reservation and its report.
 
-**Prediction.** A wrong one makes other mounts wait for that name for up to 500 ms. Only files with `O_EXCL` count. Each suitable rename earns one reservation, and an unused one
-costs 16 more, so a mount wastes at most one per 17 renames once its first 8 are spent. A mount's first rename is an ordinary one. None of these numbers was tuned.
+**Prediction.** A wrong one makes other mounts wait for that name. Only files with `O_EXCL` count, and only renames that follow their `close` within 20 ms plus three times its duration.
+Each such rename earns one reservation, and an unused one costs 4 more. A mount's first rename is an ordinary one. None of these numbers was tuned.
+The tables were measured with an earlier rule, which waited 500 ms for the rename.
 
 **Not covered:** a target that exists, a source in another directory, restricted mounts, and round trips below `early_reply_round_trip`.
 
@@ -61,5 +62,8 @@ The metadata machines were only half idle, and one machine cannot show which eff
 ## Wrong guesses
 
 - **That 150 ms is enough for a rename to follow.** Among 2,000 mounts, 1% of the lookups took over 100 ms and 1% of the commits over 250 ms, so many jobs would have paid the penalty.
+- **That a fixed 500 ms would then do.** An independent test by a model let 48 writers pause for 0.3 s before each rename. A listing waited for their names one after another, and took 8 s instead of 0.02 s.
+  The limit now follows the duration of the `close`, and a partition stops its reservations while a listing waits there. That listing then took 0.03 s, and one run of the job published in 3.73 s.
+  A mount's own prefetched listing has the same effect, for 1 s.
 - **That the file lease of the reservation lasts until the lookup.** The commit of `close` replaces the cached inode, and its lease with it. A leader also refused all file leases while any early reply was pending, as that
   commit's is. It now refuses only those of files that another client's pending entry changes.

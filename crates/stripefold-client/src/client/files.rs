@@ -192,7 +192,7 @@ impl Client {
         save: impl Future<Output = Result<()>>,
     ) -> Result<()> {
         let (metadata, inode) = (&self.0.metadata, &handle.inode);
-        metadata.mutations.reserve_expected_rename(inode.id);
+        let _save = metadata.mutations.reserve_expected_rename(inode.id);
         let marks = metadata.log.list_end_marks();
         // The commit carries the log of its own shard.
         let other_marks = marks.iter().filter(|mark| mark.shard != inode.id.get_shard());

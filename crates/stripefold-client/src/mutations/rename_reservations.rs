@@ -14,16 +14,20 @@ use stripefold_platform::Instant;
 use stripefold_protocol::metadata::{
     Effects, EndReservation, Operation, RenameSource, ReserveRename, ReservedRename,
 };
-use stripefold_protocol::timing::{RESERVATION_TERM, RESERVATION_TIMEOUT};
+use stripefold_protocol::timing::{RESERVATION_TERM, RESERVATION_TIMEOUT, Tunable};
 use stripefold_protocol::{Entry, Errno, Error, Feature, FileKind, InodeId, Name, Result};
 
 use super::Mutations;
 
+/// Other mounts wait for a reserved name. So a rename has to follow its `close` within this time, plus
+/// `SAVE_DURATION_FACTOR` times the duration of that `close` for the round trips of its lookups.
+const MAX_RENAME_DELAY: Tunable = Tunable::from_millis(20);
+const SAVE_DURATION_FACTOR: u32 = 3;
 const MAX_FILE_COUNT: usize = 64;
 /// Each rename that suits a reservation earns one credit, and each reservation costs one.
 const MAX_CREDIT: i32 = 8;
 /// The further cost of an unused reservation, for which other mounts can have waited.
-const MISPREDICTION_PENALTY: i32 = 16;
+const MISPREDICTION_PENALTY: i32 = 4;
 
 #[derive(Default)]
 pub(super) struct RenameReservations(Mutex<State>);
@@ -37,8 +41,10 @@ struct State {
 
 struct TemporaryFile {
     source: RenameSource,
-    /// The time of its first `close` or `fsync`.
-    save_time: Option<Instant>,
+    /// The number of its running `close` and `fsync` calls.
+    save_count: usize,
+    /// `None` until the first of those has ended.
+    rename_deadline: Option<Instant>,
     reservation: Option<Reservation>,
 }
 
@@ -57,7 +63,17 @@ struct Grant {
     is_file_leased: bool,
 }
 
+impl TemporaryFile {
+    fn is_rename_expected(&self, now: Instant) -> bool {
+        self.save_count > 0 || Some(now) < self.rename_deadline
+    }
+}
+
 impl State {
+    fn find_file(&mut self, inode: InodeId) -> Option<&mut TemporaryFile> {
+        self.files.iter_mut().find(|file| file.source.inode == inode)
+    }
+
     fn find_index(&self, directory: InodeId, name: &Name) -> Option<usize> {
         let has_name =
             |source: &RenameSource| source.directory == directory && source.name == *name;
@@ -86,28 +102,40 @@ impl Mutations {
     pub fn record_temporary_file(&self, source: RenameSource) {
         let files = &mut self.reservations.0.lock().files;
         files.drain(..files.len().saturating_sub(MAX_FILE_COUNT - 1));
-        files.push_back(TemporaryFile { source, save_time: None, reservation: None });
+        files.push_back(TemporaryFile {
+            source,
+            save_count: 0,
+            rename_deadline: None,
+            reservation: None,
+        });
     }
 
-    /// Call it at the start of a `close` or `fsync` of `inode`.
-    pub fn reserve_expected_rename(self: &Arc<Self>, inode: InodeId) {
-        let (cluster, State { files, credit }) =
-            (&self.context.cluster, &mut *self.reservations.0.lock());
-        let is_unsaved =
-            |file: &&mut TemporaryFile| file.source.inode == inode && file.save_time.is_none();
-        let Some(file) = files.iter_mut().find(is_unsaved) else { return };
-        file.save_time = Some(self.context.get_runtime().now());
-        if *credit > 0
+    /// Keep the result during a `close` or `fsync` of `inode`.
+    pub fn reserve_expected_rename(self: &Arc<Self>, inode: InodeId) -> Option<impl Drop> {
+        let (cluster, state) = (&self.context.cluster, &mut *self.reservations.0.lock());
+        let (has_credit, file) = (state.credit > 0, state.find_file(inode)?);
+        file.save_count += 1;
+        if has_credit
+            && (file.save_count, file.rename_deadline) == (1, None)
             && cluster.get_map().supports(Feature::RenameReservations)
             && cluster.is_latency_critical(inode.get_shard().into())
         {
-            *credit -= 1;
             let ((grant_sender, grant), (outcome_sender, outcome)) =
                 (oneshot::channel(), oneshot::channel());
             file.reservation = Some(Reservation { grant: grant.shared(), outcome_sender });
             let task = self.clone().hold_reservation(file.source.clone(), grant_sender, outcome);
             self.context.spawn_background(task.map(drop));
+            state.credit -= 1;
         }
+        Some(scopeguard::guard(self.context.get_runtime().now(), move |start| {
+            let now = self.context.get_runtime().now();
+            let deadline =
+                now + MAX_RENAME_DELAY.get_value() + (now - start) * SAVE_DURATION_FACTOR;
+            if let Some(file) = self.reservations.0.lock().find_file(inode) {
+                file.save_count -= 1;
+                file.rename_deadline = file.rename_deadline.max(Some(deadline));
+            }
+        }))
     }
 
     /// Ends the reservations in `directory`, for which its listing would wait.
@@ -125,21 +153,24 @@ impl Mutations {
     ) -> Option<()> {
         let (runtime, cluster) = (self.context.get_runtime(), &self.context.cluster);
         let request = ReserveRename { source, cache: self.cache.get_cache_id() };
-        let (shard, RenameSource { directory, name, .. }) =
-            (request.source.inode.get_shard(), &request.source);
+        let (inode, shard) = (request.source.inode, request.source.inode.get_shard());
         let grant = self.request_reservation(&request).await;
         let Some(grant @ Grant { transaction, .. }) = grant else {
             self.reservations.0.lock().credit -= MISPREDICTION_PENALTY;
             return None;
         };
         let _ = grant_sender.send(grant);
-        let rename = match runtime.run_until(grant.start + RESERVATION_TERM, &mut outcome).await {
-            Ok(rename) => rename,
-            Err(_) => {
-                // A rename that has just taken the reservation still reports its outcome.
-                self.reservations.forget_name(*directory, name);
-                outcome.await
+        let rename = loop {
+            let timeout = MAX_RENAME_DELAY.get_value();
+            if let Ok(rename) = runtime.run_with_timeout(timeout, &mut outcome).await {
+                break rename;
             }
+            // A rename that has just taken the reservation still reports its outcome.
+            let (now, files) = (runtime.now(), &mut self.reservations.0.lock().files);
+            let is_valid = now < grant.start + RESERVATION_TERM;
+            files.retain(|file| {
+                file.source.inode != inode || is_valid && file.is_rename_expected(now)
+            });
         };
         let is_renamed = match rename {
             Ok(result) => result.await.ok()?,
@@ -194,11 +225,11 @@ impl Mutations {
         expected: Option<InodeId>,
     ) -> Option<Result<Effects>> {
         let file = self.reservations.0.lock().remove_file(directory, name)?;
-        let TemporaryFile { source, save_time, reservation } = file;
+        let is_prompt = file.is_rename_expected(self.context.get_runtime().now());
+        let TemporaryFile { source, reservation, .. } = file;
         let shard = self.cache.locate_name(directory, target_name).shard;
-        let is_prompt = self.context.get_runtime().now() - save_time? < RESERVATION_TERM;
         // Within one shard, an ordinary rename needs only one commit too.
-        if is_prompt && (reservation.is_some() || shard != source.inode.get_shard()) {
+        if reservation.is_some() || is_prompt && shard != source.inode.get_shard() {
             let credit = &mut self.reservations.0.lock().credit;
             *credit = MAX_CREDIT.min(*credit + 1);
         }

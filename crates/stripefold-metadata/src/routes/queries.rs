@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use stripefold_protocol::clients::DirectoryLoad;
 use stripefold_protocol::metadata::*;
-use stripefold_protocol::{Entry, Inode, InodeId, Peer, Result};
+use stripefold_protocol::{Entry, Error, Inode, InodeId, Peer, Result};
 use stripefold_shard::{Exposure, Prefetch, Reader, collect_reads};
 
 use super::registry::{Routes, check_length};
@@ -150,7 +150,11 @@ pub fn add_query_routes(routes: &mut Routes<'_>) {
             leader.reads.record_load(directory, DirectoryLoad::ONE_READ);
             let page = leader.query_in_pool(move |reader| {
                 pool_leader.check_no_logged_changes(reader, directory, cache)?;
-                reader.read_directory(&request)
+                let page = reader.read_directory(&request);
+                if matches!(page, Err(Error::Conflict)) {
+                    pool_leader.suspend_reservations(directory);
+                }
+                page
             });
             let page = leader.order_after_revocations(cache, page.await).await?;
             let mark_hidden = |page: &mut DirectoryPage| {

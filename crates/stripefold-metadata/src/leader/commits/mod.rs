@@ -6,9 +6,12 @@ mod rename_reservations;
 mod split_conflicts;
 mod transactions;
 
+use std::collections::BTreeMap;
 use std::sync::atomic::AtomicUsize;
 
 use parking_lot::Mutex;
+use stripefold_platform::Instant;
+use stripefold_protocol::InodeId;
 
 use self::early_replies::EarlyReplies;
 use self::transactions::Drivers;
@@ -18,6 +21,8 @@ pub struct Commits {
     drivers: Mutex<Drivers>,
     early_replies: EarlyReplies,
     ended_reservation_count: AtomicUsize,
+    /// Until when each directory gets no reservation.
+    reservation_refusals: Mutex<BTreeMap<InodeId, Instant>>,
 }
 
 impl Commits {

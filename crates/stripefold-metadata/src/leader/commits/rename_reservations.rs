@@ -8,7 +8,7 @@ use futures::future::join_all;
 use futures::stream::FuturesUnordered;
 use stripefold_protocol::metadata::{EndReservation, Reservation, ReserveRename, Versioned};
 use stripefold_protocol::timing::RESERVATION_TIMEOUT;
-use stripefold_protocol::{Error, Result, ShardId, Timestamp};
+use stripefold_protocol::{Error, InodeId, Result, ShardId, Timestamp};
 use stripefold_raft::Urgency;
 use stripefold_shard::{
     Command, ExecuteStep, Progress, Reply, StepId, StepOutput, StepValue, Transaction,
@@ -26,6 +26,11 @@ impl Leader {
         request: ReserveRename,
     ) -> Result<Versioned<Option<Reservation>>> {
         self.check_transaction_count()?;
+        let refusal_end =
+            self.commits.reservation_refusals.lock().get(&request.source.directory).copied();
+        if Some(self.runtime.now()) < refusal_end {
+            return Err(Error::Conflict);
+        }
         let (inode, cache) = (request.source.inode, request.cache);
         let output = self.propose(Command::ReserveRename(request)).await?;
         let reservation = match output.reply {
@@ -50,6 +55,13 @@ impl Leader {
             index: output.index,
             value: Some(Reservation { transaction, leased_inode }),
         })
+    }
+
+    /// Call it when a listing of `directory` has to wait. It would otherwise meet one new lock after another.
+    pub fn suspend_reservations(&self, directory: InodeId) {
+        let (mut refusals, now) = (self.commits.reservation_refusals.lock(), self.runtime.now());
+        refusals.retain(|_, end| now < *end);
+        refusals.insert(directory, now + RESERVATION_TIMEOUT);
     }
 
     pub async fn end_reservation(self: Arc<Self>, request: EndReservation) -> Result<()> {

@@ -1,6 +1,8 @@
 //! Renames whose source was locked during its `close`.
 
-use stripefold_protocol::metadata::RenameMode;
+use stripefold_protocol::metadata::{
+    DirectoryPosition, ReadDirectory, RenameMode, RenameSource, ReserveRename,
+};
 use stripefold_protocol::timing::{MAX_USAGE_DELAY, RESERVATION_TIMEOUT};
 use stripefold_protocol::{Errno, NodeKind, get_entry_shard};
 use stripefold_sim::SimulatedNode;
@@ -160,9 +162,50 @@ fn shards_learn_of_ended_reservations_without_an_ordinary_step() {
         for index in 0..40 * shard_count {
             let target = create_location(names.source.0, format!("published-{index}"));
             a.rename(&names.source, &target, RenameMode::Replace).await.unwrap();
-            assert_eq!(a.lookup(&names.source).await, Ok(None));
+            // Lookups would make the mount list the partition, which suspends its reservations.
+            cluster.get_world().sleep(PROPAGATION_DELAY).await;
             write_temporary_file(a, &names.source).await;
         }
         assert_eq!(count_steps() - initial_count, u64::from(shard_count));
+    });
+}
+
+#[test]
+fn writer_that_pauses_before_its_renames_keeps_no_name_locked() {
+    run_with_reservation(async |scenario @ Scenario { a, .. }, names| {
+        for index in 0..8 {
+            scenario.sleep(PROPAGATION_DELAY).await;
+            assert_eq!(count_transactions(scenario).await, 0, "before rename {index}");
+            let target = create_location(names.source.0, format!("published-{index}"));
+            a.rename(&names.source, &target, RenameMode::Replace).await.unwrap();
+            scenario.sleep(PROPAGATION_DELAY).await;
+            write_temporary_file(a, &names.source).await;
+            assert_eq!(count_transactions(scenario).await, 0, "after rename {index}");
+        }
+    });
+}
+
+#[test]
+fn partition_refuses_reservations_after_a_listing_has_waited_for_one() {
+    run_with_reservation(async |scenario @ Scenario { cluster, a, .. }, names| {
+        wait_for_reservation(scenario, names).await;
+        let ((directory, name), shard) = (names.source.clone(), names.file.get_shard());
+        let (start, cache) =
+            (DirectoryPosition::AtHash(name.compute_hash(directory)), Default::default());
+        let listing = ReadDirectory {
+            shard,
+            directory,
+            is_split: true,
+            start,
+            should_include_inodes: false,
+            cache,
+        };
+        cluster.call_leader(shard, &listing).await.unwrap();
+        let source = RenameSource { directory, name, inode: names.file };
+        let request = ReserveRename { source, cache };
+        assert!(cluster.call_leader(shard, &request).await.is_err());
+        assert_eq!(a.lookup(&names.source).await, Ok(Some(names.file)));
+        scenario.sleep(RESERVATION_TIMEOUT).await;
+        assert!(cluster.call_leader(shard, &request).await.unwrap().value.is_some());
     });
 }

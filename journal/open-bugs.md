@@ -24,13 +24,11 @@ The [manual](../docs/known-issues.md) lists the open bugs with their tests. This
 | [Lookups of hard links in clones](bugs/lookup-in-clone-failed-on-full-disks.md) get `ENOSPC` on full metadata disks | Derive a link's inode id from the image |
 | A leader acts on a [lost record](bugs/leader-replicated-damaged-record.md) | Link each record to its successor, in a new format. Counting a directory's entries protected only names |
 | [Listing a large, changed clone on full metadata disks](bugs/clones-on-full-metadata-disks.md) | Merge the image with the stored entries in a listing |
-| A [receiver without links](bugs/receiver-without-links-keeps-slots.md) keeps its slots | Report the sources that are up and silent, and then move the slot |
 | A [late `ENOSPC`](bugs/unreachable-node-delayed-enospc.md) with an unreachable storage node | Wait for that node in `wait_for_space`, and not in the placement |
 | A [rename into a former child](bugs/rename-into-a-former-child.md) | Let a helper walk the child's new path, and repeat the call |
 | A [sticky removal](bugs/sticky-removal-in-a-user-namespace.md) by root in another PID namespace gets `ESTALE` | Assume its capabilities as `find_credentials` does, which would skip the repeated check for user 0 without them |
-| `status` says [`unavailable`](bugs/status-unavailable-during-a-leadership-transfer.md) during transfers | Count a group as leaderless only after 1 s without a report |
 | Streams on 400 nodes were [written 28% more slowly](full-size.md#after-the-changes) after the changes to hot stripes and exclusions | Sample long writes for the exclusion of slow storage nodes |
-| The rebuild's [rate and p99 on 400 nodes](rebuild.md#a-minute-on-400-nodes) | Reassign the slots of a receiver whose disk stalls, which [caused its tail](rebuild.md#what-the-logs-of-those-runs-show) |
+| The rebuild's [rate and p99 on 400 nodes](rebuild.md#a-minute-on-400-nodes) | [Slow receivers](slow-receivers.md) now lose their slots. Slow sources remain, and four ways of pacing them gained nothing. Let such a source first serve the groups without a spare, and ask k+1 sources for a short degraded read |
 | A shard keeps [all step results](bugs/step-results-exceeded-an-entry.md) behind one waiting transaction | Not attempted. The coordinator sends its few running numbers beside the watermark; `repair` must discard that table |
 | `status` is `ok` while a shard refuses a command with a value above 12 MiB, or any oversized one before version 6 | Not attempted. A count of refusals needs a successor of `LeaderReport` |
 | `RWF_APPEND` in containers without ptrace | The conditional write of `io_uring` gave them a false `EIO` at the model's second seed. Give their writable handles the lease of the size first |
@@ -41,30 +39,31 @@ The [manual](../docs/known-issues.md) lists the open bugs with their tests. This
 | A live mount returns a lock 22.5 s after a rename with an unknown outcome; a killed hidden caller's change outlasts its lock | Not attempted, and no tests. The returning client could raise barriers for itself |
 | File times stop after a jump back of under 11 minutes; `maintenance_end` is a wall time | Slew shards and mounts at half speed |
 | A mount that returns late misses a rollback | Not attempted. A restored group reaches the same term, so each term needs a random token in the replies |
-| A copy of the metadata disks loses repacked files | Not attempted. Storage nodes could keep each move for as long as the new stripe lives, for `repair` to follow |
+| A copy of the metadata disks [loses repacked files](bugs/rollback-lost-repacked-files.md) | Only a warning is built. Storage nodes could keep each move for as long as the new stripe lives, for `repair` to follow |
 | A metadata node does not start with a corrupt journal or manifest, or a corrupt record of its last minute | Not attempted, and no test. It could start as a passive copy |
 | An `fallocate` between the free space and the capacity purges garbage | Not attempted, and no test |
 | [Stores to closed mappings](unreported-losses.md) are lost without an error on other mounts | Not attempted. That page has the cost of a mark in the inode |
-| A page [loaded over an own write](bugs/page-loaded-over-own-write-loses-stores.md) loses stores | Not attempted. Keep a view after each own commit, or do not evict that copy |
-| The [report of a loss](bugs/loss-report-outlasts-its-file.md) outlasts its file, and misses new ancestors | Not attempted. The report has a remedy for each case |
+| A page [loaded over an own write](bugs/page-loaded-over-own-write-loses-stores.md) loses stores after 1 MiB of later small commits | Own commits are kept up to that limit. Fetch the extents of a change when it is forgotten |
+| The [report of a loss](bugs/loss-report-outlasts-its-file.md) outlasts another mount's truncation, misses its moves, and stays in a former directory | Own moves and `tree remove` are fixed. The changed ranges over-report, so they would hide real losses. Keep the version of the last truncation in the inode |
 | Two mappings tear one word | Not attempted. Refusing it would also refuse stores to adjacent bytes, which send the same requests |
 | Expiry misses the last reads of a dead mount, and keeps its setter's groups | Announce the reads of clones every 5 s. The cluster has no user database |
 | [`ESTALE` in an overlay](bugs/overlay-file-is-stale-after-memory-pressure.md) after memory pressure | One attempt failed, because the kernel sends no request. The report has two more |
-| A returning owner is fenced by a split | Not attempted. Defer the split with a record per directory, or replay through transactions |
-| A copy of an S3 object keeps stale headers; metadata of a directory key is dropped with status 200 | Store size and mtime in the record, and compare them for copies. Refusing the second would break s3fs |
-| A reader takes the owner's snapshot names | Not attempted. Letting the path's present owner delete them would let whoever recreates a removed path delete its only copies, so the shard has to compare the source's inode |
-| A restricted mount ignores the quota of an outer link | Not attempted. Permit `FindQuota` for the ancestors of each name, or refuse the growth |
-| A [hidden name of `files put`](bugs/files-put-left-staged-file.md) can stay where no temporary tree fits; the lock file of an update needs one free inode | Do not charge either to the quota |
-| `restart-mount` from 0.5.0 changes the inode numbers of 1 in 512 clones | Mark the new prefixes, instead of recognizing the old ones by their size |
+| A returning owner is fenced by a split after `tree take-over`, or by a claim after a plain create and a clock jump | Splits are deferred only for an expired session; defer them in `disown_leases` too. The second needs a predictable change counter in the inode |
+| A signal ends the wait for a held lock up to 20 s late in an outage | A regression of the fix for free locks, and no test. The shard should answer a waiter with `Queued` at once |
+| Calls fail with a [slow disk in the only quorum](bugs/slow-disk-in-the-only-quorum.md) | The elections are fixed, and 3 of 73 seeds still fail. A renewal's attempt times out after 1.25 s, probably behind a commit |
+| A dead holder's lock does not pass on while any shard is down | Let a holder register the shards that it [changes](lock-barriers.md#cost) |
+| Metadata of a directory key is dropped with status 200 | Refusing it would break s3fs |
+| A restricted mount ignores the quota of an outer link | Only analyzed. Refusing all growth would break links without a quota. It needs a query of the quotas above a file's names in the nodes, and an access rule for their credits |
+| A [hidden name of `files put`](bugs/files-put-left-staged-file.md) can stay where no temporary tree fits | Do not charge it to the quota |
 
 ## Tests that have failed without a known cause
 
 | Test | Failures |
 |---|---|
-| `slow_node_loses_its_shards_…` | 2 of 100 seed offsets at `a868226f`, both traced. Late heartbeats cost the node its shards in an election, and the transfers back to it time out. It then has no samples, so it is never excluded. The test should require the exclusion only with an `election_timeout` that rules elections out, and a failed transfer should count as a sample |
+| `slow_receiver_does_not_limit_a_rebuild` | 1 of 100 seeds: the slow node ends its own two slots 2 s late |
+| `hidden_callers_in_an_owned_tree_…` | A stall in 3 of about 73 schedules since the changes for [simultaneous mounts](simultaneous-mounts.md), and in none of 75 before. Not traced |
 | `missing_knowledge_of_calls_…` | A stale mode, once in 40 seeds, on a schedule that only the mutant `skip-cached-source` gives. Threads starved for up to 3 s, for which the manual permits one such race. Not traced |
-| `kernel_without_expiry_gives_no_stale_answer` | A stale answer in 1 of 236 other seeds. In a split directory after a remote `rmdir`, a helper's revalidation is cancelled, a later one returns the removed directory, and walks use that dentry. The cause is not found |
-| `missing_knowledge_of_calls_…`, again | A wrong `ESTALE` in 6 of 36 seed offsets, from the guess of a lock's holder |
+| `missing_knowledge_of_calls_…`, again | A wrong `ESTALE` on about 1 schedule in 15, from the guess of a lock's holder. Two waiting GETATTRs are indistinguishable, and 10 ms between guesses gained nothing |
 | `read_during_remote_truncations_…` | One `EIO` at a load average of 110, during repeated elections. Not traced |
 | The simulator's slow-link test | 1 of about 58 other seeds; none of 90 with the window for short uploads, and none of 60 more |
 | `a_log_is_clustered_despite_crashes_…` | One schedule before its likely cause was fixed; none of 40 seeds since, whose runs had 2.5 to 2.8 fragments against a limit of 2 |
@@ -77,11 +76,10 @@ The [manual](../docs/known-issues.md) lists the open bugs with their tests. This
 |---|---|
 | The healthy test of the kernel model does not require a repeated change, which only 1 of 12 seeds has | [Two other tests](bugs/weakened-checks.md) require one |
 | Random seeds no longer catch `apply-late-operation` and `skip-refused-operation`; only scenario tests do | Longer faults in the seeds with owned trees |
-| `other_nodes_share_the_reads_of_a_hot_stripe_of_256_kib` was written for links of 10 MB/s, failed there, and runs at 100 MB/s. Two expected-failure tests keep the slower links | Fix the amplification of short reads |
+| `other_nodes_share_the_reads_of_a_hot_stripe_of_256_kib` was written for links of 10 MB/s, failed there, and runs at 100 MB/s | Try the slower links again, now that short reads are not amplified |
 | Six tests in `posix/permissions.rs` accept a first `ESTALE` for hidden callers, and one of them any error | Fix the first `fchmod` of a hidden caller |
 | Six tests of mapped stores beside appends and truncations accept `EIO` from a sync | Each has its strict form as an expected failure |
-| `known_issue_repair_finishes_on_full_…` is ignored, because it shows in 2 of 9 rounds. Its substitute enlarges the disks first | One round in CI that accepts only that timeout |
-| Three tests of late renames no longer take a lock while a shard is down, which [barriers](lock-barriers.md#cost) forbid | Let a holder register the shards that it changes |
+| `known_issue_repair_finishes_on_full_…` is a manual reproduction, because it shows in 2 of 9 rounds. CI runs an expected failure on the store alone | Fix the stall |
 | No deliberate bug has been run since the barriers, which can mask `unfenced-lock-grant` | `scripts/check-mutants` |
 | `kernel-files` gives half of its steps to shared files | Run both kinds per step |
 | No test checks the cleanup after `SIGTERM` with callers in another PID namespace | A test beside the one with `SIGKILL` |

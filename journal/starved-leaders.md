@@ -33,7 +33,7 @@ and a burst of 5 s is half over when they have been judged. Two simulator tests 
 | | Random replica sets | Not built. With a third of the nodes starved, a fifth of the groups would still have three of them |
 | | **Also replicas, until each group has a healthy majority** | It costs a snapshot per moved replica, and another after the recovery |
 
-The trial exclusion of a node with a p75 of 500 ms is removed. It moved a hot shard every 30 s. So a leader with both a hot shard and a slow link now stays.
+The trial exclusion of a node with a p75 of 500 ms was removed, and then restored: it is the only rule that moves a hot shard off a slow link or disk.
 
 ## Results
 

@@ -45,6 +45,13 @@ const HALF_LIVES_PER_EXCLUSION: f64 = 12.0;
 /// A successor can be overloaded until the leaders are balanced again. Its exclusion must not return
 /// the shards to the node that caused that.
 const MIN_METADATA_EXCLUSION_AGE: Duration = Duration::from_secs(10);
+/// A metadata node is *starved* if its p75 has this value, and this multiple of the median node's p90,
+/// for this long. A transfer then costs its clients little, even if the cause turns out to be load.
+const MIN_STARVED_LATENCY: Duration = Duration::from_millis(500);
+const STARVED_FACTOR: u32 = 10;
+const MIN_STARVATION_DURATION: Duration = Duration::from_secs(3);
+/// Keeps the exclusions of starved nodes from following a hot shard quickly.
+const STARVED_EXCLUSION_SPACING: Duration = Duration::from_secs(30);
 /// Assumed for the exclusions of an earlier controller leader.
 const INHERITED_LATENCY: Duration = Duration::from_millis(50);
 
@@ -56,6 +63,9 @@ pub struct SlowNodes {
     overload_end: Instant,
     /// The last exclusion of each node.
     exclusions: BTreeMap<NodeId, Exclusion>,
+    /// Since when each metadata node has had the latency of a starved one.
+    starvation_starts: BTreeMap<NodeId, Instant>,
+    next_starved_exclusion_time: Instant,
 }
 
 #[derive(Clone, Copy)]
@@ -88,7 +98,14 @@ impl SlowNodes {
         let duration = MIN_EXCLUSION_DURATION;
         let exclusion = Exclusion { end: now + duration, duration, latency: INHERITED_LATENCY };
         let exclusions = excluded_ids.iter().map(|id| (*id, exclusion)).collect();
-        Self { samples: VecDeque::new(), next_report_time: now, overload_end: now, exclusions }
+        Self {
+            samples: VecDeque::new(),
+            next_report_time: now,
+            overload_end: now,
+            exclusions,
+            starvation_starts: BTreeMap::new(),
+            next_starved_exclusion_time: now,
+        }
     }
 
     /// Returns the pause before the client's next report.
@@ -126,6 +143,7 @@ impl SlowNodes {
             nodes.values_mut().for_each(|samples| samples.sort_unstable());
         }
         classes.retain(|_, nodes| nodes.len() >= MIN_NODE_COUNT);
+        self.exclude_starved_node(map, &classes, now);
         let mutation_p90 = classes.get(&LatencyClass::Mutation).map(compute_typical_p90);
         for (class, nodes) in &classes {
             // Under load, queries queue on the busiest nodes first. While they are faster than two
@@ -178,6 +196,42 @@ impl SlowNodes {
                 tracing::info!(node = %id, ?latency, "using a slow node again during an overload");
                 exclusion.end = now;
                 self.overload_end = now + HARMFUL_EXCLUSION_PAUSE;
+            }
+        }
+    }
+
+    /// Ignores the node's load and an overload of others, because no sample tells whether a hot shard
+    /// would be as slow on another machine.
+    fn exclude_starved_node(
+        &mut self,
+        map: &ClusterMap,
+        classes: &BTreeMap<LatencyClass, BTreeMap<NodeId, NodeSamples>>,
+        now: Instant,
+    ) {
+        let mut latencies = BTreeMap::new();
+        for (_, nodes) in classes.iter().filter(|(class, _)| !STORAGE_CLASSES.contains(class)) {
+            let threshold =
+                compute_typical_p90(nodes).saturating_mul(STARVED_FACTOR).max(MIN_STARVED_LATENCY);
+            for (id, samples) in nodes {
+                let p75 = samples[samples.len() * 3 / 4].0;
+                // The window still shows a stall that has ended.
+                if p75 >= threshold
+                    && samples.iter().any(|(latency, period)| *latency >= threshold && *period < 2)
+                {
+                    latencies.insert(*id, p75);
+                }
+            }
+        }
+        latencies.retain(|id, _| !self.is_excluded(*id, now));
+        let get_start = |id| self.starvation_starts.get(id).copied().unwrap_or(now);
+        self.starvation_starts = latencies.keys().map(|id| (*id, get_start(id))).collect();
+        latencies.retain(|id, _| now - self.starvation_starts[id] >= MIN_STARVATION_DURATION);
+        if let Some((id, latency)) = latencies.into_iter().max_by_key(|(_, latency)| *latency)
+            && now >= self.next_starved_exclusion_time
+        {
+            self.exclude_node(map, id, latency, now);
+            if self.is_excluded(id, now) {
+                self.next_starved_exclusion_time = now + STARVED_EXCLUSION_SPACING;
             }
         }
     }
@@ -460,6 +514,28 @@ pub(super) mod tests {
         };
         let exclusions = list_exclusions(60, get_loads);
         assert!(exclusions[19] == [6] && exclusions[24..].iter().all(|ids| *ids == [6, 8]));
+    }
+
+    #[test]
+    fn starved_node_is_excluded_despite_its_load_and_an_overload() {
+        for loads in [[CONGESTED, CONGESTED, (10, 800)], [NORMAL, NORMAL, (80, 800)]] {
+            let exclusions = list_exclusions(20, |_| [&[NORMAL; 4][..], &loads].concat());
+            assert!(
+                exclusions[..12].concat().is_empty() && exclusions[14] == [6],
+                "{exclusions:?}"
+            );
+        }
+    }
+
+    #[test]
+    fn exclusions_follow_a_hot_shard_at_most_every_30_s() {
+        let get_loads = |period| {
+            let mut loads = vec![NORMAL; 12];
+            loads[usize::from(period > 12)] = (80, 800);
+            loads
+        };
+        let exclusions = list_exclusions(140, get_loads);
+        assert!(exclusions[12..132].iter().all(|ids| *ids == [0]) && exclusions[132] == [0, 1]);
     }
 
     #[test]

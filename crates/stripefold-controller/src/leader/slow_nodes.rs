@@ -31,6 +31,7 @@ const MAX_REQUEST_FACTOR: usize = 3;
 const STORAGE_CLASSES: [LatencyClass; 2] = [LatencyClass::ShortRead, LatencyClass::ShortWrite];
 /// With fewer ordinary samples, the storage tier is saturated.
 const MIN_SAMPLES_PER_CONGESTED_SAMPLE: usize = 8;
+const METADATA_NODES_PER_EXCLUSION: usize = 6;
 /// Lets the backlog of the last leadership transfers pass.
 const METADATA_EXCLUSION_SPACING: Duration = Duration::from_secs(3);
 /// Lets the backlog of an overload pass.
@@ -247,6 +248,13 @@ impl SlowNodes {
         };
         // The new leaders of an excluded node's shards would otherwise be excluded in turn.
         if is_metadata(&id) && !self.is_excluded(id, now) {
+            // Only `starved_nodes` exceeds the limit. A latency must neither displace its exclusions
+            // nor end those that a new controller leader has inherited.
+            let node_count = map.nodes.keys().copied().filter(is_metadata).count();
+            let excluded_count = map.policy.slow_nodes.iter().copied().filter(is_metadata).count();
+            if excluded_count > node_count.div_ceil(METADATA_NODES_PER_EXCLUSION) {
+                return;
+            }
             let peer_ids = self.exclusions.keys().copied().filter(is_metadata);
             let peer_ids = Vec::from_iter(peer_ids.filter(|peer| self.is_excluded(*peer, now)));
             let has_excluded_peer = !peer_ids.is_empty()
@@ -271,7 +279,7 @@ impl SlowNodes {
         };
         let peers = map.nodes.values().filter(|peer| peer.kind == node.kind && peer.is_up);
         let limit = match node.kind {
-            NodeKind::Metadata => peers.clone().count().div_ceil(6),
+            NodeKind::Metadata => peers.clone().count().div_ceil(METADATA_NODES_PER_EXCLUSION),
             // A smaller cluster would have to write narrower stripes.
             NodeKind::Storage => peers.clone().count() / 8,
         };
@@ -388,8 +396,16 @@ pub(super) mod tests {
 
     /// Returns the indexes of the excluded nodes in each period.
     fn list_exclusions(period_count: u32, get_loads: impl Fn(u32) -> Vec<Load>) -> Vec<Vec<u64>> {
-        let map = build_map(get_loads(0).len());
-        let mut excluded_ids = BTreeSet::new();
+        list_exclusions_in_map(build_map(get_loads(0).len()), period_count, get_loads)
+    }
+
+    /// Starts with the exclusions of `map`, as a new controller leader does.
+    fn list_exclusions_in_map(
+        map: ClusterMap,
+        period_count: u32,
+        get_loads: impl Fn(u32) -> Vec<Load>,
+    ) -> Vec<Vec<u64>> {
+        let mut excluded_ids = map.policy.slow_nodes.clone();
         let mut slow_nodes = SlowNodes::new(&excluded_ids, Instant::default());
         let run_period = |period| {
             let now = Instant(PERIOD_DURATION * period);
@@ -504,6 +520,17 @@ pub(super) mod tests {
         };
         let exclusions = list_exclusions(200, get_loads);
         assert!(exclusions[19] == [6] && exclusions[30..].concat().is_empty(), "{exclusions:?}");
+    }
+
+    #[test]
+    fn latency_ends_no_inherited_exclusion_of_starved_nodes() {
+        for load in [SLOW, (20, 400)] {
+            let mut map = build_map(12);
+            map.policy.slow_nodes = (0..3).map(NodeId).collect();
+            let get_loads = |_| [vec![NORMAL; 11], vec![load]].concat();
+            let exclusions = list_exclusions_in_map(map, 200, get_loads);
+            assert!(exclusions.iter().all(|ids| *ids == [0, 1, 2]), "{exclusions:?}");
+        }
     }
 
     #[test]

@@ -211,6 +211,13 @@ pub(crate) fn install_partition(
     read_leases::revoke_lease(applier, LeaseKey::Contents(directory));
 }
 
+/// Only a command of format 1 revokes the lease of a directory's attributes for its split.
+pub(crate) fn revoke_partition_list(applier: &mut Applier, directory: InodeId) {
+    if applier.is_format_1 && read_leases::revoke_lease(applier, LeaseKey::Attributes(directory)) {
+        applier.events.contention.pop();
+    }
+}
+
 /// Switches the home shard to the new partitions, which makes them reachable.
 pub(crate) fn finish_split(
     applier: &mut Applier,
@@ -236,6 +243,7 @@ pub(crate) fn finish_split(
     }
     record.inode.partitions = shards;
     applier.events.has_unlocked_entry = true;
+    revoke_partition_list(applier, directory);
     // The holders keep this lease. `DirectorySplit` corrects their requests, and no later `Contents`
     // lease validates their times.
     applier.state.leases.record_change(LeaseKey::Attributes(directory), applier.index);

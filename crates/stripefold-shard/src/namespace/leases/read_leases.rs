@@ -322,7 +322,8 @@ pub(crate) fn grant_leases(
         }
         let reader = applier.get_reader();
         // A split needs all leases of names to end before another shard can change the entries.
-        if !matches!(key, LeaseKey::Attributes(_)) && reader.is_splitting(key.get_directory())?
+        let blocks_split = applier.is_format_1 || !matches!(key, LeaseKey::Attributes(_));
+        if blocks_split && reader.is_splitting(key.get_directory())?
             || !write_leases::is_compatible_grant(applier, key, session, cache)?
         {
             return Ok(None);

@@ -27,8 +27,11 @@ The [manual](../docs/known-issues.md) lists the open bugs with their tests. This
 | A [late `ENOSPC`](bugs/unreachable-node-delayed-enospc.md) with an unreachable storage node | Wait for that node in `wait_for_space`, and not in the placement |
 | A [rename into a former child](bugs/rename-into-a-former-child.md) | Let a helper walk the child's new path, and repeat the call |
 | A [sticky removal](bugs/sticky-removal-in-a-user-namespace.md) by root in another PID namespace gets `ESTALE` | Assume its capabilities as `find_credentials` does, which would skip the repeated check for user 0 without them |
-| Streams on 400 nodes were [written 28% more slowly](full-size.md#after-the-changes) after the changes to hot stripes and exclusions | Sample long writes for the exclusion of slow storage nodes |
+| Streams on 400 nodes are [still slower](full-size-0.6.0.md#after-the-changes) than those of `d3fe7e2c`, and their slowest machines than those of 0.5.0 | [Avoiding slow hosts](slow-hosts.md) did not show there. Open all connections when a stream begins |
 | The rebuild's [rate and p99 on 400 nodes](rebuild.md#a-minute-on-400-nodes) | [Slow receivers](slow-receivers.md) now lose their slots. Slow sources remain, and four ways of pacing them gained nothing. Let such a source first serve the groups without a spare, and ask k+1 sources for a short degraded read |
+| A [wrong MTU at the controller's leader](bugs/wrong-mtu-at-the-controller-leader.md) | Not attempted, and no test. The report has a remedy |
+| Leaders keep moving among [starved machines](full-size-0.6.0.md#what-stands-in-the-way); creates took 2.9 times their p99 in a [rebuild](full-size-0.6.0.md#the-rebuild) | Require a larger and longer difference before an exclusion, and measure the exclusions by themselves |
+| A contended lock passes on 12 times per second | A handover is about ten requests in series |
 | A shard keeps [all step results](bugs/step-results-exceeded-an-entry.md) behind one waiting transaction | Not attempted. The coordinator sends its few running numbers beside the watermark; `repair` must discard that table |
 | `status` is `ok` while a shard refuses a command with a value above 12 MiB, or any oversized one before version 6 | Not attempted. A count of refusals needs a successor of `LeaderReport` |
 | `RWF_APPEND` in containers without ptrace | The conditional write of `io_uring` gave them a false `EIO` at the model's second seed. Give their writable handles the lease of the size first |
@@ -96,6 +99,8 @@ history without those commits. [The write-back rule](write-back-rule.md#what-rem
 |---|---|
 | Writes on a full cluster with `repack_age` at 2 s stall for up to 57 s | With the default, none exceeded 25 s |
 | `close` gives `EIO` after stores of two mounts beside `pwrite`, `fallocate` and a copy | Once in 940 random sequences, and not in two replays |
+| A [short page of extents](simultaneous-mounts.md) fails the download of a growing file, or hides a reference from `fsck`'s second check | Known only by reading: `get_file_version` and `is_stripe_referenced` expect a whole page |
+| A rebuild stalls while two nodes are dead and a third hardly runs | Seen once for 130 s, and not in four reruns |
 | `resolve_load` keeps a base that differs from its reply | Known only by reading |
 | A lookup that fails in an outage detaches the mounts below it | Linux 7.3 keeps them. By their source, older kernels do not |
 | A slow receiver holds all snapshot permits of a sender | Two empty nodes of five, one at 0.6 or 2 Mbit/s: the other had its snapshots within about 15 s |

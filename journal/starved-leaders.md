@@ -61,3 +61,16 @@ With that rule, and pauses of 24 to 120 ms on the leader of the only busy shard,
 One metadata and two storage machines fell silent during a burst, and the longest append took 2.9 s. The failover was not the cause: both shards had leaders after 0.4 s, and the slowest append of
 that second took 0.41 s. The stall began 3 s later, when the nodes were marked as down and the rebuild made its map versions. The most starved leader then took 1.7 s per request.
 That it was busy sending maps is a guess. Mounts fetch no map from an excluded node.
+
+## Leaders that kept moving
+
+On 20 machines with busy hosts, the [full-size runs](full-size-0.6.0.md) had 10 to 30 exclusions per cluster, and up to 36 elections per round. Their logs show three causes.
+
+| Cause | Evidence | Rule now |
+|---|---|---|
+| Some node always crosses twice the median | Four fifths of the exclusions had a delay under 3 ms | One exclusion or return per minute. Only 3 ms and three times the median (six times for 2.5 s) is urgent, or displaces another node |
+| A freed slot went to a node that had been starved half a minute earlier | Exclusions at 0.1 to 0.4 ms | The node must be starved now |
+| A new controller leader inherited the exclusions as ones for a latency | Six exclusions in the 26 s after they had all expired. Until then they filled the limit, which probably kept a machine that was starved on purpose in service | It inherits them as starved nodes, if they are more than a latency could have caused |
+
+Higher ratios alone were rejected: the machine that was starved on purpose has 4 to 5 ms by calculation, and the median under load is about 1 ms. No ratio separates it safely from the others, and a rate limit bounds the cost of any noise.
+The cost: seven moderately starved machines take seven minutes to lose their shards. The unit tests have a model of wandering starvation.

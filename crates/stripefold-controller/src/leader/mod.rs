@@ -152,8 +152,11 @@ impl Leader {
     fn new(controller: &Controller, group: Group<ControllerMachine>) -> Self {
         let cluster = controller.cluster.clone();
         let now = cluster.get_runtime().now();
-        let slow_nodes =
-            group.read(|machine, _, _| SlowNodes::new(&machine.state.map.policy.slow_nodes, now));
+        let (slow_nodes, starved_nodes) = group.read(|machine, _, _| {
+            let starved_nodes = StarvedNodes::new(&machine.state.map, now);
+            let slow_ids = &machine.state.map.policy.slow_nodes - starved_nodes.get_selected_ids();
+            (SlowNodes::new(&slow_ids, now), starved_nodes)
+        });
         let observations = group.read(|machine, _, _| Observations::new(&machine.state));
         Self {
             last_join_time: Mutex::new(now),
@@ -164,7 +167,7 @@ impl Leader {
             refusals: Mutex::default(),
             rebuild_failures: Mutex::default(),
             slow_nodes: Mutex::new(slow_nodes),
-            starved_nodes: Mutex::default(),
+            starved_nodes: Mutex::new(starved_nodes),
             rebuild_rate: Mutex::default(),
             edit_lock: tokio::sync::Mutex::default(),
             last_probe: tokio::sync::Mutex::default(),

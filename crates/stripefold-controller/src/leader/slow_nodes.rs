@@ -250,9 +250,7 @@ impl SlowNodes {
         if is_metadata(&id) && !self.is_excluded(id, now) {
             // Only `starved_nodes` exceeds the limit. A latency must neither displace its exclusions
             // nor end those that a new controller leader has inherited.
-            let node_count = map.nodes.keys().copied().filter(is_metadata).count();
-            let excluded_count = map.policy.slow_nodes.iter().copied().filter(is_metadata).count();
-            if excluded_count > node_count.div_ceil(METADATA_NODES_PER_EXCLUSION) {
+            if !list_excess_exclusions(map).is_empty() {
                 return;
             }
             let peer_ids = self.exclusions.keys().copied().filter(is_metadata);
@@ -304,6 +302,14 @@ impl SlowNodes {
         self.exclusions.insert(id, Exclusion { end: now + duration, duration, latency });
         tracing::warn!(node = ?node.name, ?latency, ?duration, "excluding a slow node");
     }
+}
+
+/// Returns all excluded metadata nodes if they exceed the limit for latencies, and otherwise none.
+pub(super) fn list_excess_exclusions(map: &ClusterMap) -> BTreeSet<NodeId> {
+    let tier = map.nodes.values().filter(|node| node.kind == NodeKind::Metadata && node.is_up);
+    let limit = tier.clone().count().div_ceil(METADATA_NODES_PER_EXCLUSION);
+    let ids = tier.map(|node| node.id).filter(|id| map.policy.slow_nodes.contains(id));
+    Some(BTreeSet::from_iter(ids)).filter(|ids| ids.len() > limit).unwrap_or_default()
 }
 
 /// If most metadata nodes get no requests, the others have hot shards, however even their counts are.

@@ -10,7 +10,7 @@ use std::time::Duration;
 use stripefold_platform::Instant;
 use stripefold_protocol::{ClusterMap, Membership, NodeId, NodeKind};
 
-use super::slow_nodes::compute_median;
+use super::slow_nodes::{compute_median, list_excess_exclusions};
 use crate::messages::ReportWakeupDelay;
 use crate::planning::replicas::iterate_group_ids;
 
@@ -35,16 +35,27 @@ const MAX_SEVERITY: f64 = 128.0;
 const MAX_STARVED_PERCENT: usize = 40;
 /// A node replaces an excluded one only with this multiple of its severity.
 const REPLACEMENT_FACTOR: f64 = 2.0;
+/// The time between two exclusions or returns that are not urgent. Each moves leaders and replicas, and
+/// on busy hosts some node always crosses a threshold.
+const CHANGE_INTERVAL: Duration = Duration::from_secs(60);
+/// An exclusion is *urgent* with this severity, if most of the last reports also have this delay. A
+/// machine that loses 60% of its CPU time in pauses of 12 ms has 4 ms.
+const MIN_URGENT_SEVERITY: f64 = 1.5;
+const MIN_URGENT_DELAY: Duration = Duration::from_millis(3);
+const URGENT_REPORT_COUNT: usize = 5;
 
-#[derive(Default)]
 pub struct StarvedNodes {
     nodes: BTreeMap<NodeId, NodeState>,
+    /// The nodes that are excluded, or that wait for it.
+    selected_ids: BTreeSet<NodeId>,
+    next_change_time: Instant,
 }
 
 #[derive(Default)]
 struct NodeState {
     report_time: Instant,
-    delay: Duration,
+    /// Of the last `URGENT_REPORT_COUNT` reports, newest first.
+    delays: VecDeque<Duration>,
     machine_id: Option<u128>,
     /// Of the last reports, oldest first.
     ratios: VecDeque<f64>,
@@ -67,9 +78,27 @@ impl NodeState {
         let half_life_count = (now - self.report_time).div_duration_f64(SEVERITY_HALF_LIFE);
         Some(self.peak_severity / half_life_count.exp2()).filter(|value| *value >= MIN_SEVERITY)
     }
+
+    fn is_urgent(&self) -> bool {
+        let long_delays = self.delays.iter().filter(|delay| **delay >= MIN_URGENT_DELAY);
+        2 * long_delays.count() > URGENT_REPORT_COUNT
+            && self.compute_recent_severity() >= MIN_URGENT_SEVERITY
+    }
 }
 
 impl StarvedNodes {
+    /// Continues the exclusions of an earlier controller leader, if they are more than `slow_nodes`
+    /// could have chosen.
+    pub fn new(map: &ClusterMap, now: Instant) -> Self {
+        let selected_ids = list_excess_exclusions(map);
+        let next_change_time = if selected_ids.is_empty() { now } else { now + CHANGE_INTERVAL };
+        Self { nodes: BTreeMap::new(), selected_ids, next_change_time }
+    }
+
+    pub fn get_selected_ids(&self) -> &BTreeSet<NodeId> {
+        &self.selected_ids
+    }
+
     pub fn record_report(
         &mut self,
         map: &ClusterMap,
@@ -85,7 +114,7 @@ impl StarvedNodes {
         let min_median = if is_shared { MIN_SHARED_MEDIAN_DELAY } else { MIN_MEDIAN_DELAY };
         let peers = (self.nodes.iter())
             .filter(|(peer_id, peer)| **peer_id != id && now - peer.report_time < MAX_REPORT_AGE);
-        let delays = peers.map(|(_, peer)| peer.delay).chain([delay]);
+        let delays = peers.map(|(_, peer)| peer.delays[0]).chain([delay]);
         // The lower median, since half of the nodes can be starved.
         let Reverse(median_delay) = compute_median(delays.map(Reverse));
         let node = self.nodes.entry(id).or_default();
@@ -100,13 +129,61 @@ impl StarvedNodes {
             None if severity >= 1.0 => severity,
             None => 0.0,
         };
-        (node.report_time, node.delay, node.machine_id) = (now, delay, machine_id);
+        node.delays.push_front(delay);
+        node.delays.truncate(URGENT_REPORT_COUNT);
+        (node.report_time, node.machine_id) = (now, machine_id);
+    }
+
+    /// Selects at most `max_count` of `candidate_ids`, and returns them in order of priority.
+    fn update_selection(
+        &mut self,
+        map: &ClusterMap,
+        candidate_ids: Vec<NodeId>,
+        max_count: usize,
+        now: Instant,
+    ) -> Vec<NodeId> {
+        let find_severity = |id: &NodeId| self.nodes.get(id)?.get_severity(now);
+        let is_urgent = |id: &NodeId| find_severity(id).is_some() && self.nodes[id].is_urgent();
+        let is_excluded = |id: &NodeId| map.policy.slow_nodes.contains(id);
+        let rate_node = |id: &NodeId| {
+            let factor = if is_excluded(id) { REPLACEMENT_FACTOR } else { 1.0 };
+            (is_excluded(id) || is_urgent(id), factor * find_severity(id).unwrap_or(0.0))
+        };
+        let mut ids = candidate_ids;
+        ids.sort_by(|left, right| {
+            let (left, right) = (rate_node(left), rate_node(right));
+            right.0.cmp(&left.0).then(right.1.total_cmp(&left.1))
+        });
+        let (mut ids, other_ids): (Vec<_>, Vec<_>) = ids.into_iter().partition(|id| {
+            self.selected_ids.contains(id)
+                || is_urgent(id)
+                || is_excluded(id) && find_severity(id).is_some()
+        });
+        ids.truncate(max_count);
+        // A waiting node has no leaders to get back.
+        ids.retain(|id| is_excluded(id) || find_severity(id).is_some());
+        if now >= self.next_change_time {
+            let added_id = other_ids.first().filter(|id| {
+                ids.len() < max_count && find_severity(id) >= Some(MIN_RENEWING_SEVERITY)
+            });
+            let previous_count = ids.len();
+            if let Some(id) = added_id {
+                ids.push(*id);
+            } else if let Some(index) = ids.iter().position(|id| find_severity(id).is_none()) {
+                ids.remove(index);
+            }
+            if ids.len() != previous_count {
+                self.next_change_time = now + CHANGE_INTERVAL;
+            }
+        }
+        self.selected_ids = ids.iter().copied().collect();
+        ids
     }
 
     /// Adds starved nodes to `excluded_ids`, the most starved first, while those stay a minority of each
     /// group. So no node leads over twice its share. Returns the nodes that have to wait for that.
     pub fn add_exclusions(
-        &self,
+        &mut self,
         map: &ClusterMap,
         excluded_ids: &mut BTreeSet<NodeId>,
         now: Instant,
@@ -114,19 +191,13 @@ impl StarvedNodes {
         let tier = map.nodes.values().filter(|node| node.kind == NodeKind::Metadata);
         let tier = tier.filter(|node| node.is_up && node.membership == Membership::In);
         let tier_ids = BTreeSet::from_iter(tier.map(|node| node.id));
-        let rate_node = |id: &NodeId| {
-            let factor = if map.policy.slow_nodes.contains(id) { REPLACEMENT_FACTOR } else { 1.0 };
-            Some((factor * self.nodes.get(id)?.get_severity(now)?, *id))
-        };
-        let mut candidates =
-            Vec::from_iter(tier_ids.difference(excluded_ids).filter_map(rate_node));
-        candidates.sort_by(|left, right| right.0.total_cmp(&left.0));
         let slow_count = tier_ids.intersection(excluded_ids).count();
         // Rounded up, so that the failure of one node ends no exclusion.
         let max_count = (tier_ids.len() * MAX_STARVED_PERCENT).div_ceil(100);
-        candidates.truncate(max_count.saturating_sub(slow_count));
+        let max_count = max_count.saturating_sub(slow_count);
+        let candidate_ids = tier_ids.difference(excluded_ids).copied().collect();
         let mut waiting_ids = BTreeSet::new();
-        for (_, id) in candidates {
+        for id in self.update_selection(map, candidate_ids, max_count, now) {
             let can_spare_node = |mut replicas: Vec<NodeId>| {
                 let count = replicas.len();
                 replicas.retain(|peer| *peer != id && !excluded_ids.contains(peer));
@@ -137,7 +208,7 @@ impl StarvedNodes {
             if !groups.filter(|replicas| replicas.contains(&id)).all(can_spare_node) {
                 waiting_ids.insert(id);
             } else if excluded_ids.insert(id) && !map.policy.slow_nodes.contains(&id) {
-                let (name, wakeup_delay) = (&map.nodes[&id].name, self.nodes[&id].delay);
+                let (name, wakeup_delay) = (&map.nodes[&id].name, self.nodes[&id].delays[0]);
                 tracing::warn!(node = ?name, ?wakeup_delay, "excluding a starved node");
             }
         }
@@ -157,7 +228,17 @@ mod tests {
         down_ids: &[u64],
         get_microseconds: impl Fn(u32, u64) -> u64,
     ) -> Vec<Vec<u64>> {
-        let (mut map, mut starved_nodes) = (build_map(10), StarvedNodes::default());
+        list_exclusions_in_map(build_map(10), period_count, down_ids, get_microseconds)
+    }
+
+    /// Starts with the exclusions of `map`, as a new controller leader does.
+    fn list_exclusions_in_map(
+        mut map: ClusterMap,
+        period_count: u32,
+        down_ids: &[u64],
+        get_microseconds: impl Fn(u32, u64) -> u64,
+    ) -> Vec<Vec<u64>> {
+        let mut starved_nodes = StarvedNodes::new(&map, Instant::default());
         map.raft_groups = [0..5, 5..10].map(|ids| ids.map(NodeId).collect()).into();
         for id in down_ids {
             std::sync::Arc::make_mut(map.nodes.get_mut(&NodeId(*id)).unwrap()).is_up = false;
@@ -215,6 +296,54 @@ mod tests {
             _ => 100,
         });
         assert!(exclusions[4..].iter().all(|ids| ids.len() == 2 && *ids == exclusions[4]));
+    }
+
+    /// Three nodes at a time have 2.5 times the delay of the others, each for 30 s.
+    fn get_wandering_delay(period: u32, id: u64) -> u64 {
+        if (u64::from(period / 20) + 3 * id) % 10 < 3 { 2500 } else { 1000 }
+    }
+
+    fn count_changes(exclusions: &[Vec<u64>]) -> usize {
+        let count_missing =
+            |left: &[u64], right: &[u64]| left.iter().filter(|id| !right.contains(id)).count();
+        let count_pair = |pair: &[Vec<u64>]| {
+            count_missing(&pair[0], &pair[1]) + count_missing(&pair[1], &pair[0])
+        };
+        exclusions.windows(2).map(count_pair).sum()
+    }
+
+    #[test]
+    fn wandering_starvation_causes_one_change_per_minute() {
+        let change_count = count_changes(&list_exclusions(1200, &[], get_wandering_delay));
+        assert!((1..=10).contains(&change_count), "{change_count} changes in 10 minutes");
+    }
+
+    #[test]
+    fn urgent_exclusion_does_not_wait_for_the_change_interval() {
+        for (start, id) in (600..720).step_by(15).zip(0..) {
+            for (microseconds, period_count) in [(5000, 12), (20_000, 4)] {
+                let end = start + period_count;
+                let exclusions = list_exclusions(end, &[], |period, node| {
+                    let is_starved = node == id && period >= start;
+                    if is_starved { microseconds } else { get_wandering_delay(period, node) }
+                });
+                let ids = &exclusions[end as usize - 1];
+                // The node can wait for replica moves, which this test does not make.
+                let peer_count = ids.iter().filter(|peer| **peer / 5 == id / 5).count();
+                assert!(ids.contains(&id) || peer_count == 2, "node {id} is not in {ids:?}");
+            }
+        }
+    }
+
+    #[test]
+    fn inherited_exclusions_end_one_at_a_time_and_yield_to_an_urgent_one() {
+        let mut map = build_map(10);
+        map.policy.slow_nodes = [0, 1, 5, 6].map(NodeId).into();
+        let exclusions =
+            list_exclusions_in_map(map, 400, &[], |_, id| if id == 2 { 5000 } else { 100 });
+        assert!(exclusions[3].contains(&2), "{:?}", exclusions[3]);
+        assert_eq!(count_changes(&exclusions[3..120]), 0);
+        assert!(count_changes(&exclusions[3..240]) <= 1 && exclusions[399] == [2]);
     }
 
     #[test]

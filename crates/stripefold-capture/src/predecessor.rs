@@ -125,12 +125,11 @@ impl<C: CaptureContext> CapturedTree<'_, C> {
             Result::<_>::Ok((directory, trailer))
         };
         let root = self.lazy_trees.get(&tree.root).map(|lazy| lazy.directory.clone());
-        // The rules of a lazy tree have the clone's owners instead of the image's.
-        let root = ImageDirectory {
-            range: tree.range.clone(),
-            access_rules: None,
-            ..root.unwrap_or_default()
-        };
+        let mut root = ImageDirectory { range: tree.range.clone(), ..root.unwrap_or_default() };
+        // The rules of a lazy tree have the clone's owners. Without rules, the root is not shared.
+        if tree.options.new_owner.as_ref().is_some_and(|owner| !owner.has_capability(Chown)) {
+            root.access_rules = None;
+        }
         let (mut directories, mut level) = (FxHashMap::default(), vec![root]);
         while !level.is_empty() {
             level.retain(|directory| !directory.range.is_empty());

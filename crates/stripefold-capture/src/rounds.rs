@@ -70,7 +70,12 @@ pub(crate) async fn read_tree<'a, C: CaptureContext>(
         drop(capture);
         match result {
             Err(Error::Posix(Errno::Stale)) => drop(tree),
-            result => return result.map(|()| tree.into_inner()),
+            Err(error) => return Err(error),
+            Ok(()) => {
+                let mut tree = tree.into_inner();
+                tree.omit_staging_directories();
+                return Ok(tree);
+            }
         }
         backoff.wait(runtime).await;
     }

@@ -12,7 +12,7 @@ use stripefold_protocol::image::{
 };
 use stripefold_protocol::metadata::{
     CaptureRecord, CaptureRoot, CapturedInode, LazyTree, MAX_CAPTURE_INODE_COUNT,
-    PartitionAttributes,
+    PartitionAttributes, is_private_mode, is_staging_name,
 };
 use stripefold_protocol::{
     Acl, EXECUTE_ACCESS, Errno, Error, Extent, ExtentData, FileKind, Inode, InodeId, Name,
@@ -45,6 +45,7 @@ struct InodeLocation {
     offset: u64,
     length: u32,
     is_directory: bool,
+    is_private: bool,
 }
 
 /// Can also contain inodes that have left the tree. The key of an inode is at first its id.
@@ -202,7 +203,8 @@ impl<'a, C: CaptureContext> CapturedTree<'a, C> {
     pub fn insert_inode(&mut self, key: u64, inode: &ImageInode) {
         let Range { start: offset, end } = self.log_record(&encode(inode), &inode.extents);
         let (length, is_directory) = ((end - offset) as u32, inode.kind == FileKind::Directory);
-        self.inodes.insert(key, InodeLocation { offset, length, is_directory });
+        let is_private = is_private_mode(inode.mode);
+        self.inodes.insert(key, InodeLocation { offset, length, is_directory, is_private });
     }
 
     /// Makes the root admit only its owner and the users that both it and `directory` admit.
@@ -240,6 +242,18 @@ impl<'a, C: CaptureContext> CapturedTree<'a, C> {
         let range = self.log_record(&encode(extents), extents);
         self.extent_ranges.entry(key).or_insert_with(|| Vec::with_capacity(1)).push(range);
         Ok(())
+    }
+
+    /// Call it after the last round. Other users can read neither these directories nor a copy of them.
+    pub fn omit_staging_directories(&mut self) {
+        let is_private_directory = |id: &InodeId| {
+            self.inodes.get(&id.0).is_some_and(|inode| inode.is_directory && inode.is_private)
+        };
+        for partition in self.partitions.values_mut() {
+            partition
+                .entries
+                .retain(|name, id| !(is_staging_name(name) && is_private_directory(id)));
+        }
     }
 
     /// Call it after the last round. Also reads the descendants of lazy directories.

@@ -10,13 +10,14 @@ use indicatif::{ProgressBar, ProgressFinish, ProgressStyle};
 use nix::unistd::{Group, User};
 use rustix::fs::{AtFlags, FileType};
 use stripefold_fuse::commands::{
-    ChangeOwnership, CloneTreeWithOptions, CommandChannel, EndSilentOwnership, Progress, RemoveTree,
+    ChangeOwnership, CloneTreeWithOptions, CommandChannel, EndSilentOwnership, ForceTreeRemoval,
+    Progress, RemoveTree,
 };
 use stripefold_protocol::Name;
 use stripefold_protocol::metadata::OwnershipChange;
 
 use crate::copy::update_tree;
-use crate::refusals::add_refused_path;
+use crate::refusals::{add_protected_path, add_refused_path};
 use crate::snapshot::{TreeReference, resolve_snapshot_path};
 use crate::submounts::find_submount;
 
@@ -55,7 +56,12 @@ pub enum TreeCommand {
         checksum: bool,
     },
     /// Remove a directory and all below it at once; its space returns in the background
-    Remove { path: PathBuf },
+    Remove {
+        path: PathBuf,
+        /// Ignore the modes of your own directories, as if `chmod -R u+rwx` had run first
+        #[arg(long)]
+        force: bool,
+    },
     /// Show the bytes and inodes of a directory tree, with its largest children
     Usage(crate::usage::UsageArguments),
 }
@@ -81,7 +87,7 @@ impl TreeCommand {
                 || true,
                 |source| crate::import::import_tree(source.get_visible_path()?, &target),
             ),
-            Self::Remove { path } => remove_tree(&path),
+            Self::Remove { path, force } => remove_tree(&path, force),
             Self::Usage(arguments) => arguments.run(),
         }
     }
@@ -152,7 +158,7 @@ pub(crate) fn change_ownership(path: &Path, change: OwnershipChange) -> Result<(
     result.with_context(|| format!("cannot change the ownership of {path:?}"))
 }
 
-pub fn remove_tree(path: &Path) -> Result<()> {
+pub fn remove_tree(path: &Path, is_forced: bool) -> Result<()> {
     let (channel, name) = CommandChannel::open_parent(path)?;
     if path.as_os_str().as_bytes().ends_with(b"/") {
         let status = rustix::fs::statat(&channel, name.as_bytes(), AtFlags::SYMLINK_NOFOLLOW);
@@ -168,9 +174,13 @@ pub fn remove_tree(path: &Path) -> Result<()> {
         ));
     }
     let spinner = ProgressBar::new_spinner().with_message("checking permissions");
-    let result = channel.run_command(&RemoveTree(name), |_| spinner.tick());
-    (result.map_err(|error| add_refused_path(error, path)))
-        .with_context(|| format!("cannot remove {path:?}"))
+    let result = match is_forced {
+        true => (channel.run_command(&ForceTreeRemoval(name), |_| spinner.tick()))
+            .map_err(|error| add_protected_path(error, path)),
+        false => (channel.run_command(&RemoveTree(name), |_| spinner.tick()))
+            .map_err(|error| add_refused_path(error, path)),
+    };
+    result.with_context(|| format!("cannot remove {path:?}"))
 }
 
 /// Draws a count of bytes on a terminal. `length` is their total, if that is known.

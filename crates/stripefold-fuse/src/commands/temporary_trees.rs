@@ -13,6 +13,7 @@ use stripefold_protocol::metadata::{NewInode, TemporaryTree, TreeContent};
 use stripefold_protocol::{EXECUTE_ACCESS, FileKind, Name, WRITE_ACCESS};
 
 use super::clone::{CloneSource, prepare_clone};
+use super::removal::explain_removal_error;
 use super::{CommandContext, DirectoryToken, MountCommand};
 use crate::adapter::Adapter;
 
@@ -87,7 +88,7 @@ impl MountCommand for RemoveTemporaryTree {
     async fn execute(self, context: &CommandContext) -> Result<()> {
         let handle = context.adapter.commands.temporary_trees.lock().remove(&self.0);
         let (_, handle) = handle.context("the channel has no temporary tree")?;
-        Ok(context.client.get_trees().remove_temporary_tree(&handle).await?)
+        explain_removal_error(context.client.get_trees().remove_temporary_tree(&handle).await)
     }
 }
 

@@ -8,6 +8,14 @@ use super::{NewInode, Operation, Versioned};
 use crate::image::{AttachOptions, ImageTree};
 use crate::{Capability, InodeId, Name, Role, Settings, ShardId, UserCredentials, define_request};
 
+/// The names of the private directories in which commands and gateways keep unfinished work.
+pub const PUBLICATION_PREFIX: &str = ".stripefold-publish-";
+pub const WORKSPACE_PREFIX: &str = ".stripefold-workspace-";
+pub const PUT_PREFIX: &str = ".stripefold-put-";
+/// The second is for a gateway that finds the first owned by the other kind of certificate.
+pub const UPLOAD_DIRECTORY_NAMES: [&str; 2] = [".stripefold-uploads", ".stripefold-uploads-2"];
+const SUFFIX_LENGTH: usize = 16;
+
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct TemporaryTree {
     pub directory: InodeId,
@@ -38,9 +46,16 @@ define_request!(3200, ForgetTemporaryTree => Versioned<()>, Role::ANY);
 
 impl TemporaryTree {
     pub fn build_removal(&self, root: InodeId) -> Operation {
-        let Self { directory, name, creator: mut user } = self.clone();
-        user.capabilities |= 1 << Capability::OwnerOverride as u32;
-        Operation::RemoveTree { directory, name, root, user }
+        let Self { directory, name, creator } = self.clone();
+        Operation::RemoveTree { directory, name, root, user: creator.add_owner_override() }
+    }
+}
+
+impl UserCredentials {
+    /// Adds [`Capability::OwnerOverride`].
+    pub fn add_owner_override(mut self) -> Self {
+        self.capabilities |= 1 << Capability::OwnerOverride as u32;
+        self
     }
 }
 
@@ -49,4 +64,28 @@ impl Settings {
     pub fn get_temporary_tree_timeout(&self) -> Duration {
         self.session_timeout * 10
     }
+}
+
+pub fn format_staging_name(prefix: &str, number: u64) -> String {
+    format!("{prefix}{number:0SUFFIX_LENGTH$x}")
+}
+
+/// True if only the owner has any access.
+pub fn is_private_mode(mode: u16) -> bool {
+    mode & 0o077 == 0
+}
+
+/// A directory with such a name and a private mode is no part of a copy of its parent.
+pub fn is_staging_name(name: &Name) -> bool {
+    let has_prefix = |prefix: &str| {
+        name.as_bytes().strip_prefix(prefix.as_bytes()).is_some_and(|suffix| {
+            suffix.len() == SUFFIX_LENGTH && suffix.iter().all(u8::is_ascii_hexdigit)
+        })
+    };
+    is_upload_directory_name(name)
+        || [PUBLICATION_PREFIX, WORKSPACE_PREFIX, PUT_PREFIX].into_iter().any(has_prefix)
+}
+
+pub fn is_upload_directory_name(name: &Name) -> bool {
+    UPLOAD_DIRECTORY_NAMES.iter().any(|reserved| reserved.as_bytes() == name.as_bytes())
 }

@@ -13,6 +13,7 @@ use anyhow::{Context, Result, ensure};
 use bytes::Bytes;
 use futures::{StreamExt, stream};
 use stripefold_client::{FileHandle, OpenOptions};
+use stripefold_protocol::metadata::{is_private_mode, is_staging_name};
 use stripefold_protocol::{FileKind, Inode, InodeId, Name, PERMISSION_BITS, READ_ACCESS};
 use tar_core::builder::EntryBuilder;
 use tar_core::{EntryType, HEADER_SIZE};
@@ -162,6 +163,10 @@ impl Archive<'_> {
             let entries =
                 files.list_entries(&directory).await.with_context(|| describe_failure(&path))?;
             let (subdirectories, others): (Vec<_>, Vec<_>) = (entries.into_iter())
+                .filter(|(name, inode)| {
+                    let is_directory = inode.kind == FileKind::Directory;
+                    !(is_directory && is_private_mode(inode.mode) && is_staging_name(name))
+                })
                 .map(|(name, inode)| {
                     ([&path[..], b"/", name.as_bytes()].concat(), Some((directory.id, name)), inode)
                 })

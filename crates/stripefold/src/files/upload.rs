@@ -9,7 +9,9 @@ use std::path::Path;
 use anyhow::{Result, ensure};
 use stripefold_client::Remover;
 use stripefold_fuse::commands::RecordDecoder;
-use stripefold_protocol::metadata::{NewInode, RenameMode, TemporaryTree, TreeContent};
+use stripefold_protocol::metadata::{
+    NewInode, PUT_PREFIX, RenameMode, TemporaryTree, TreeContent, format_staging_name,
+};
 use stripefold_protocol::{
     Capability, EXECUTE_ACCESS, Errno, Error, FileKind, InodeId, Name, PERMISSION_BITS,
     WRITE_ACCESS,
@@ -72,7 +74,7 @@ async fn replace_file(
     file: InodeId,
     target @ (directory, _): (InodeId, &Name),
 ) -> Result<()> {
-    let staged_name = format!(".stripefold-put-{:016x}", rand::random::<u64>());
+    let staged_name = format_staging_name(PUT_PREFIX, rand::random());
     let staged_name = Name::new(staged_name.as_bytes())?;
     let replace_from = async |parent| {
         client.link(file, parent, &staged_name).await?;

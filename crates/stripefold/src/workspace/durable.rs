@@ -60,6 +60,10 @@ impl Workspace for DurableWorkspace {
         Ok(rustix::mount::mount_bind(&self.path, mountpoint)?)
     }
 
+    fn open_channel(&self) -> Result<CommandChannel> {
+        self.watch.reopen_directory()
+    }
+
     fn check_not_removed(&self) -> Result<()> {
         let message = format!("workspace {:?} was removed or is unreachable", self.path);
         let metadata = self.path.metadata().context(message.clone())?;

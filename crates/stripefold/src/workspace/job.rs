@@ -12,14 +12,14 @@ use std::process::Command;
 
 use anyhow::{Context, Result, bail, ensure};
 use nix::sched::{CloneFlags, unshare};
-use nix::unistd::{Pid, getegid, geteuid};
+use nix::unistd::{Pid, getegid, geteuid, getgroups};
 use rustix::event::{PollFd, PollFlags};
 use rustix::fs::inotify::{self, CreateFlags, WatchFlags};
 use rustix::fs::{AtFlags, CWD, Mode, OFlags, ResolveFlags, StatxAttributes, StatxFlags};
 use rustix::io::Errno;
 use rustix::mount::MountPropagationFlags;
 use rustix::thread::CapabilitySet;
-use stripefold_fuse::commands::{CommandChannel, EndJobGuard, StartJobGuard};
+use stripefold_fuse::commands::{CommandChannel, EndJobGuard, MapOwnGroups, StartJobGuard};
 use stripefold_protocol::Name;
 
 use super::processes::{Supervisor, execute_command};
@@ -156,14 +156,19 @@ pub fn can_mount() -> Result<bool> {
     Ok(rustix::thread::capabilities(None)?.effective.contains(CapabilitySet::SYS_ADMIN))
 }
 
-fn enter_namespaces() -> Result<()> {
+fn enter_namespaces(workspace: &dyn Workspace) -> Result<()> {
     if !can_mount()? {
         // The job keeps its ids, and `exec` ends the capabilities that this grants.
         let (uid, gid) = (geteuid(), getegid());
+        let has_other_groups = getgroups()?.iter().any(|group| *group != gid);
         unshare(CloneFlags::CLONE_NEWUSER)?;
         fs::write("/proc/self/setgroups", "deny")?;
         fs::write("/proc/self/uid_map", format!("{uid} {uid} 1"))?;
-        fs::write("/proc/self/gid_map", format!("{gid} {gid} 1"))?;
+        // It fails if the mount does not run as root, or cannot see this process.
+        let map_all_groups = || workspace.open_channel()?.run_command(&MapOwnGroups, drop);
+        if !has_other_groups || map_all_groups().is_err() {
+            fs::write("/proc/self/gid_map", format!("{gid} {gid} 1"))?;
+        }
     }
     unshare(CloneFlags::CLONE_NEWNS)?;
     let flags = MountPropagationFlags::DOWNSTREAM | MountPropagationFlags::REC;
@@ -171,7 +176,7 @@ fn enter_namespaces() -> Result<()> {
 }
 
 fn enter_workspace(workspace: &dyn Workspace, mountpoint: &Path) -> Result<()> {
-    enter_namespaces().context(
+    enter_namespaces(workspace).context(
         "cannot create a mount namespace, which needs CAP_SYS_ADMIN or unprivileged user namespaces",
     )?;
     let result = workspace.mount_at(mountpoint);
@@ -187,6 +192,8 @@ pub fn run_job(
     command: &[OsString],
 ) -> Result<(i32, JobView)> {
     let guard = PathGuard::start_guard(mountpoint)?;
+    // In a user namespace, `chown` to root fails with `EINVAL`, and fakeroot tolerates only `EPERM`.
+    let fakeroot_variable = (!can_mount()?).then_some(("FAKEROOTDONTTRYCHOWN", "1"));
     // The job reports the result of its mount, and waits until the supervisor has opened the view.
     let (mut socket, job_socket) = UnixStream::pair()?;
     let job = supervisor.start_job(|| {
@@ -196,7 +203,10 @@ pub fn run_job(
         socket.write_all(message.as_bytes())?;
         socket.shutdown(Shutdown::Write)?;
         socket.read_exact(&mut [0])?;
-        Ok(execute_command(Command::new(&command[0]).args(&command[1..]).env("PWD", mountpoint)))
+        let mut process = Command::new(&command[0]);
+        Ok(execute_command(
+            process.args(&command[1..]).env("PWD", mountpoint).envs(fakeroot_variable),
+        ))
     })?;
     let mut start_command = || {
         let message = std::io::read_to_string(&socket)?;

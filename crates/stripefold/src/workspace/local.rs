@@ -154,6 +154,10 @@ impl Workspace for LocalWorkspace {
         }?)
     }
 
+    fn open_channel(&self) -> Result<CommandChannel> {
+        self.lower_directory.channel.reopen_directory()
+    }
+
     fn check_not_removed(&self) -> Result<()> {
         let has_files = self.get_files_path().try_exists()?
             || self.overlay.is_some() && self.path.join(LAYERS_NAME).try_exists()?;

@@ -20,8 +20,11 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
 use clap::builder::{OsStringValueParser, TypedValueParser};
+use stripefold_fuse::commands::CommandChannel;
 use stripefold_fuse::overlays::get_descriptor_path;
-use stripefold_protocol::metadata::SNAPSHOT_DIRECTORY_NAME;
+use stripefold_protocol::metadata::{
+    SNAPSHOT_DIRECTORY_NAME, WORKSPACE_PREFIX, format_staging_name,
+};
 
 use self::copy::InexactCopy;
 use self::durable::DurableWorkspace;
@@ -64,6 +67,8 @@ pub struct RunArguments {
 trait Workspace {
     /// Runs in the job's process, in its new mount namespace.
     fn mount_at(&self, mountpoint: &Path) -> Result<()>;
+    /// A new channel to the mount that serves the files.
+    fn open_channel(&self) -> Result<CommandChannel>;
     /// Fails if the workspace has lost its name, and so perhaps some of its files.
     fn check_not_removed(&self) -> Result<()>;
     /// Fails if any of the job's writes has been lost.
@@ -169,7 +174,7 @@ impl RunArguments {
         let source = find_source_path(&snapshot.path).ok().filter(|_| !self.keep)?;
         let targets = self.publications.iter().map(Publication::resolve_target);
         let targets = targets.collect::<Result<Vec<_>>>().ok()?;
-        let name = format!(".stripefold-workspace-{:016x}", rand::random::<u64>());
+        let name = format_staging_name(WORKSPACE_PREFIX, rand::random());
         let siblings = targets.iter().map(PathBuf::as_path).chain(source.ancestors());
         // The next snapshot of the source must not contain it, and no publication may replace it.
         let is_outside_job_paths = |path: &PathBuf| {

@@ -22,7 +22,7 @@ use super::publication::copy_attributes;
 pub struct LowerDirectory {
     pub path: PathBuf,
     /// Keeps a view usable after the deletion of its snapshot.
-    channel: CommandChannel,
+    pub channel: CommandChannel,
     is_view: bool,
 }
 

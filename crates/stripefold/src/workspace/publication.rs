@@ -18,6 +18,7 @@ use rustix::io::Errno;
 use rustix::process::{Resource, Rlimit, getegid, geteuid};
 use stripefold_client::MIN_SHARED_LENGTH;
 use stripefold_fuse::commands::{CommandChannel, Refusal, RenameOwnDirectory};
+use stripefold_protocol::metadata::{PUBLICATION_PREFIX, format_staging_name};
 use stripefold_protocol::{Name, SecurityXattr};
 
 use super::job::JobView;
@@ -27,7 +28,7 @@ use super::temporary_tree::TemporaryTree;
 use super::{get_descriptor_path, resolve_parent};
 use crate::copy::reading::read_xattrs;
 use crate::import::import_tree;
-use crate::refusals::is_protected_by_sticky_bit;
+use crate::refusals::{find_protected_directory, is_protected_by_sticky_bit};
 use crate::tree::clone_tree;
 
 const MAX_THREAD_COUNT: usize = 16;
@@ -117,7 +118,7 @@ fn plan_publications<'a>(
 
 /// Beside a target, so that it has the same quota and group.
 fn create_staging_directory(sibling: &Path) -> Result<TemporaryTree> {
-    let name = format!(".stripefold-publish-{:016x}", rand::random::<u64>());
+    let name = format_staging_name(PUBLICATION_PREFIX, rand::random());
     TemporaryTree::create(&sibling.with_file_name(name), None)
 }
 
@@ -161,8 +162,16 @@ impl StagedOutput {
             _ if is_mountpoint(target) => Errno::BUSY,
             _ if geteuid().is_root() => return Ok(()),
             _ if is_protected_by_sticky_bit(target) => Errno::PERM,
-            (_, true) if metadata.uid() != geteuid().as_raw() => {
-                return Ok(rustix::fs::accessat(CWD, target, Access::WRITE_OK, AtFlags::EACCESS)?);
+            (_, true) => {
+                if metadata.uid() != geteuid().as_raw() {
+                    rustix::fs::accessat(CWD, target, Access::WRITE_OK, AtFlags::EACCESS)?;
+                }
+                // After the exchange, neither user could remove it from the staging directory.
+                return find_protected_directory(target).map_or(Ok(()), |path| {
+                    Err(Errno::ACCESS).context(format!(
+                        "you cannot remove the entries of {path:?}, which belongs to another user"
+                    ))
+                });
             }
             _ => return Ok(()),
         };

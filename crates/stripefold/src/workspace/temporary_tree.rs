@@ -5,6 +5,7 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, Result};
 use stripefold_fuse::commands::{CommandChannel, CreateTemporaryTree, RemoveTemporaryTree};
 
+use crate::refusals::add_protected_path;
 use crate::snapshot::TreeReference;
 
 pub struct TemporaryTree {
@@ -26,6 +27,7 @@ impl TemporaryTree {
         let command = RemoveTemporaryTree(self.channel.get_token());
         (self.channel.reopen_directory())
             .and_then(|parent| parent.run_command(&command, drop))
+            .map_err(|error| add_protected_path(error, &self.path))
             .with_context(|| format!("cannot remove {:?}", self.path))
     }
 }

@@ -3,7 +3,7 @@
 use std::path::{Path, PathBuf};
 
 use super::support::*;
-use crate::harness::{TestCluster, create_directory};
+use crate::harness::{TestCluster, create_directory, wait_until};
 
 const OWNER: u32 = 1000;
 const OTHER_USER: u32 = 1001;
@@ -47,8 +47,7 @@ fn create_farm(cluster: &TestCluster, group: u32, setup: &str) -> PathBuf {
 }
 
 #[test]
-#[should_panic(expected = "the job lacks a supplementary group")]
-fn known_issue_job_patches_a_file_of_a_supplementary_group_needs_root() {
+fn job_patches_a_file_of_a_supplementary_group_needs_root() {
     let cluster = TestCluster::start();
     let farm = create_farm(&cluster, SHARED_GROUP, "echo 1 > value");
     save_file(farm.join("diff"), "--- a/value\n+++ b/value\n@@ -1 +1 @@\n-1\n+2\n").unwrap();
@@ -62,8 +61,148 @@ fn known_issue_job_patches_a_file_of_a_supplementary_group_needs_root() {
 }
 
 #[test]
-#[should_panic(expected = "the publication has failed the snapshot")]
-fn known_issue_snapshot_succeeds_during_a_publication_of_another_user_needs_root() {
+fn job_maps_exactly_the_ids_of_its_user_needs_root() {
+    let (cluster, local) = (TestCluster::start(), create_directory());
+    let farm = create_farm(&cluster, SHARED_GROUP, "touch file; setfacl -m g:3000:rw file");
+    let (local, state) = (local.path(), cluster.get_state_directory());
+    let setup = format!(
+        "chmod 777 {local:?}; chmod 755 {state:?}; install -D /dev/null tools/header; chgrp -R 0 tools"
+    );
+    run_script(&farm, &setup);
+    let script = "cp -a file copy; rsync -a ../tools/ include; fakeroot chown 0:0 file
+        cat /proc/self/uid_map /proc/self/gid_map /proc/self/setgroups";
+    save_file(farm.join("job.sh"), script).unwrap();
+    for workspace in ["jobs/17".into(), format!("{local:?}/17 --local-writes")] {
+        let job = format!("stripefold workspace run base@main {workspace} -- sh -e ../job.sh");
+        let output = run_user_script(&farm, OWNER, &job);
+        let fields = Vec::from_iter(output.split_whitespace());
+        assert_eq!(fields.join(" "), "1000 1000 1 1000 1000 1 3000 3000 1 deny", "{workspace}");
+    }
+}
+
+#[test]
+#[should_panic(expected = "the job lacks the id of another user")]
+fn known_issue_job_copies_an_acl_that_names_another_user_needs_root() {
+    let cluster = TestCluster::start();
+    let farm = create_farm(&cluster, OWNER, "touch file; setfacl -m u:1001:r file");
+    let job = "stripefold workspace run base@main jobs/17 -- cp -a file copy";
+    assert_owner_succeeds(&farm, job, "Invalid argument", "the job lacks the id of another user");
+}
+
+#[test]
+fn copies_omit_only_private_staging_directories_needs_root() {
+    let cluster = TestCluster::start();
+    let farm = create_farm(&cluster, SHARED_GROUP, "touch file");
+    let setup = "cd results; number=0123456789abcdef; mkdir inner; chmod 755 inner
+        mkdir -m 700 .stripefold-uploads inner/.stripefold-{publish,put,workspace}-$number
+        touch file; ln file .stripefold-uploads/link
+        mkdir -m 755 .stripefold-publish-$number
+        install -m 600 -o 1000 /dev/null .stripefold-put-$number
+        install -d -m 700 -o 1000 .stripefold-publish-notes";
+    run_script(&farm, &format!("umask 022; {setup}"));
+    let config = cluster.get_state_directory().join("config");
+    run_script(&farm, &format!("chmod 755 {config:?}/..; chmod -R a+rX {config:?}"));
+    // The owner can also clone the snapshot that root has taken.
+    run_cli_script(&farm, "stripefold snapshot create results root");
+    let copies = format!(
+        "stripefold snapshot create results owner; stripefold tree clone results@owner first
+        stripefold tree clone results@root second; stripefold tree clone results third; mkdir fourth
+        stripefold files get --config-dir {config:?} /farm/results - | tar x -C fourth"
+    );
+    run_user_script(&farm, OWNER, &copies);
+    let expected = [
+        ".stripefold-publish-0123456789abcdef",
+        ".stripefold-publish-notes",
+        ".stripefold-put-0123456789abcdef",
+        "file",
+        "inner",
+    ];
+    for copy in ["first", "second", "third", "fourth"].map(|name| farm.join(name)) {
+        assert_eq!(list_names(&copy), expected, "{copy:?}");
+        assert_eq!(run_script(&copy, "ls -A inner; stat -c %h inner file"), "2\n1", "{copy:?}");
+    }
+}
+
+/// The shell blocks below `heading` in the guide, with the paths and the group of the test.
+fn read_recipes(heading: &str, mount: &Path, local: &Path) -> Vec<String> {
+    let guide = include_str!("../../../../../docs/build-farm.md");
+    let section = guide.split("\n## ").find(|section| section.starts_with(heading)).unwrap();
+    let adapt_block = |block: &str| {
+        (block.split_once("```").unwrap().0)
+            .replace("/mnt/build", mount.to_str().unwrap())
+            .replace("/var/tmp", local.to_str().unwrap())
+            .replace("chgrp ci ", &format!("chgrp {SHARED_GROUP} "))
+    };
+    section.split("```sh\n").skip(1).map(adapt_block).collect()
+}
+
+#[test]
+fn recipes_of_the_guide_work_for_two_users_with_a_shared_group_needs_root() {
+    require_root();
+    let (cluster, local) = (TestCluster::start(), create_directory());
+    let (mount, local) = (cluster.get_mountpoint(0), local.path());
+    let state = cluster.get_state_directory();
+    run_script(local, &format!("chmod 1777 .; chmod 755 {state:?}"));
+    // Root runs the commands that have `sudo` after the rest of their block.
+    let run_recipe = |uid: u32, recipe: &str| {
+        let prelude = r#"sudo() { echo "$*" >> ~/sudo.sh; }; umask 002; set -o pipefail
+            export old_commit=$(git -C ~/project rev-parse HEAD~) new_commit=$(git -C ~/project rev-parse HEAD)"#;
+        save_file(local.join("recipe.sh"), format!("{prelude}\n{recipe}")).unwrap();
+        let script = build_user_script(uid, &format!("HOME={local:?}; . ~/recipe.sh"));
+        let script = format!("rm -f {local:?}/sudo.sh; {script}; cd {local:?}; touch sudo.sh");
+        run_cli_script(&mount, &format!("({script}); . {local:?}/sudo.sh"));
+    };
+    let read_recipes = |heading| read_recipes(heading, &mount, local);
+    let commit_version = |version: u32| {
+        let script = format!(
+            "cd project; echo {version} > version; git add .
+            git -c user.name=test -c user.email=test@example.com commit -qm {version}"
+        );
+        run_user_script(local, OWNER, &script)
+    };
+    run_user_script(local, OWNER, "git init -q project; echo base > project/source");
+    // Like Go's module cache, `cache` is read-only.
+    let makefile = "program: source version | cache\n\tcat $^ > $@\n\
+        cache:\n\tmkdir $@; touch $@/module; chmod a-w $@\n";
+    save_file(local.join("project/Makefile"), makefile).unwrap();
+    (0..2).for_each(|version| drop(commit_version(version)));
+
+    let [sharing] = &read_recipes("Share a farm")[..] else { panic!("expected 1 recipe") };
+    run_recipe(OWNER, sharing);
+    let [preparation] = &read_recipes("Prepare a base")[..] else { panic!("expected 1 recipe") };
+    run_recipe(OWNER, preparation);
+    let [policy] = &read_recipes("Run plain jobs")[..] else { panic!("expected 1 recipe") };
+    run_recipe(OWNER, &format!("mkdir work; {policy}"));
+    run_recipe(OTHER_USER, "mkdir work/job; cd work/job; touch file; sync .");
+
+    let diff = "--- a/source\n+++ b/source\n@@ -1 +1 @@\n-base\n+patched\n";
+    save_file(mount.join("change.diff"), diff).unwrap();
+    let check_jobs = |version: u32| {
+        let jobs: [String; 2] = read_recipes("Run a job").try_into().unwrap();
+        for uid in [OWNER, OTHER_USER] {
+            for (job, source) in jobs.iter().zip(["patched", "base"]) {
+                run_recipe(uid, job);
+                let result = run_script(
+                    &cluster.get_mountpoint(1),
+                    "cat results/17; stat -c %u:%g results/17",
+                );
+                assert_eq!(result, format!("{source}\n{version}\n{uid}:{SHARED_GROUP}"), "{job}");
+            }
+        }
+    };
+    check_jobs(1);
+    let [in_place, from_job] = read_recipes("Update the base").try_into().unwrap();
+    for (version, update) in [(2, &in_place), (3, &from_job), (4, &from_job)] {
+        commit_version(version);
+        run_recipe(OWNER, update);
+        check_jobs(version);
+    }
+    run_recipe(OWNER, "stripefold snapshot create results last");
+    assert_eq!(run_script(&mount, "ls -A jobs results | xargs"), "jobs: results: 17");
+}
+
+#[test]
+fn snapshot_succeeds_during_a_publication_of_another_user_needs_root() {
     let cluster = TestCluster::start();
     let farm = create_farm(&cluster, SHARED_GROUP, "touch file");
     let job = "stripefold workspace run base@main jobs/17 --publish out=results/17 -- mkdir out";
@@ -98,28 +237,53 @@ fn known_issue_workspace_with_a_directory_of_root_is_removed_needs_root() {
 }
 
 #[test]
-#[should_panic(expected = "the replaced output stays")]
-fn known_issue_replaced_output_of_another_user_is_removed_needs_root() {
+fn publication_replaces_only_an_output_that_its_user_can_remove_needs_root() {
     let cluster = TestCluster::start();
     let farm = create_farm(&cluster, SHARED_GROUP, "touch file");
-    let job = "stripefold workspace run base@main jobs/17 --publish out=results/latest -- \
-        sh -ec \"mkdir out; mkdir -m 755 out/bin; touch out/bin/program\"";
-    for uid in [OWNER, OTHER_USER] {
-        run_user_script(&farm, uid, job);
+    let job = "stripefold workspace run base@main jobs/17 --publish uid=results/uid \
+        --publish out=results/latest -- sh -ec \"mkdir -p out/bin; id -u | tee uid > out/bin/uid\"";
+    for (mode, expected_uid) in [(755, OWNER), (1777, OWNER), (730, OWNER), (775, OTHER_USER)] {
+        run_user_script(&farm, OWNER, &format!("{job}; chmod 0{mode} results/latest/bin"));
+        let output = run_user_script(&farm, OTHER_USER, &format!("{job} 2>&1 || echo status $?"));
+        let is_refused = output.contains("latest/bin") && output.ends_with("status 125");
+        assert_eq!(is_refused, expected_uid == OWNER, "mode {mode}: {output}");
+        wait_until("staging is removed", || list_names(farm.join("results")) == ["latest", "uid"]);
+        let uids = run_script(&farm, "cat results/uid results/latest/bin/uid");
+        assert_eq!(
+            uids,
+            format!(
+                "{expected_uid}
+{expected_uid}"
+            ),
+            "mode {mode}"
+        );
     }
-    assert_eq!(list_names(farm.join("results")), ["latest"], "the replaced output stays");
 }
 
 #[test]
-#[should_panic(expected = "the kept workspace cannot be removed")]
-fn known_issue_base_with_a_read_only_directory_is_updated_from_a_job_needs_root() {
+fn base_with_a_read_only_directory_is_updated_from_a_job_needs_root() {
     let cluster = TestCluster::start();
     let farm = create_farm(&cluster, OWNER, "mkdir module; touch module/file; chmod a-w module");
     let update = "stripefold workspace run base@main jobs/next --keep -- touch commit
         stripefold snapshot create base main-2 --from jobs/next --keep 5";
     run_user_script(&farm, OWNER, update);
     let symptom = "the kept workspace cannot be removed";
-    assert_owner_succeeds(&farm, "stripefold tree remove jobs/next", "ermission denied", symptom);
+    run_script(&farm, "install -D /dev/null jobs/next/foreign/file; chmod 755 jobs/next/foreign");
+    let removal = "stripefold tree remove --force jobs/next";
+    let error = run_user_script(&farm, OWNER, &format!("{removal} 2>&1 || true"));
+    assert!(
+        error.contains("next/foreign") && farm.join("jobs/next/foreign/file").exists(),
+        "{error}"
+    );
+    run_script(&farm, "rm -r jobs/next/foreign");
+    run_user_script(&farm, OTHER_USER, &format!("{removal} 2>&1 || test -e jobs/next/module/file"));
+    run_user_script(
+        &farm,
+        OWNER,
+        "stripefold tree remove jobs/next 2>&1 || true; test -e jobs/next",
+    );
+    assert_owner_succeeds(&farm, removal, "ermission denied", symptom);
+    assert!(list_names(farm.join("jobs")).is_empty());
 }
 
 #[test]
@@ -148,8 +312,7 @@ fn reader_takes_no_snapshot_name_of_the_owner_needs_root() {
 }
 
 #[test]
-#[should_panic(expected = "the job has no overlay")]
-fn known_issue_snapshot_of_an_unchanged_clone_gives_an_overlay_needs_root() {
+fn snapshot_of_an_unchanged_clone_gives_an_overlay_needs_root() {
     require_root();
     let (cluster, local) = (TestCluster::start(), create_directory());
     let (mount, local) = (cluster.get_mountpoint(0), local.path());

@@ -13,7 +13,7 @@ use tokio::sync::Semaphore;
 use crate::error::{Error, Result, allow_absent};
 use crate::object_key::{decode_key, encode_key};
 use crate::record::Record;
-use crate::tree::{Location, Tree};
+use crate::tree::{Location, MAX_PATH_LENGTH, Tree};
 
 pub const MAX_PAGE_LENGTH: usize = 1000;
 /// A directory with more names is read again for each window of this many.
@@ -270,6 +270,10 @@ impl Walk<'_> {
                 continue;
             };
             frame.index += 1;
+            // Each frame and each key of a page has its whole path.
+            if frame.key_prefix.len() + name_key.len() > MAX_PATH_LENGTH {
+                continue;
+            }
             if *is_symlink {
                 let kind =
                     if name_key.ends_with('/') { FileKind::Directory } else { FileKind::Regular };

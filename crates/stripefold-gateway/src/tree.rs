@@ -18,8 +18,9 @@ use crate::staging::STAGING_NAME;
 
 /// Linux's limit.
 const MAX_SYMLINK_COUNT: usize = 40;
-/// A path of `PATH_MAX` bytes has at most this many components.
-const MAX_DEPTH: usize = 2048;
+/// Linux's `PATH_MAX`.
+pub const MAX_PATH_LENGTH: usize = 4096;
+const MAX_DEPTH: usize = MAX_PATH_LENGTH / 2;
 const PAGE_ENTRY_COUNT: usize = 1024;
 const UMASK: u16 = 0o022;
 const KEY_XATTR: &str = "user.stripefold.key";

@@ -17,6 +17,9 @@ use crate::SeekTarget;
 
 /// The number of extents to request at a time from a map that needs several pages.
 const WINDOW_EXTENT_COUNT: u64 = 64;
+const MAX_UNWINDOWED_EXTENT_COUNT: u64 = 4 * WINDOW_EXTENT_COUNT;
+/// A busy node ends a page after 32 KiB of staged bytes, and an idle one after 1 MiB.
+const MAX_VERSION_PAGE_COUNT: usize = 32;
 const MIN_WINDOW_LENGTH: u64 = 64 << 10;
 const MAX_CACHED_EXTENT_COUNT: usize = 4 * MAX_PAGE_LENGTH;
 const MAX_VERSION_COUNT: usize = 64;
@@ -233,25 +236,45 @@ impl FileState {
 }
 
 /// A part of one version of a file, which stays readable for `garbage_retention` after its replacement.
-pub struct FileVersion(ExtentView);
+pub struct FileVersion(Vec<ExtentView>);
 
 impl OpenFile {
-    /// The current version from `offset` on: all of it, unless the file has hundreds of extents.
-    pub async fn get_file_version(&self, offset: u64) -> Result<FileVersion> {
-        self.file.get_extent_view(offset).await.map(FileVersion)
+    /// The current version from `offset` on: all of it, unless the file has hundreds of extents. It can take
+    /// several pages, so the caller must check afterwards that no commit has changed its bytes.
+    pub async fn get_file_version(&self, mut offset: u64) -> Result<FileVersion> {
+        let mut views = Vec::new();
+        loop {
+            let view = self.file.get_extent_view(offset).await?;
+            offset = view.get_range().end;
+            let is_last = offset == u64::MAX
+                || view.get_inode().extent_count > MAX_UNWINDOWED_EXTENT_COUNT
+                || views.len() + 1 == MAX_VERSION_PAGE_COUNT;
+            views.push(view);
+            if is_last {
+                return Ok(FileVersion(views));
+            }
+        }
     }
 
     /// False also if that part of `version` is unknown or unreadable.
     pub async fn has_bytes(
         &self,
-        FileVersion(view): &FileVersion,
-        offset: u64,
-        data: &[u8],
+        FileVersion(views): &FileVersion,
+        mut offset: u64,
+        mut data: &[u8],
     ) -> bool {
-        let (range, known_range) = (offset..offset + data.len() as u64, view.get_range());
-        known_range.start <= range.start
-            && range.end <= known_range.end
-            && self.file.read_view(view, &range).await.is_some_and(|bytes| bytes == data)
+        for view in views {
+            if view.get_range().contains(&offset) {
+                let end = view.get_range().end.min(offset + data.len() as u64);
+                let (part, rest) = data.split_at((end - offset) as usize);
+                if self.file.read_view(view, &(offset..end)).await.is_none_or(|bytes| bytes != part)
+                {
+                    return false;
+                }
+                (offset, data) = (end, rest);
+            }
+        }
+        data.is_empty()
     }
 
     pub fn keep_outdated_versions(&self) {
@@ -315,7 +338,7 @@ impl File {
 
 /// An aligned range around `offset`, so that random reads share pages.
 fn choose_window(inode: &Inode, offset: u64) -> Range<u64> {
-    if inode.extent_count <= 4 * WINDOW_EXTENT_COUNT {
+    if inode.extent_count <= MAX_UNWINDOWED_EXTENT_COUNT {
         return 0..u64::MAX;
     }
     let length = (inode.size / (inode.extent_count / WINDOW_EXTENT_COUNT)).next_power_of_two();

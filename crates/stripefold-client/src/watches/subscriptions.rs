@@ -8,7 +8,7 @@ use std::time::Duration;
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
 use parking_lot::Mutex;
-use stripefold_platform::Backoff;
+use stripefold_platform::{Backoff, Instant};
 use stripefold_protocol::metadata::{
     MAX_WATCH_KEY_COUNT, PollChanges, WATCH_POLL_DURATION, WatchCursor, WatchKey,
 };
@@ -20,6 +20,10 @@ use crate::{UserPermit, UserShares};
 
 pub(crate) const OUTAGE_BACKOFF: Backoff =
     Backoff::new(Duration::from_millis(5), Duration::from_secs(1));
+
+/// A poll has all keys, so the next one waits this long per key. That bounds the leader's work for a
+/// client, whatever the rate of its subscriptions. Their cursors cover the wait.
+const POLL_SPACING_PER_KEY: Duration = Duration::from_micros(10);
 
 /// Receives the tags of the subscriptions whose keys can have changed.
 #[derive(Default)]
@@ -58,6 +62,7 @@ struct ShardSubscriptions {
     /// From the last reply. Any read from now on includes the changes up to it.
     cursor: WatchCursor,
     is_polling: bool,
+    next_poll_time: Instant,
     added: Arc<Notify>,
 }
 
@@ -103,7 +108,7 @@ impl Subscriptions {
         let permit = self.shares.try_acquire_permit(uid).ok_or(Errno::NoSpace)?;
         let State { last_id, shards } = &mut *self.state.lock();
         *last_id += 1;
-        let ShardSubscriptions { records, cursor, is_polling, added } =
+        let ShardSubscriptions { records, cursor, is_polling, added, .. } =
             shards.entry(shard).or_default();
         records.insert(
             *last_id,
@@ -146,7 +151,11 @@ impl Subscriptions {
 
     /// Returns false after an error, which counts as a change of all keys.
     async fn send_poll(&self, shard: ShardId, poller: u64) -> bool {
+        let runtime = self.context.get_runtime();
+        runtime.sleep_until(self.access_shard(shard, |state| state.next_poll_time)).await;
         let (keys, last_id) = self.access_shard(shard, |state| {
+            state.next_poll_time =
+                runtime.now() + POLL_SPACING_PER_KEY * state.records.len() as u32;
             let keys = state.records.values().map(|record| (record.key, record.cursor));
             (BTreeSet::from_iter(keys), state.records.keys().next_back().copied())
         });

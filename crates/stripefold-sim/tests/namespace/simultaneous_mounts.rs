@@ -193,6 +193,28 @@ fn many_readers_of_staged_extents_get_short_pages_and_all_bytes() {
 }
 
 #[test]
+fn file_version_is_complete_while_the_pages_of_extents_are_short() {
+    run_counted_scenario(8192, async |Scenario { cluster, a, b }, _| {
+        let content = Vec::from_iter((0..200_000_u32).map(|index| (index % 251) as u8));
+        let file = a.create_file(&create_location(ROOT, "log")).await.unwrap();
+        for (chunk, offset) in content.chunks(20_000).zip((0..).step_by(20_000)) {
+            a.client.write(file.handle, offset, chunk).await.unwrap();
+            a.client.fsync(file.handle).await.unwrap();
+        }
+        let request = GetExtents { inode: file.inode, start: 0, end: u64::MAX };
+        join_all((0..100).map(|_| cluster.call_leader(file.inode.get_shard(), &request))).await;
+        let reader = b.open_file(file.inode, Default::default()).await.unwrap();
+        let version = b.client.get_file_version(reader.handle, 0).await.unwrap();
+        assert_eq!(b.client.has_bytes((reader.handle, &version), 0, &content).await, Ok(true));
+        let other_content = [&content[..199_999], &[255]].concat();
+        assert_eq!(
+            b.client.has_bytes((reader.handle, &version), 0, &other_content).await,
+            Ok(false)
+        );
+    });
+}
+
+#[test]
 fn one_of_many_mounts_resumes_its_term_without_a_read() {
     run_counted_scenario(8192, async |scenario @ Scenario { cluster, .. }, counters| {
         let mount = add_one_of_many_mounts(cluster, ROOT.get_shard()).await;

@@ -85,3 +85,28 @@ fn unreachable_watcher_delays_no_writer_and_catches_up_after_a_silent_failover()
         assert!(scenario.now() - write_time < Duration::from_secs(3));
     });
 }
+
+#[test]
+fn watcher_of_many_directories_sends_no_poll_for_each_and_misses_no_change() {
+    const DIRECTORY_COUNT: usize = 3000;
+    let counters = CounterTotals::default();
+    let _recorder = metrics::set_default_local_recorder(&counters);
+    run_default_scenario(async |Scenario { a, b, .. }| {
+        let root = a.make_directory(ROOT, "tree").await.unwrap();
+        let mut directories = Vec::new();
+        for index in 0..DIRECTORY_COUNT {
+            directories.push(a.make_directory(root, &format!("{index:04}")).await.unwrap());
+        }
+        let mut watcher = b.client.get_watches().watch_tree(root).unwrap();
+        while !watcher.read_batch(USER).await.unwrap().is_complete {}
+        let count = counters.get_total("stripefold_rpc_client_requests_total PollChanges");
+        assert!((1..DIRECTORY_COUNT as u64 / 3).contains(&count), "{count} polls");
+
+        // No poll has the key of the last directory yet.
+        create_files(a, directories[DIRECTORY_COUNT - 1], "file", 1).await;
+        let has_file = |(path, entries): &(Vec<_>, std::collections::BTreeMap<_, _>)| {
+            path.len() == 1 && entries.len() == 1
+        };
+        while !watcher.read_batch(USER).await.unwrap().listings.iter().any(has_file) {}
+    });
+}

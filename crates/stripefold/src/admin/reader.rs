@@ -71,10 +71,15 @@ impl<'a> ClusterReader<'a> {
             ExtentData::Stripe { stripe, .. } => Some(stripe.id),
             ExtentData::Inline(_) => None,
         };
-        let request = GetExtents { inode, start: extent.offset, end: extent.get_end() };
-        let page = call_leader(self.cluster, inode.get_shard(), &request).await?.value;
-        Ok(page.inode.link_count > 0
-            && page.extents.iter().any(|current| get_stripe(current) == get_stripe(extent)))
+        let mut request = GetExtents { inode, start: extent.offset, end: extent.get_end() };
+        while request.start < request.end {
+            let page = call_leader(self.cluster, inode.get_shard(), &request).await?.value;
+            if page.extents.iter().any(|current| get_stripe(current) == get_stripe(extent)) {
+                return Ok(page.inode.link_count > 0);
+            }
+            request.start = page.covered_end;
+        }
+        Ok(false)
     }
 
     /// The next checks use the current map, and ask the nodes that have failed before.

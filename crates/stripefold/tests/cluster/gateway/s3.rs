@@ -149,6 +149,17 @@ fn listings_are_in_key_order_for_any_prefix_delimiter_and_page_length() {
 }
 
 #[test]
+fn listing_omits_keys_above_4096_bytes() {
+    let fixture = Fixture::start();
+    let gateway = fixture.start_gateway(&[]);
+    let name = "d".repeat(255);
+    let script = format!("for i in $(seq 20); do mkdir {name}; cd -P {name}; : >f; done");
+    crate::posix::support::run_script(&fixture.root.join("bucket"), &script);
+    let expected = (1..=15).rev().map(|depth| format!("{name}/").repeat(depth) + "f");
+    assert!(list_keys(&gateway, "", "", 1000) == Vec::from_iter(expected));
+}
+
+#[test]
 fn uploads_are_verified_and_etags_follow_the_content() {
     let fixture = Fixture::start();
     let gateway = fixture.start_gateway(&[]);

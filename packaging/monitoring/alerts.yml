@@ -70,7 +70,7 @@ groups:
       - alert: StripefoldMountFenced
         expr: stripefold_client_fenced > 0
         labels: {severity: critical}
-        annotations: {summary: "{{ $labels.instance }} refuses all calls until it is restarted"}
+        annotations: {summary: "{{ $labels.instance }} refuses all calls until it is mounted again or restarted with --end-fence"}
       - alert: StripefoldSessionExpired
         expr: increase(stripefold_client_expired_sessions_total[15m]) > 0
         labels: {severity: warning}

@@ -14,8 +14,8 @@ use crate::metadata::*;
 use crate::space::{GetStorageSpace, RenewSpaceGrant, RequestStagingCredit};
 use crate::storage::*;
 use crate::usage::{
-    CheckUsageDelivery, GetNameCounts, GetQuotaUsage, GetRetainedBytes, GetUsage, ListUsage,
-    RequestQuotaCredit, UsagePage,
+    CheckQuotaQueue, CheckUsageDelivery, GetNameCounts, GetQuotaUsage, GetRetainedBytes, GetUsage,
+    ListUsage, RequestQuotaCredit, UsagePage,
 };
 use crate::{
     Entry, Extent, ExtentData, FileKind, Inode, InodeId, Name, Permission, Request, Role, Scope,
@@ -157,7 +157,8 @@ pub fn list_accesses(request: &impl Request) -> Option<Vec<Access>> {
         GetNameCounts | ListXattrNames => vec![Inode(request.inode, Inspect)],
         GetQuotaUsage | GetRetainedBytes => vec![Inode(request.directory, ReadUsage)],
          CheckUsageDelivery => vec![Inode(request.directory, FindQuota)],
-        RequestQuotaCredit => vec![Inode(request.directory, FindQuota)],
+        RequestQuotaCredit | CheckQuotaQueue => vec![Inode(request.directory, FindQuota)],
+        WaitForName | LeaveNameQueue => vec![Inode(request.waiter.directory, Write)],
         RecordAccesses => {
             let reads = request.accesses.iter().map(|item| Inode(item.inode, Read));
             reads.chain([Access::Change]).collect()

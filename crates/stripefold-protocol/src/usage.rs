@@ -257,6 +257,15 @@ pub struct QuotaCredit {
     pub available: Usage,
 }
 
+/// Returns true if a refused [`RequestQuotaCredit`] for `required` waits for earlier requests, and false if it
+/// waits for credit that no holder returns. Needs [`crate::Feature::ContentionQueues`].
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct CheckQuotaQueue {
+    pub directory: InodeId,
+    pub required: Usage,
+}
+define_request!(7902, CheckQuotaQueue => Versioned<bool>, Role::ANY);
+
 /// Returns what counts towards a quota of `directory`, whether or not it has one.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct GetQuotaUsage {

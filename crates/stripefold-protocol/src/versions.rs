@@ -32,6 +32,8 @@ pub enum Feature {
     UnconfirmedReads,
     /// `ReserveRename`, its transaction and the requests that end it.
     RenameReservations,
+    /// `WaitForName`, `LeaveNameQueue` and `CheckQuotaQueue`.
+    ContentionQueues,
 }
 
 impl Feature {

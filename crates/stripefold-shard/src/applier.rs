@@ -28,6 +28,7 @@ pub(crate) struct Applier<'a> {
     /// The command is from a log of format 1, whose exclusive leases covered only absent names.
     pub is_format_1: bool,
     pub busy_shards: &'a [ShardId],
+    pub is_name_reserved: bool,
 
     /// The cache on whose behalf the entry changes data.
     pub cache: CacheId,
@@ -52,6 +53,7 @@ impl<'a> Applier<'a> {
             index,
             is_format_1: false,
             busy_shards: &[],
+            is_name_reserved: false,
 
             cache: CacheId::default(),
             effects: Effects::default(),

@@ -39,6 +39,9 @@ pub struct TimedCommand {
     /// New trees avoid these.
     #[serde(skip)]
     pub busy_shards: Option<Arc<[ShardId]>>,
+    /// Another client is the first in the queue of one of the command's names, so it may lock none.
+    #[serde(skip)]
+    pub is_name_reserved: bool,
 }
 
 impl ShardState {

@@ -152,7 +152,7 @@ impl ShardState {
     fn execute_command(
         &mut self,
         index: u64,
-        TimedCommand { time, command, busy_shards }: TimedCommand,
+        TimedCommand { time, command, busy_shards, is_name_reserved }: TimedCommand,
         store: &mut GroupStore,
         is_format_1: bool,
     ) -> Result<Output> {
@@ -168,7 +168,12 @@ impl ShardState {
             false => time.max(Timestamp(self.header.clock.0 + 1)),
         };
         let busy_shards = busy_shards.as_deref().unwrap_or_default();
-        let mut applier = Applier { is_format_1, busy_shards, ..Applier::new(self, store, index) };
+        let mut applier = Applier {
+            is_format_1,
+            busy_shards,
+            is_name_reserved,
+            ..Applier::new(self, store, index)
+        };
         let reply = separate_fatal_error(dispatch::dispatch_command(&mut applier, command))?
             .unwrap_or_else(Reply::Refused);
         workflows::splits::start_splits(&mut applier)?;

@@ -1,8 +1,6 @@
 //! Keeps the cache current across own mutations, which do not revoke its leases.
 
-use stripefold_protocol::metadata::{
-    Effects, FileChange, LeaseKey, Operation, ReservedRename, TemporaryTree,
-};
+use stripefold_protocol::metadata::{Effects, FileChange, LeaseKey, Operation, list_changed_names};
 use stripefold_protocol::{Errno, Error, InodeId, Name, ShardId};
 
 use super::Mutations;
@@ -70,35 +68,6 @@ impl Mutations {
 /// The leases that can cover `name`.
 fn list_name_keys(directory: InodeId, name: &Name) -> [LeaseKey; 2] {
     [LeaseKey::Contents(directory), LeaseKey::for_subdirectory(directory, name)]
-}
-
-/// The name that `operation` in `shard` removes and the name that it adds, each with its shard and
-/// directory.
-pub(super) fn list_changed_names(
-    shard: ShardId,
-    operation: &Operation,
-) -> [Option<(ShardId, InodeId, &Name)>; 2] {
-    match operation {
-        Operation::Create { directory, name, .. }
-        | Operation::MakeDirectory { directory, name, .. }
-        | Operation::CreateTemporaryTree(TemporaryTree { directory, name, .. }, _)
-        | Operation::AttachImage { directory, name, .. }
-        | Operation::Link { directory, name, .. } => [None, Some((shard, *directory, name))],
-        Operation::CreateWholeFile(file) => [None, Some((shard, file.directory, &file.name))],
-        Operation::Unlink { directory, name }
-        | Operation::RemoveExpected { directory, name, .. }
-        | Operation::RemoveDirectory { directory, name }
-        | Operation::RemoveTree { directory, name, .. } => [Some((shard, *directory, name)), None],
-        Operation::Rename(rename) | Operation::RenameExpected(rename, _) => [
-            Some((shard, rename.source_directory, &rename.source_name)),
-            Some((rename.target_shard, rename.target_directory, &rename.target_name)),
-        ],
-        Operation::CompleteRename(ReservedRename { source, target_name, .. }) => [
-            Some((source.inode.get_shard(), source.directory, &source.name)),
-            Some((shard, source.directory, target_name)),
-        ],
-        _ => [None, None],
-    }
 }
 
 /// The inode that `operation` changes, other than the directories and targets of its names.

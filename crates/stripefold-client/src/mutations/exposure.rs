@@ -1,11 +1,11 @@
 //! New entries that a cache still denies. A file that is closed below such an entry would be missing
 //! there.
 
+use stripefold_protocol::metadata::list_changed_names;
 use stripefold_protocol::metadata::{Operation, Rename, RenameMode};
 use stripefold_protocol::{FileKind, InodeId, ShardId};
 
 use super::Mutations;
-use super::effects::list_changed_names;
 
 impl Mutations {
     /// Another client can use a new name, and close a file below it, before `operation` returns.

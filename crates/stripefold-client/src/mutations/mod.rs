@@ -3,9 +3,11 @@
 mod contention;
 mod effects;
 mod exposure;
+mod name_queues;
 mod ownership;
 mod rename_reservations;
 
+use std::pin::pin;
 use std::sync::Arc;
 
 use futures::FutureExt;
@@ -13,11 +15,12 @@ use parking_lot::Mutex;
 use rustc_hash::FxHashSet;
 use stripefold_platform::{Backoff, Instant};
 use stripefold_protocol::metadata::OwnershipChange::{Own, Release, TakeOver};
-use stripefold_protocol::metadata::{Effects, FileChange, Mutate, Operation};
+use stripefold_protocol::metadata::{Effects, FileChange, Mutate, Operation, list_changed_names};
 use stripefold_protocol::{CacheId, Errno, Error, ExtentData, InodeId, Result, ShardId};
 
 use self::contention::ContendedDirectories;
-use self::effects::{find_changed_inode, list_changed_names};
+use self::effects::find_changed_inode;
+use self::name_queues::QueuedMutation;
 use self::rename_reservations::RenameReservations;
 use crate::cache::MetadataCache;
 use crate::context::ClientContext;
@@ -226,11 +229,19 @@ impl Mutations {
     ) -> Result<Effects> {
         let (runtime, mut backoff) = (self.context.get_runtime(), Backoff::FOREGROUND);
         let reclamation_deadline = compute_reclamation_deadline(&self.context.cluster);
+        let mut queued_mutation: Option<Box<QueuedMutation<'_>>> = None;
         loop {
             let verify_liveness = |deadline| self.sessions.verify_liveness(session, deadline);
             retry_after_pauses(runtime, &mut deadline, verify_liveness).await?;
             let start = runtime.now();
-            match self.send_mutation(session, operation, &mut deadline).await {
+            let result = {
+                let attempt = pin!(self.send_mutation(session, operation, &mut deadline));
+                match &mut queued_mutation {
+                    Some(mutation) => Box::pin(mutation.run_attempt(attempt)).await,
+                    None => attempt.await,
+                }
+            };
+            match result {
                 Err(Error::Posix(Errno::NoSpace))
                     if can_space_return(runtime.now() - start)
                         && runtime.now() < reclamation_deadline =>
@@ -243,9 +254,17 @@ impl Mutations {
                         Operation::Compact { .. } | Operation::CompleteRename(_)
                     ) && self.context.get_runtime().now() < deadline =>
                 {
+                    // Most conflicts, such as that with a write lease, end without a queue.
+                    if backoff.has_failed() && queued_mutation.is_none() {
+                        let names = list_changed_names(session.get_handle().shard, operation);
+                        queued_mutation = QueuedMutation::new(self, names);
+                    }
                     let retry_time = runtime.now() + backoff.take_delay(runtime);
                     let sleep = |_| runtime.sleep_until(retry_time).map(Ok);
                     retry_after_pauses(runtime, &mut deadline, sleep).await?;
+                    if let Some(mutation) = &mut queued_mutation {
+                        Box::pin(mutation.wait_for_names(&mut deadline)).await?;
+                    }
                 }
                 result => return result,
             }

@@ -6,8 +6,8 @@ use std::sync::Arc;
 use parking_lot::Mutex;
 use stripefold_platform::{Backoff, Instant, Runtime};
 use stripefold_protocol::timing::{CREDIT_LIFETIME, MAX_USAGE_DELAY, Tunable};
-use stripefold_protocol::usage::{CheckUsageDelivery, RequestQuotaCredit, Usage};
-use stripefold_protocol::{Errno, InodeId, Result};
+use stripefold_protocol::usage::{CheckQuotaQueue, CheckUsageDelivery, RequestQuotaCredit, Usage};
+use stripefold_protocol::{Errno, Feature, InodeId, Result};
 
 use super::{REMOVAL_DELAY, UnnamedData};
 use crate::metadata::Metadata;
@@ -131,7 +131,7 @@ impl Credit {
         mut min_refusal_time: Instant,
         start_commits: &(dyn Fn() + Sync),
     ) -> Result<CreditShare> {
-        let (deadline, mut backoff) = (metadata.context.create_deadline(), Backoff::FOREGROUND);
+        let (mut deadline, mut backoff) = (metadata.context.create_deadline(), Backoff::FOREGROUND);
         let mut propagation_time = self.runtime.now() + MAX_USAGE_DELAY;
         if self.get_unnamed_usage(unnamed) != Usage::ZERO {
             // The kernel reports the last `close` of a file after that call has returned.
@@ -147,6 +147,9 @@ impl Credit {
             if request_time < propagation_time && self.runtime.now() > propagation_time {
                 propagation_time =
                     deadline.min(self.runtime.now() + (propagation_time - request_time));
+            }
+            if !is_exceeded && request_time >= deadline && self.is_queued(metadata, amount).await? {
+                deadline = metadata.context.create_deadline();
             }
             if request_time
                 >= if is_exceeded { min_refusal_time.max(propagation_time) } else { deadline }
@@ -170,6 +173,13 @@ impl Credit {
             }
             backoff.wait(&self.runtime).await;
         }
+    }
+
+    /// See [`CheckQuotaQueue`].
+    async fn is_queued(&self, metadata: &Metadata, required: Usage) -> Result<bool> {
+        let request = CheckQuotaQueue { directory: self.directory, required };
+        Ok(metadata.get_cluster().get_map().supports(Feature::ContentionQueues)
+            && metadata.sessions.query_shard(self.directory.get_shard(), &request).await?.value)
     }
 
     /// See [`CheckUsageDelivery`].

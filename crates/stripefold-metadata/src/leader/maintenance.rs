@@ -42,6 +42,7 @@ impl Leader {
             .await;
             self.leases.remove_expired(self.runtime.now());
             self.locks.remove_idle_polls();
+            self.remove_expired_name_waiters();
             self.usage.remove_expired_credits(self.runtime.now());
 
             let deadline = self.runtime.now() + MAINTENANCE_INTERVAL.get_value();

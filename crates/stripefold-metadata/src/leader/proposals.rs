@@ -74,7 +74,8 @@ impl Leader {
     ) -> impl Future<Output = Result<Output>> + Send + use<> {
         let time = self.node.clock.choose_time_after(observed_time);
         let busy_shards = self.node.busy_shards.find_shards(self.runtime.now());
-        let command = TimedCommand { time, command, busy_shards };
+        let is_name_reserved = self.is_name_reserved(&command);
+        let command = TimedCommand { time, command, busy_shards, is_name_reserved };
         let proposal = self.is_current().then(|| self.executor.execute(command, urgency));
         let leader = self.clone();
         let completion = async move {

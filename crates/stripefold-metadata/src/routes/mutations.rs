@@ -57,6 +57,17 @@ pub fn add_mutation_routes(routes: &mut Routes<'_>) {
         |leader, _, request| leader.end_reservation(request),
     );
     routes.add(
+        |request: &WaitForName| request.waiter.shard,
+        |leader, _, request| leader.wait_for_name(request),
+    );
+    routes.add(
+        |request: &LeaveNameQueue| request.waiter.shard,
+        |leader, _, request| async move {
+            leader.leave_name_queue(request);
+            Ok(())
+        },
+    );
+    routes.add(
         |request: &PushSummaries| request.shard,
         |leader, _, request| async move { leader.merge_summaries(request).await },
     );

@@ -2,8 +2,8 @@
 
 use stripefold_protocol::metadata::*;
 use stripefold_protocol::usage::{
-    CheckUsageDelivery, GetNameCounts, GetQuotaUsage, GetRetainedBytes, GetUsage, ListUsage,
-    RequestQuotaCredit,
+    CheckQuotaQueue, CheckUsageDelivery, GetNameCounts, GetQuotaUsage, GetRetainedBytes, GetUsage,
+    ListUsage, RequestQuotaCredit,
 };
 use stripefold_shard::collect_reads;
 
@@ -41,6 +41,10 @@ pub fn add_usage_routes(routes: &mut Routes<'_>) {
     routes.add(
         |request: &RequestQuotaCredit| request.directory.get_shard(),
         |leader, _, request| leader.grant_quota_credit(request),
+    );
+    routes.add(
+        |request: &CheckQuotaQueue| request.directory.get_shard(),
+        |leader, _, request| leader.check_quota_queue(request),
     );
     routes.add(
         |request: &GetQuotaUsage| request.directory.get_shard(),

@@ -50,7 +50,12 @@ impl TestCluster {
         let replica = &mut self.0[usize::from(shard.0)];
         replica.index += 1;
         let (state, store) = &mut replica.executor_copy;
-        let command = TimedCommand { time: Timestamp(0), command, busy_shards: None };
+        let command = TimedCommand {
+            time: Timestamp(0),
+            command,
+            busy_shards: None,
+            is_name_reserved: false,
+        };
         let (output, write_set) =
             store.record_write_set(|store| state.execute(replica.index, command, store));
         assert!(write_set.len() <= MAX_COMMAND_LENGTH, "{} bytes", write_set.len());

@@ -263,6 +263,9 @@ fn dispatch_step(applier: &mut Applier, step: Step) -> Result<StepValue> {
         Step::LockEntry { directory, name, must_exist } => {
             let state = directories::read_changeable_name(applier, directory, name)?;
             let entry = check_presence(state.record.entry, must_exist)?;
+            if applier.is_name_reserved {
+                return Err(Error::Conflict);
+            }
             directories::write_name(applier, state, entry, true)?;
             return Ok(entry.map_or(StepValue::None, StepValue::Entry));
         }

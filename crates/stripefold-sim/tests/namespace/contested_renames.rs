@@ -6,8 +6,7 @@ use stripefold_protocol::metadata::RenameMode;
 use crate::*;
 
 #[test]
-#[should_panic(expected = "renames have failed with EIO")]
-fn known_issue_each_rename_to_a_contested_name_gets_its_result() {
+fn each_rename_to_a_contested_name_gets_its_result() {
     run_default_scenario(async |Scenario { cluster, .. }| {
         let mut jobs = Vec::new();
         for index in 0..40 {

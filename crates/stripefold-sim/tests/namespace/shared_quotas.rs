@@ -37,8 +37,7 @@ fn known_issue_quota_of_an_outer_link_applies_to_a_restricted_mount() {
 }
 
 #[test]
-#[should_panic(expected = "an allocation that fits has got EDQUOT")]
-fn known_issue_idle_credits_leave_room_for_a_large_allocation() {
+fn idle_credits_leave_room_for_a_large_allocation() {
     run_default_scenario(async |scenario @ Scenario { a, b, .. }| {
         let limit = Usage { bytes: 100 << 20, ..Usage::UNLIMITED };
         let directory = make_limited_directory(a, ROOT, limit).await;

@@ -1,5 +1,6 @@
 //! Propagates the usage of directories, grants quota credits, and charges snapshots.
 
+mod credit_queue;
 mod propagation;
 mod quotas;
 mod snapshot_charges;

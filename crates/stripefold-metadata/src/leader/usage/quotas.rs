@@ -6,9 +6,10 @@ use std::sync::Arc;
 use stripefold_platform::Instant;
 use stripefold_protocol::metadata::Versioned;
 use stripefold_protocol::timing::CREDIT_RETENTION;
-use stripefold_protocol::usage::{QuotaCredit, RequestQuotaCredit, Usage};
+use stripefold_protocol::usage::{CheckQuotaQueue, QuotaCredit, RequestQuotaCredit, Usage};
 use stripefold_protocol::{Error, InodeId, Result};
 
+use super::credit_queue::CreditQueue;
 use crate::leader::Leader;
 
 const MAX_HOLDER_COUNT: usize = 65_536;
@@ -24,6 +25,7 @@ struct Ledger {
     /// An upper bound of what has been granted and can still raise the usage.
     outstanding: Usage,
     last_usage: Usage,
+    queue: CreditQueue,
 }
 
 struct Holder {
@@ -59,13 +61,18 @@ impl Ledger {
         self.outstanding = self.outstanding.combine_fields(self.total_held, u64::min);
 
         let (free, share_count) = (available - self.outstanding, self.holders.len() as u64 + 2);
-        let share = request
-            .desired
-            .combine_fields(free, |desired, free| desired.min(free / 2 / share_count));
-        let granted = match request.required.is_within(free) {
-            true => share.combine_fields(request.required, u64::max),
-            false => Usage::ZERO,
+        let compute_grant = |unreserved| {
+            let free = free.combine_fields(unreserved, u64::min);
+            let share = request
+                .desired
+                .combine_fields(free, |desired, free| desired.min(free / 2 / share_count));
+            request
+                .required
+                .is_within(free)
+                .then(|| share.combine_fields(request.required, u64::max))
         };
+        let granted =
+            self.queue.serve_request(request, (available, now), compute_grant).unwrap_or_default();
         let (held, total_spent) = (request.held + granted, request.total_spent);
         let expiry_time = now + CREDIT_RETENTION;
         self.holders
@@ -80,6 +87,7 @@ impl QuotaLedgers {
     pub fn remove_expired_holders(&mut self, now: Instant) {
         self.0.retain(|_, ledger| {
             ledger.holders.retain(|_, holder| now < holder.expiry_time);
+            ledger.queue.remove_expired_waiters(now);
             ledger.total_held =
                 ledger.holders.values().fold(Usage::ZERO, |sum, holder| sum + holder.held);
             !ledger.holders.is_empty()
@@ -104,6 +112,25 @@ impl Leader {
             Ok(ledger.grant_credit(&request, quota, leader.runtime.now()))
         });
         credit.await
+    }
+
+    pub async fn check_quota_queue(
+        self: Arc<Self>,
+        CheckQuotaQueue { directory, required }: CheckQuotaQueue,
+    ) -> Result<Versioned<bool>> {
+        let leader = self.clone();
+        let timeout = self.cluster.get_settings().request_timeout;
+        self.query(move |reader| {
+            let (limit, usage) = reader.read_quota(directory)?;
+            Ok(leader.usage.quota_ledgers.lock().0.get(&directory).is_none_or(|ledger| {
+                required.is_within(limit - usage - ledger.outstanding)
+                    || ledger
+                        .queue
+                        .advance_time
+                        .is_some_and(|time| leader.runtime.now() - time < timeout)
+            }))
+        })
+        .await
     }
 }
 

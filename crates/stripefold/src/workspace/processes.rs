@@ -130,6 +130,8 @@ fn forward_signals(action: impl FnOnce(&Supervisor) -> Result<i32>) -> Result<i3
         if caller_group.is_some() {
             setpgid(Pid::this(), Pid::this())?;
         }
+        // A kill by the program's name must spare one of the two processes that can end the job.
+        prctl::set_name(c"job-supervisor")?;
         prctl::set_child_subreaper(true)?;
         prctl::set_pdeathsig(SIGCHLD)?;
         let signals = SignalFd::with_flags(&mask, SfdFlags::SFD_CLOEXEC | SfdFlags::SFD_NONBLOCK)?;

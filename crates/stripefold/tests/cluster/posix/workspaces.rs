@@ -331,6 +331,11 @@ fn known_issue_child_of_a_job_survives_a_kill_of_both_processes() {
 }
 
 #[test]
+fn job_ends_after_a_kill_by_the_name_of_the_program() {
+    run_fixture(&TestCluster::start(), "killed_by_name", "");
+}
+
+#[test]
 fn killed_supervisor_spares_an_unrelated_process_in_the_namespace_of_its_job_needs_root() {
     require_root();
     run_fixture(&TestCluster::start(), "unrelated_process", "");

@@ -7,13 +7,13 @@ use std::time::{Duration, Instant};
 
 use s3s::S3ErrorCode;
 use serde::{Deserialize, Serialize};
-use stripefold_protocol::{Errno, FileKind, Inode, InodeId, Name};
+use stripefold_protocol::metadata::{UPLOAD_DIRECTORY_NAMES, is_private_mode};
+use stripefold_protocol::{Errno, FileKind, Inode, InodeId, NOBODY_ID, Name};
 
 use crate::error::{Error, Result, allow_absent};
 use crate::record::Record;
 use crate::tree::Tree;
 
-pub const STAGING_NAME: &str = ".stripefold-uploads";
 pub const PRIVATE_DIRECTORY_MODE: u16 = 0o700;
 /// Holds the [`IdleTime`] of an entry, so that it outlasts the restart of a gateway.
 const IDLE_TIME_XATTR: &str = "user.stripefold.idle";
@@ -50,29 +50,45 @@ type Observations = HashMap<InodeId, (IdleTime, Instant)>;
 
 impl Staging {
     pub async fn find(tree: &Tree) -> Result<Option<Self>> {
-        let (tree, name) = (tree.to_gateway_user(), Name::new(STAGING_NAME.as_bytes())?);
-        let root = tree.get_root().await?.inode;
-        let Some(directory) = tree.find_any_child(&root, &name).await? else { return Ok(None) };
-        // Another user could read or replace all uploads, and can have renamed any directory to this name.
-        if directory.kind != FileKind::Directory
-            || directory.uid != tree.user.uid
-            || directory.mode & 0o077 != 0
-        {
-            let message = format!(
-                "{STAGING_NAME} must be a directory that only user {} can access",
-                tree.user.uid
-            );
-            return Err(Error::new(S3ErrorCode::InternalError, message));
+        Ok(Self::locate_directory(tree).await?.ok())
+    }
+
+    /// Returns the name to create if there is none. Gateways with and without `--squash-root` act as
+    /// different users, so each kind has its own directory.
+    async fn locate_directory(tree: &Tree) -> Result<std::result::Result<Self, &'static str>> {
+        let tree = tree.to_gateway_user();
+        let (root, uid, mut free_name) = (tree.get_root().await?.inode, tree.user.uid, None);
+        let create_error = |name| {
+            let message = format!("{name} must be a directory that only user {uid} can access");
+            Error::new(S3ErrorCode::InternalError, message)
+        };
+        for name in UPLOAD_DIRECTORY_NAMES {
+            let Some(directory) = tree.find_any_child(&root, &Name::new(name.as_bytes())?).await?
+            else {
+                free_name.get_or_insert(name);
+                continue;
+            };
+            // Another user could read or replace all uploads, and can have renamed any directory to this name.
+            let is_private =
+                directory.kind == FileKind::Directory && is_private_mode(directory.mode);
+            if is_private && directory.uid == uid {
+                return Ok(Ok(Self { tree, directory }));
+            } else if free_name.is_none()
+                && !(is_private && [0, NOBODY_ID].contains(&directory.uid))
+            {
+                return Err(create_error(name));
+            }
         }
-        Ok(Some(Self { tree, directory }))
+        free_name.map(Err).ok_or_else(|| create_error(UPLOAD_DIRECTORY_NAMES[1]))
     }
 
     pub async fn find_or_create(tree: &Tree) -> Result<Self> {
         loop {
-            if let Some(staging) = Self::find(tree).await? {
-                return Ok(staging);
-            }
-            let (root, name) = (tree.get_root().await?.inode, Name::new(STAGING_NAME.as_bytes())?);
+            let free_name = match Self::locate_directory(tree).await? {
+                Ok(staging) => return Ok(staging),
+                Err(name) => name,
+            };
+            let (root, name) = (tree.get_root().await?.inode, Name::new(free_name.as_bytes())?);
             match tree
                 .to_gateway_user()
                 .create_directory(&root, &name, PRIVATE_DIRECTORY_MODE)
@@ -80,9 +96,8 @@ impl Staging {
             {
                 Err(error) if error.has_errno(&[Errno::Exists]) => {}
                 Err(error) if error.has_errno(&[Errno::AccessDenied]) => {
-                    let message = format!(
-                        "the gateway's certificate cannot create {STAGING_NAME} in the root"
-                    );
+                    let message =
+                        format!("the gateway's certificate cannot create {free_name} in the root");
                     return Err(Error::new(S3ErrorCode::InternalError, message));
                 }
                 result => drop(result?),

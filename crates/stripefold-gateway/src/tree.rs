@@ -14,7 +14,6 @@ use stripefold_protocol::{
 
 use crate::error::{Error, Result, allow_absent};
 use crate::keys::Key;
-use crate::staging::STAGING_NAME;
 
 /// Linux's limit.
 const MAX_SYMLINK_COUNT: usize = 40;
@@ -126,13 +125,14 @@ impl Tree {
 
     /// The staging directory of a gateway with any root.
     pub fn is_reserved(name: &Name) -> bool {
-        name.as_bytes() == STAGING_NAME.as_bytes()
+        stripefold_protocol::metadata::is_upload_directory_name(name)
     }
 
     /// Does not follow a symlink.
     pub async fn find_child(&self, directory: &Inode, name: &Name) -> Result<Option<Arc<Inode>>> {
         if Self::is_reserved(name) {
-            return Err(refuse_path(&format!("the name {STAGING_NAME} is reserved")));
+            let name = name.as_bytes().escape_ascii();
+            return Err(refuse_path(&format!("the name {name} is reserved")));
         }
         self.find_any_child(directory, name).await
     }

@@ -96,9 +96,15 @@ fn gateway_serves_tls_with_a_restricted_certificate() {
 }
 
 #[test]
-#[should_panic(expected = "the gateways cannot share the root")]
-fn known_issue_gateways_with_and_without_squashed_root_share_no_root() {
+fn gateways_with_and_without_squashed_root_share_a_root() {
+    check_shared_root([0, 1]);
+    check_shared_root([1, 0]);
+}
+
+/// The gateways stage a file in the order of `indexes`. Gateway 1 has a squashed certificate.
+fn check_shared_root(indexes: [usize; 2]) {
     let fixture = Fixture::start();
+    set_mode(&fixture.root, 0o777);
     let credentials = fixture.get_local_path("squashed.pem").display().to_string();
     let mut command = fixture.cluster.create_command(&["admin", "issue-certificate", "squashed"]);
     run_command(command.args(["--squash-root", "--output", &credentials]));
@@ -106,7 +112,16 @@ fn known_issue_gateways_with_and_without_squashed_root_share_no_root() {
     let gateways =
         [&[][..], &["--credentials", &credentials]].map(|options| fixture.start_gateway(options));
     gateways[0].send_http("alice", "PUT /bucket/file", b"").expect_status(201);
+    let gateways = indexes.map(|index| &gateways[index]);
     let statuses =
         gateways.map(|gateway| gateway.send_http("alice", "PUT /bucket/file", b"").status);
     assert_eq!(statuses, [200; 2], "the gateways cannot share the root");
+    let ids = gateways.map(|gateway| gateway.create_upload("alice", "/bucket/large"));
+    for (index, name) in [".stripefold-uploads", ".stripefold-uploads-2"].into_iter().enumerate() {
+        assert_eq!(fixture.list_names(name), [&*ids[index]]);
+        let request = format!("PUT /bucket/large?partNumber=1&uploadId={}", ids[index]);
+        gateways[index].send_s3("alice", &request, b"part").expect_status(200);
+        gateways[1 - index].send_s3("alice", &request, b"part").expect_error("NoSuchUpload");
+        gateways[index].send_http("owner", &format!("GET /{name}/"), b"").expect_status(403);
+    }
 }

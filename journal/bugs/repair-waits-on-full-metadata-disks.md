@@ -1,4 +1,4 @@
-# `repair` does not finish on full metadata disks (open)
+# `repair` does not finish on full metadata disks
 
 **Found by** an independent test of the operator's tools, run by a model: 3 of 4 runs on full disks of 64 MiB, and none of 3 with 9% free.
 
@@ -10,22 +10,28 @@
 4. Level 0 is merged as a whole, which now needs more than the free space. Each compaction fails, so the node cannot install the repair's snapshots.
    The repair [waits for these replicas](shards-resumed-before-replicas-and-usage.md).
 
-**Attempt, not adopted.** It limited each write of a received snapshot to 1/64 of the disk, which changes only disks below 2 GiB. Debug builds, disks of 24 to 64 MiB:
+**First attempt.** It limited each write of a received snapshot to 1/64 of the disk, which changes only disks below 2 GiB. Debug builds, disks of 24 to 64 MiB:
 
 | | Restores with a repair | Stalled | Failed compactions in the other runs |
 |---|---|---|---|
 | Unchanged | 19 | 2 | 186 |
 | With the limit | 32 | 0; one exceeded a timeout of 35 s after it had resumed the shards | 6 |
 
-It makes step 1 rare, but leaves the others. A fix has to bound level 0 by the free space while a drain is stalled, and still admit deletions.
-A timeout would let shards serve with one replica, which has lost saved data before. Deleting the old state first would leave one copy during the transfer.
+That makes step 1 rare, but leaves the others.
 
-**Workaround.** After the disks were enlarged to 128 MiB, a second `repair` finished in 4 of 5 stalled clusters. In the fifth, no compaction failed any more,
-but one node installed no snapshot of the new timeline before the timeout of 60 s, at a load average above 150. That is not traced.
+**Fix.** That limit, and a failed drain admits only one table before the next attempt. So level 0 grows only while the disk really lacks the room to merge it,
+and then by less than that room. Once the old state is deleted, the merge fits.
 
-**Test.** The manual reproduction `repair_finishes_on_full_metadata_disks_needs_root` repeats the restore, because the repair's writes must
-arrive during step 2. Extended attributes did not show the bug; the repair does not rewrite them.
-In 20 runs, the repair stalled in 6. In one more it exited with `request timed out` while a node's compactions failed, and in another with
-`node is not the leader`. By reading, a call that finds no leader until its deadline returns the error of its last attempt, which can be
-a follower's refusal. Why that shard had no leader is not traced. [CI does not run it](../restored-tests.md#bugs-that-need-a-race).
-CI runs steps 2 to 4 on the store alone, where they need no race: `known_issue_overwrites_after_a_failed_compaction_return_their_space_needs_root`.
+| Rejected option | Reason |
+|---|---|
+| A timeout in `repair` | Shards would serve with one replica, which has lost saved data before |
+| Delete the old state first | It leaves one copy during the transfer |
+| Copy the live items of single tables, and drop those | `lsm-tree` drops tables only by key range, which includes the newer ones |
+| Refuse large writes while a drain is stalled | A checkpoint mixes deletions with other changes |
+
+**Cost.** While a drain is stalled, a node writes about one memtable per 500 ms. Not measured.
+
+**Left.** A store that an earlier release has brought into step 4 stays there until its disk is enlarged.
+
+**Test.** `repair_finishes_on_full_metadata_disks_needs_root` repeats the restore for 70 s, because the repair's writes had to arrive during step 2.
+Before the fix it stalled in 2 of 9 rounds. `overwrites_after_a_failed_compaction_return_their_space_needs_root` runs steps 2 to 4 on the store alone, without a race.

@@ -249,6 +249,7 @@ mod tests {
                 retention: 4000,
                 max_catch_up_retention: 4000,
                 window_size: 4000,
+                snapshot_write_size: 4000,
             })
         }
     }

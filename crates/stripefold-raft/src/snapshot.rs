@@ -228,7 +228,7 @@ pub(crate) async fn receive_chunk_with_changes(
         state.unwritten_size += (length + PAIR_OVERHEAD) as u64;
         state.unwritten_changes.insert(key, value);
     }
-    if !chunk.is_last && state.unwritten_size < WRITE_SIZE {
+    if !chunk.is_last && state.unwritten_size < node.log_limits.snapshot_write_size {
         return Ok(SnapshotAnswer::Continue);
     }
     state.write_pairs(&node).await?;

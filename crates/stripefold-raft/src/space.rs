@@ -33,6 +33,9 @@ const FILE_SYSTEM_DIVISOR: u64 = 16;
 /// On a smaller disk, the journals and compactions of several stores would exceed the reserves.
 const MIN_SEPARATE_STORE_DISK_BYTES: u64 = 64 << 30;
 const SEPARATE_SNAPSHOT_DIVISOR: u64 = 8;
+/// One write of a received snapshot is at most this share of the disk. It becomes one table, whose
+/// compaction has to fit beside both the previous and the new state.
+const SNAPSHOT_WRITE_DIVISOR: u64 = 64;
 const FULL_DISK_DELAY: Duration = Duration::from_millis(200);
 
 #[derive(Clone, Copy)]
@@ -42,6 +45,7 @@ pub(crate) struct LogLimits {
     pub window_size: u64,
     /// From this size on, a received snapshot gets a store of its own.
     pub min_separate_snapshot_size: u64,
+    pub snapshot_write_size: u64,
 }
 
 impl LogLimits {
@@ -59,6 +63,7 @@ impl LogLimits {
             max_catch_up_retention: get_share(CATCH_UP_DIVISOR),
             window_size: get_share(WINDOW_DIVISOR),
             min_separate_snapshot_size,
+            snapshot_write_size: WRITE_SIZE.min(get_share(SNAPSHOT_WRITE_DIVISOR)),
         }
     }
 

@@ -61,7 +61,8 @@ pub struct Engine {
     table_writes: RwLock<()>,
     /// Whether the last attempt of each [`Job`] found the disk full.
     pub is_disk_full: [AtomicBool; 2],
-    /// Whether the last attempt to drain the upper levels made no progress.
+    /// Whether the last attempt to drain the upper levels made no progress. That admits writes, which can
+    /// be deletions, but only for one table: the space can return, and level 0 must not outgrow it.
     pub is_drain_stalled: AtomicBool,
     failure: OnceLock<(ErrorKind, String)>,
     change_count: Mutex<u64>,
@@ -137,6 +138,7 @@ impl Engine {
         if self.get_view().measure_active_memtable() >= self.memtable_bytes {
             // The batch has succeeded. If the error persists, the next one gets it.
             let _ = self.rotate_memtable(&mut journal);
+            self.is_drain_stalled.store(false, Ordering::Relaxed);
         }
         Ok(())
     }
@@ -151,6 +153,7 @@ impl Engine {
         self.flush_memtables()?;
         let _flush_guard = self.flush_lock.lock();
         self.change_tables(|| tree::ingest_changes(&self.tree, batch.into_iter().map(Ok)))?;
+        self.is_drain_stalled.store(false, Ordering::Relaxed);
         // A new sequence number makes the next estimate of the garbage due.
         self.views.insert_changes([]);
         Ok(())

@@ -429,9 +429,8 @@ fn repair_finishes_after_full_metadata_disks_are_enlarged_needs_root() {
 }
 
 #[test]
-#[ignore = "a manual reproduction of an open bug that needs a race; see docs/testing.md"]
 fn repair_finishes_on_full_metadata_disks_needs_root() {
-    restore_and_repair_full_disks(Duration::from_secs(45), 2 * WAIT_TIMEOUT, |_| {});
+    restore_and_repair_full_disks(Duration::from_secs(45), Duration::from_secs(70), |_| {});
 }
 
 /// The restore rewrites each inode with its link target, and the repair sends each shard to its followers.

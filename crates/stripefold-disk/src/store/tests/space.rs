@@ -91,8 +91,7 @@ fn overwrites_leave_the_space_that_their_compaction_needs_needs_root() {
 
 /// A `repair` rewrites all inodes, and can do so just after a compaction has found the disk full.
 #[test]
-#[should_panic(expected = "level 0 has outgrown the free space")]
-fn known_issue_overwrites_after_a_failed_compaction_return_their_space_needs_root() {
+fn overwrites_after_a_failed_compaction_return_their_space_needs_root() {
     const KEY_COUNT: u32 = 6000;
     const BATCH_COUNT: u32 = 15;
     let disk = SmallDisk::mount();
@@ -105,9 +104,14 @@ fn known_issue_overwrites_after_a_failed_compaction_return_their_space_needs_roo
     drop(create_compacted_engine(&path, memtable_bytes, batch));
     let engine = Engine::open(&path, memtable_bytes).unwrap();
     engine.is_drain_stalled.store(true, Relaxed);
-    for start in 0..BATCH_COUNT {
-        let numbers = (start..KEY_COUNT).step_by(BATCH_COUNT as usize);
-        if let Err(error) = engine.ingest_batch(numbers.map(&mut generate_pair).collect()) {
+    let mut batches = (0..BATCH_COUNT).map(|start| -> WriteBatch {
+        (start..KEY_COUNT).step_by(BATCH_COUNT as usize).map(&mut generate_pair).collect()
+    });
+    // The compactor sleeps for as long as the writes can pass it.
+    while (engine.is_drain_stalled.load(Relaxed) || !engine.needs_drain().unwrap())
+        && let Some(batch) = batches.next()
+    {
+        if let Err(error) = engine.ingest_batch(batch) {
             assert_eq!(error.kind(), ErrorKind::StorageFull);
         }
     }
@@ -115,6 +119,7 @@ fn known_issue_overwrites_after_a_failed_compaction_return_their_space_needs_roo
 
     let store = disk.open_store();
     let is_compacted = || store.get_disk_bytes() < u64::from(KEY_COUNT) * 1500;
+    batches.for_each(|batch| store.engine.ingest_batch(batch).unwrap());
     wait_until(|| is_compacted() || store.engine.is_drain_stalled.load(Relaxed));
     assert!(is_compacted(), "level 0 has outgrown the free space");
 }

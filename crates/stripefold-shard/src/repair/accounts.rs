@@ -85,10 +85,13 @@ impl Repair {
                     visit(self.copies.find_inode(id)?.unwrap_or(record), parent)
                 })
             };
+        let parents = self.copies.create_sharded_map();
         visit_directories(&|record, parent| {
-            parent.map_or(Ok(()), |parent| summands.append(parent, &record.get_usage()))
+            let Some(parent) = parent else { return Ok(()) };
+            parents.insert(&record.inode.id, &parent)?;
+            summands.append(parent, &record.get_usage())
         })?;
-        let totals = self.propagate_summands(summands)?;
+        let totals = self.propagate_summands(summands, parents)?;
         visit_directories(&|mut record, parent| {
             let id = record.inode.id;
             let contents = totals
@@ -102,23 +105,35 @@ impl Repair {
         })
     }
 
-    /// Adds each summand to all ancestors, one level per round. It ends because all cycles are cut.
-    fn propagate_summands(&self, mut summands: Summands) -> Result<Summands> {
-        let totals: Summands = self.copies.create_sharded_map();
+    /// Adds each summand to all ancestors, by pointer doubling. Before round `r`, a directory has the
+    /// summands of its first `2^r` levels, and `ancestors` has its ancestor at that distance. It ends
+    /// because all cycles are cut.
+    fn propagate_summands(
+        &self,
+        mut summands: Summands,
+        mut ancestors: ShardedMap<InodeId, InodeId>,
+    ) -> Result<Summands> {
         summands.flush()?;
-        while !summands.is_empty() {
-            let parent_summands: Summands = self.copies.create_sharded_map();
+        ancestors.flush()?;
+        while !ancestors.is_empty() {
+            let next_summands: Summands = self.copies.create_sharded_map();
             summands.visit_parts(|rows| {
                 rows.visit_groups(|directory, usages| {
                     let sum = usages.fold(TreeUsage::ZERO, |sum, usage| sum + usage);
-                    totals.append(directory, &sum)?;
-                    let location = self.find_location(directory)?;
-                    location.map_or(Ok(()), |(parent, _)| parent_summands.append(parent, &sum))
+                    let mut targets = ancestors.get(&directory)?.into_iter().chain([directory]);
+                    targets.try_for_each(|target| next_summands.append(target, &sum))
                 })
             })?;
-            summands = parent_summands;
+            summands = next_summands;
             summands.flush()?;
+            let next_ancestors = self.copies.create_sharded_map();
+            ancestors.visit_rows(|directory, ancestor| {
+                let ancestor = ancestors.get(&ancestor)?;
+                ancestor.map_or(Ok(()), |ancestor| next_ancestors.insert(&directory, &ancestor))
+            })?;
+            ancestors = next_ancestors;
+            ancestors.flush()?;
         }
-        totals.flush().map(|()| totals)
+        Ok(summands)
     }
 }

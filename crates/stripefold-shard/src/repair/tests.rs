@@ -115,6 +115,26 @@ fn memory_does_not_grow_with_the_inode_count() {
     assert!(large < small + (300 << 10), "the peak rose from {small} to {large} bytes");
 }
 
+/// The number of allocations measures the work.
+#[test]
+fn work_does_not_grow_with_the_square_of_the_depth() {
+    let [shallow_count, deep_count] = [250, 1000].map(|depth| {
+        let (mut fixture, mut parent) = (Fixture::new(), InodeId::ROOT);
+        for number in 2..2 + depth {
+            let directory = InodeId::new(ShardId(number as u16 % 2), number);
+            fixture.add_inode(directory, FileKind::Directory, parent);
+            fixture.add_entry(parent, "child", directory, FileKind::Directory);
+            parent = directory;
+        }
+        let run_repair = || {
+            let root = fixture.run_repair().copies.find_inode(InodeId::ROOT).unwrap().unwrap();
+            assert_eq!(root.account.get_contents().to_usage().inode_count, depth);
+        };
+        allocation_counter::measure(run_repair).count_total
+    });
+    assert!(deep_count < 6 * shallow_count, "{shallow_count} and {deep_count} allocations");
+}
+
 #[test]
 fn each_directory_keeps_one_name_and_each_cycle_is_cut_once() {
     let mut fixture = Fixture::new();

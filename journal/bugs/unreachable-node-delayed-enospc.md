@@ -10,6 +10,6 @@ tried the write again, until the deadline for garbage collection.
 4 ended with `EIO`, two of them at once after everything was deleted. If only the silent node would complete a placement, the write waits for
 that node and reclaims no space. The change was undone.
 
-**Left to try.** Let that placement fail with `NoSpace`, and wait for the silent node in `wait_for_space`.
+**Fix.** If no node has garbage, the mount renews its marks after the wait. So it refuses the write after one round, which takes half of `request_timeout`.
 
-**Test.** `known_issue_full_cluster_refuses_a_write_in_time_with_an_unreachable_node`.
+**Test.** `full_cluster_refuses_a_write_in_time_with_an_unreachable_node`.

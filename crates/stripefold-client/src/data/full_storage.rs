@@ -76,12 +76,18 @@ impl Context {
             let (nodes, parity_count) =
                 list_sample_nodes(cluster, &cluster.get_map(), RECLAIMING_GROUP_COUNT);
             let mut replies = std::pin::pin!(query_nodes(cluster, nodes, required_bytes));
-            let (mut has_garbage, mut reply_count) = (false, 0);
+            let (mut has_garbage, mut reply_count, mut full_nodes) = (false, 0, Vec::new());
             while let Some((node, space)) = replies.next().await {
                 reply_count += 1;
-                self.nodes.set_full(node.id, space.available_bytes < required_bytes);
+                let is_full = space.available_bytes < required_bytes;
+                self.nodes.set_full(node.id, is_full);
+                full_nodes.extend(is_full.then_some(node.id));
                 // Other mounts can have taken the space that was reclaimed.
                 has_garbage |= space.is_reclaiming || space.reclaimed_bytes >= required_bytes;
+            }
+            // The marks can have ended during the wait for a silent node.
+            if !has_garbage {
+                full_nodes.into_iter().for_each(|id| self.nodes.set_full(id, true));
             }
             // Too few nodes for any stripe tell nothing about the space.
             if reply_count <= parity_count {

@@ -357,8 +357,7 @@ fn write_keeps_waiting_for_space_while_all_storage_nodes_restart() {
 }
 
 #[test]
-#[should_panic(expected = "the refusal took")]
-fn known_issue_full_cluster_refuses_a_write_in_time_with_an_unreachable_node() {
+fn full_cluster_refuses_a_write_in_time_with_an_unreachable_node() {
     run_test(2, limit_capacity, async |fixture| {
         let mount = fixture.cluster.add_mount("mount").await;
         fill_cluster(&mount, "first").await;

@@ -147,7 +147,8 @@ fn status_stays_available_during_many_leadership_transfers() {
 
 #[test]
 fn nodes_are_added_drained_and_removed_without_losing_data() {
-    let cluster = TestCluster::start();
+    let cluster =
+        TestCluster::configure().with_setting(crate::membership::CAPACITY_SETTING).start();
     let contents = generate_bytes(1, 20 << 20);
     fs::write(cluster.get_mountpoint(0).join("file"), &contents).unwrap();
     let get_node =

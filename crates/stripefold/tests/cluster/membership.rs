@@ -23,8 +23,12 @@ const WRITE_INTERVAL: Duration = Duration::from_millis(25);
 /// Longer than the interval at which log counters reach their witnesses' disks.
 const WITNESS_DELAY: Duration = Duration::from_secs(4);
 
+/// No slot moves to a node that is 95% full. Without a capacity, that depends on the host's disk.
+pub const CAPACITY_SETTING: &str = "storage_capacity=2GiB";
+
 fn configure_cluster() -> ClusterBuilder {
     TestCluster::configure()
+        .with_setting(CAPACITY_SETTING)
         .with_setting("node_out_timeout=2s")
         .with_setting("garbage_retention=1s")
 }

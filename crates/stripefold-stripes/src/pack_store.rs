@@ -2,7 +2,9 @@
 
 use bytes::Bytes;
 use futures::future::try_join_all;
-use stripefold_protocol::{ErasureCode, Errno, Error, ExtentData, Result, Stripe, StripeId};
+use stripefold_protocol::{
+    ErasureCode, Errno, Error, ExtentData, MAX_FRAGMENT_LENGTH, Result, Stripe, StripeId,
+};
 use stripefold_rpc::ClusterClient;
 
 use crate::compression::compress_data;
@@ -33,9 +35,35 @@ fn has_full_code(placement: &Placement) -> bool {
     placement.get_data_count() == placement.group.code.data_count
 }
 
+async fn store_pack(
+    writer: &StripeWriter,
+    data: &Bytes,
+    allocate_id: impl Fn() -> StripeId,
+    may_use_reserve: bool,
+) -> Result<StoredData<()>> {
+    let (mut deadline, mut class) = (RewriteDeadline::new(&writer.nodes), SpaceClass::Unreserved);
+    let reserve_stripe = || (allocate_id(), ());
+    loop {
+        let can_escalate = may_use_reserve && matches!(class, SpaceClass::Unreserved);
+        let store = store_stripes(writer, reserve_stripe, data, deadline.get_time(), class);
+        class = match store.await {
+            Ok(stored) if stored.placement.has_failed_holder(&writer.nodes) => {
+                deadline.renew_time();
+                SpaceClass::Unreserved
+            }
+            Err(Error::Posix(Errno::NoSpace)) if can_escalate => {
+                SpaceClass::Reserved { full_nodes: Vec::new() }
+            }
+            result => return result,
+        };
+    }
+}
+
 impl PackStore {
     /// One full stripe at k = 4.
     pub const MAX_PACK_LENGTH: usize = 4 << 20;
+    /// One stripe at any k.
+    pub const MAX_COMPRESSED_PACK_LENGTH: usize = MAX_FRAGMENT_LENGTH as usize;
 
     pub fn new(cluster: ClusterClient) -> Self {
         Self::from_nodes(StorageNodes::new(cluster))
@@ -100,23 +128,28 @@ impl PackStore {
         allocate_id: impl Fn() -> StripeId,
         may_use_reserve: bool,
     ) -> Result<StoredPack> {
-        let (writer, mut deadline) = (&self.writer, RewriteDeadline::new(&self.writer.nodes));
-        let reserve_stripe = || (allocate_id(), ());
-        let mut class = SpaceClass::Unreserved;
-        loop {
-            let can_escalate = may_use_reserve && matches!(class, SpaceClass::Unreserved);
-            let store = store_stripes(writer, reserve_stripe, data, deadline.get_time(), class);
-            class = match store.await {
-                Ok(stored) if stored.placement.has_failed_holder(&writer.nodes) => {
-                    deadline.renew_time();
-                    SpaceClass::Unreserved
-                }
-                Err(Error::Posix(Errno::NoSpace)) if can_escalate => {
-                    SpaceClass::Reserved { full_nodes: Vec::new() }
-                }
-                result => return result.map(StoredPack),
-            };
-        }
+        store_pack(&self.writer, data, allocate_id, may_use_reserve).await.map(StoredPack)
+    }
+
+    /// Like [`Self::write_pack`] with the reserve, for up to [`Self::MAX_COMPRESSED_PACK_LENGTH`] bytes
+    /// that were compressed before. They are compressed again if that saves space.
+    pub async fn write_compressed_pack(
+        &self,
+        data: &Bytes,
+        allocate_id: impl Fn() -> StripeId,
+    ) -> Result<StoredPack> {
+        let (writer, source) = (&self.wide_writer, data.clone());
+        let compressed = writer.nodes.runtime.run_blocking(move || compress_data(&source)).await?;
+        let Some(compressed) =
+            compressed.filter(|_| data.len() <= Self::MAX_COMPRESSED_PACK_LENGTH)
+        else {
+            return self.write_pack(data, allocate_id, true).await;
+        };
+        let compressed_length = Some(compressed.len() as u32);
+        let allocate_id = || allocate_id().mark_repacked(compressed_length);
+        let mut stored = store_pack(writer, &compressed.into(), allocate_id, true).await?;
+        stored.stripes[0].length = data.len() as u32;
+        Ok(StoredPack(stored))
     }
 
     /// Like [`Self::read_range`], for a stripe that many clients read.

@@ -240,8 +240,7 @@ pub(crate) fn update_counts(
         if let StoredCount::Bytes(previous_count) = previous {
             retention::observe_reference_count(applier, stripe, previous_count, count)?;
         }
-        // Compaction does not compress, so a compressed pack waits for repacking.
-        let is_sparse = |count| count <= u64::from(stripe.length) / 2 && !stripe.is_compressed();
+        let is_sparse = |count| count <= u64::from(stripe.length) / 2;
         let was_sparse = matches!(previous, StoredCount::Bytes(count) if is_sparse(count));
         let key = build_stripe_key(stripe.id);
         let is_increase = !is_new && byte_count > 0;

@@ -12,8 +12,9 @@ use stripefold_sim::{SimulatedMount, create_location};
 use stripefold_stripes::{PackStore, StripeChecker, StripeHealth};
 
 use crate::fixture::*;
-use crate::packs::{FILE_LENGTH, TIMEOUT};
+use crate::packs::{FILE_LENGTH, Files, TIMEOUT};
 use crate::repacking::{REPACK_DELAY, run_repack_test};
+use crate::space::{fill_cluster, limit_capacity};
 
 impl Fixture {
     /// Each byte has 2 random bits, so it compresses to about a third.
@@ -35,6 +36,22 @@ impl Fixture {
         };
         self.cluster.wait_until_ok("compression", TIMEOUT, check_stripes).await;
         self.get_stripes(inode).await[0]
+    }
+
+    async fn write_compressed_files(&self, mount: &SimulatedMount, count: usize) -> Files {
+        let mut files = Vec::new();
+        for index in 0..count {
+            let location = (InodeId::ROOT, &*index.to_string());
+            files.push(self.write_text(mount, location, FILE_LENGTH).await);
+            // A small cluster has no room for all of them uncompressed.
+            if files.len() % 200 == 0 {
+                self.world.sleep(2 * REPACK_DELAY).await;
+            }
+        }
+        for (inode, _) in &files {
+            self.wait_until_compressed(*inode).await;
+        }
+        files
     }
 
     pub fn get_holder_address(&self, stripe: &Stripe, fragment_index: u8) -> Address {
@@ -234,4 +251,55 @@ fn checker_finds_the_readable_ranges_of_a_compressed_stripe() {
             );
         },
     );
+}
+
+/// Repacking can be paused, and finds no space on a full cluster.
+#[test]
+fn deleted_compressed_files_return_their_space_on_a_full_cluster() {
+    run_repack_test(
+        |options| limit_capacity(&mut options.settings),
+        async |fixture, mount| {
+            let files = fixture.write_compressed_files(&mount, 1000).await;
+            fill_cluster(&mount, "filler").await;
+            let files = remove_most_files(&mount, files).await;
+            // This waits for the compaction.
+            fixture.write_file(256 * KIB).await;
+            let moved_bytes = fixture.take_count("stripefold_metadata_repacked_bytes_total");
+            assert!(moved_bytes as usize > files.len() * FILE_LENGTH / 2, "{moved_bytes}");
+            fixture.assert_contents(&files).await;
+            check_references(&fixture.cluster).await.unwrap();
+        },
+    );
+}
+
+#[test]
+fn sparse_compressed_pack_is_compacted_into_a_narrow_compressed_stripe() {
+    run_repack_test(
+        |options| options.storage_node_count = 6,
+        async |fixture, mount| {
+            let files = fixture.write_compressed_files(&mount, 200).await;
+            fixture.storage_nodes[..2].iter().for_each(|node| node.machine.kill());
+            let files = remove_most_files(&mount, files).await;
+            fixture.world.sleep(REPACK_DELAY).await;
+            let mut narrow_count = 0;
+            for (inode, _) in &files {
+                let stripe = fixture.get_stripes(*inode).await[0];
+                assert!(stripe.is_compressed(), "{stripe:?}");
+                narrow_count += usize::from(stripe.data_count == 2);
+            }
+            assert!(narrow_count > files.len() / 2, "{narrow_count} files have moved");
+            fixture.storage_nodes[2..4].iter().for_each(|node| node.machine.kill());
+            fixture.storage_nodes[..2].iter().for_each(|node| node.start());
+            fixture.assert_contents(&files).await;
+            check_references(&fixture.cluster).await.unwrap();
+        },
+    );
+}
+
+/// Returns each fifth of `files`, whose names are their indexes.
+async fn remove_most_files(mount: &SimulatedMount, files: Files) -> Files {
+    for index in (0..files.len()).filter(|index| index % 5 > 0) {
+        mount.unlink(&create_location(InodeId::ROOT, index.to_string())).await.unwrap();
+    }
+    files.into_iter().step_by(5).collect()
 }

@@ -15,7 +15,7 @@ use crate::fixture::*;
 pub const TIMEOUT: Duration = Duration::from_secs(30);
 pub const FILE_LENGTH: usize = 16 * KIB;
 
-type Files = Vec<(InodeId, Vec<u8>)>;
+pub type Files = Vec<(InodeId, Vec<u8>)>;
 
 fn run_staging_test(seed_count: u64, configure: fn(&mut Settings), test: impl AsyncFn(&Fixture)) {
     let configure = |settings: &mut Settings| {

@@ -98,13 +98,15 @@ impl Packer {
         let mut items: Vec<GarbageItem<Stripe>> =
             self.leader.read_queue(cursor, last_index).await?;
         items.truncate(max_count);
-        let (mut open_pack, mut requeued_packs) = (PackContent::default(), PackContent::default());
+        let (mut open_packs, mut requeued_packs) =
+            ([false, true].map(PackContent::new), PackContent::default());
         requeued_packs.commit.is_incomplete = true;
         let mut read_error: Option<Error> = None;
         let mut leased_count = 0;
         for item in &items {
             match self.leader.read_sparse_pack(item.value).await {
                 Ok((files, has_leased_file)) => {
+                    let open_pack = &mut open_packs[usize::from(item.value.is_compressed())];
                     let parts = split_files(files);
                     // The last entry cannot tell whether an earlier one has met a conflict.
                     let is_split = parts.len() > 1;
@@ -113,7 +115,7 @@ impl Packer {
                     }
                     leased_count += usize::from(has_leased_file);
                     let is_incomplete = is_split || has_leased_file;
-                    let pack = if is_incomplete { &mut requeued_packs } else { &mut open_pack };
+                    let pack = if is_incomplete { &mut requeued_packs } else { open_pack };
                     pack.commit.sparse_packs.push(*item);
                 }
                 Err(error) => {
@@ -122,7 +124,7 @@ impl Packer {
                 }
             }
         }
-        self.commit_packs(vec![open_pack, requeued_packs]).await?;
+        self.commit_packs(open_packs.into_iter().chain([requeued_packs]).collect()).await?;
         read_error.map_or(Ok(if leased_count == items.len() { 0 } else { items.len() }), Err)
     }
 }

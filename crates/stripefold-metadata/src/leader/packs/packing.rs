@@ -31,18 +31,27 @@ pub struct PackContent {
     pub commit: PackCommit,
     length: usize,
     extent_count: usize,
+    should_compress: bool,
 }
 
 impl PackContent {
+    pub fn new(should_compress: bool) -> Self {
+        Self { should_compress, ..Self::default() }
+    }
+
     /// Returns the present content if `files` do not fit beside it, and starts a new pack.
     pub fn add_files(&mut self, files: Vec<FileRanges>) -> Option<Self> {
         let extents = files.iter().flat_map(|file| &file.extents);
         let length = extents.clone().map(|extent| extent.data.get_length() as usize).sum::<usize>();
         let extent_count = extents.count();
-        let is_full = self.length + length > PackStore::MAX_PACK_LENGTH
+        let max_length = match self.should_compress {
+            true => PackStore::MAX_COMPRESSED_PACK_LENGTH,
+            false => PackStore::MAX_PACK_LENGTH,
+        };
+        let is_full = self.length + length > max_length
             || self.extent_count + extent_count > MAX_PACK_EXTENT_COUNT
             || self.commit.files.len() + files.len() > MAX_PACK_FILE_COUNT;
-        let full_pack = is_full.then(|| std::mem::take(self));
+        let full_pack = is_full.then(|| std::mem::replace(self, Self::new(self.should_compress)));
         self.length += length;
         self.extent_count += extent_count;
         self.commit.files.extend(files);
@@ -167,12 +176,13 @@ impl Packer {
         join_all(packs.into_iter().map(|pack| self.commit_pack(pack))).await.into_iter().collect()
     }
 
-    async fn commit_pack(&self, PackContent { mut commit, length, .. }: PackContent) -> Result<()> {
+    async fn commit_pack(&self, content: PackContent) -> Result<()> {
+        let PackContent { mut commit, length, should_compress, .. } = content;
         if commit.files.is_empty() && commit.sparse_packs.is_empty() {
             return Ok(());
         }
         if length > 0 {
-            self.store_files(&mut commit.files, length).await?;
+            self.store_files(&mut commit.files, length, should_compress).await?;
         }
         let leader = &self.leader;
         let output = leader.propose_deferred(Command::CommitPack(commit)).await?;
@@ -189,7 +199,12 @@ impl Packer {
     }
 
     /// Writes the `length` inline bytes of `files`, and makes their extents refer to the stripes.
-    async fn store_files(&self, files: &mut [FileRanges], length: usize) -> Result<()> {
+    async fn store_files(
+        &self,
+        files: &mut [FileRanges],
+        length: usize,
+        should_compress: bool,
+    ) -> Result<()> {
         let mut data = Vec::with_capacity(length);
         for extent in files.iter().flat_map(|file| &file.extents) {
             if let ExtentData::Inline(bytes) = &extent.data {
@@ -197,10 +212,13 @@ impl Packer {
             }
         }
         let allocate_id = || self.allocate_id(true);
-        // A compaction frees at least twice what it writes. Staged data can wait for space.
+        // A compaction frees at least twice the user data that it writes. Staged data can wait for space.
         let may_use_reserve = self.source == PackSource::SparsePacks;
         let store = &self.leader.packs.store;
-        let stored = store.write_pack(&data.into(), allocate_id, may_use_reserve).await?;
+        let stored = match should_compress {
+            true => store.write_compressed_pack(&data.into(), allocate_id).await?,
+            false => store.write_pack(&data.into(), allocate_id, may_use_reserve).await?,
+        };
         let mut position = 0;
         for file in files {
             let sources = std::mem::take(&mut file.extents);

@@ -6,13 +6,14 @@ use bytesize::ByteSize;
 use futures::FutureExt;
 use futures::future::join_all;
 use stripefold_client::{AllocateMode, OpenOptions};
-use stripefold_protocol::metadata::RenameMode;
+use stripefold_protocol::metadata::{AcquireLeases, LeaseKey, RenameMode};
 use stripefold_protocol::{
-    Errno, InodeId, NodeKind, RaftGroupId, Settings, ShardId, UserCredentials,
+    CacheId, Errno, InodeId, NodeKind, RaftGroupId, Settings, ShardId, UserCredentials,
 };
 use stripefold_sim::{FileModel, SimulatedMount, TreeModel, create_location, generate_content};
 
 use crate::fixture::*;
+use crate::packs::TIMEOUT;
 
 pub fn limit_capacity(settings: &mut Settings) {
     settings.storage_capacity = Some(ByteSize::mib(8));
@@ -87,6 +88,48 @@ fn write_is_refused_quickly_and_works_again_right_after_a_deletion() {
         }
         fixture.writer.write(handle, 0, &data).await.unwrap();
         close_file(&fixture.writer, handle).await.unwrap();
+    });
+}
+
+#[test]
+fn leased_file_delays_no_refusal_and_its_sparse_pack_is_compacted_after_the_lease() {
+    let configure = |settings: &mut Settings| {
+        limit_capacity(settings);
+        settings.inline_limit = Settings::default().inline_limit;
+    };
+    run_test(2, configure, async |fixture| {
+        let mount = fixture.cluster.add_mount("mount").await;
+        mount.client.keep_sessions_open();
+        let files = fixture.write_small_files(&mount, 20).await;
+        fixture.wait_until_packed().await;
+        let (inode, shard) = (files[0].0, files[0].0.get_shard());
+        let packs = fixture.get_stripes(inode).await;
+        assert_eq!(fixture.get_stripes(files[1].0).await, packs);
+        let (session, keys) =
+            (mount.client.find_session(shard).unwrap(), vec![LeaseKey::Contents(inode)]);
+        let request = AcquireLeases { session, cache: CacheId(1), urgent_keys: keys.clone(), keys };
+        let deadline = mount.client.get_runtime().now() + TIMEOUT;
+        let grants = mount.client.get_cluster().call_leader(shard, &request, deadline).await;
+        assert!(grants.unwrap()[0].is_some());
+        for index in 1..20 {
+            mount.unlink(&create_location(InodeId::ROOT, index.to_string())).await.unwrap();
+        }
+        let filler_count = fill_cluster(&mount, "filler").await.len();
+        let (_, handle) = fixture.create_file().await;
+        let data = fixture.generate_data(2 * MIB);
+        let (result, duration) =
+            fixture.measure_duration(fixture.writer.write(handle, 0, &data)).await;
+        assert_eq!(result, Err(Errno::NoSpace.into()));
+        assert!(duration < Settings::default().request_timeout, "the refusal took {duration:?}");
+        assert_eq!(fixture.get_stripes(inode).await, packs);
+
+        for index in 0..filler_count {
+            mount.unlink(&create_location(InodeId::ROOT, format!("filler-{index}"))).await.unwrap();
+        }
+        mount.client.shut_down().await.unwrap();
+        fixture.sleep_milliseconds(10_000).await;
+        assert_ne!(fixture.get_stripes(inode).await, packs);
+        fixture.assert_content(inode, &files[0].1).await;
     });
 }
 

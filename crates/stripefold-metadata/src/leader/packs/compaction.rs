@@ -19,8 +19,15 @@ const MAX_BATCH_PACK_COUNT: usize = 64;
 impl Leader {
     /// True if the compaction of a pack that was queued up to `index` will still return space.
     pub async fn is_compacting(self: &Arc<Self>, cursor: &mut Cursor, index: u64) -> Result<bool> {
-        Ok(!self.packs.has_compaction_failed.load(Ordering::Relaxed)
-            && !self.read_queue::<Stripe>(cursor, index).await?.is_empty())
+        if self.packs.has_compaction_failed.load(Ordering::Relaxed) {
+            return Ok(false);
+        }
+        let items = self.read_queue::<Stripe>(cursor, index).await?;
+        let leased_files = self.packs.leased_files.lock().clone();
+        Ok(self.read(|reader| {
+            let mut files = items.iter().map(|item| leased_files.get(&item.value.id));
+            files.any(|file| file.is_none_or(|id| !reader.has_data_lease(*id)))
+        }))
     }
 
     /// Returns the ranges that refer to `pack`, with their bytes inline, and whether a data lease excludes some.
@@ -29,15 +36,18 @@ impl Leader {
         let mut files = self.read_for_packing(list_extents).await?;
         // Most of these are closed soon. Repacking moves the others.
         files.retain(|file| !file.is_unlinked);
-        let file_count = files.len();
-        self.read(|reader| files.retain(|file| !reader.has_data_lease(file.inode)));
-        let has_leased_file = files.len() < file_count;
+        let leased_file = self
+            .read(|reader| files.extract_if(.., |file| reader.has_data_lease(file.inode)).last());
+        match &leased_file {
+            Some(file) => self.packs.leased_files.lock().insert(pack.id, file.inode),
+            None => self.packs.leased_files.lock().remove(&pack.id),
+        };
         let extents = Vec::from_iter(files.iter().flat_map(|file| &file.extents));
         let contents = self.load_extents(&extents).await;
         for (extent, content) in files.iter_mut().flat_map(|file| &mut file.extents).zip(contents) {
             extent.data = ExtentData::Inline(content?.into());
         }
-        Ok((files, has_leased_file))
+        Ok((files, leased_file.is_some()))
     }
 }
 

@@ -6,12 +6,14 @@ mod packing;
 mod repacking;
 mod staging_credits;
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 
 use parking_lot::Mutex;
 use stripefold_platform::Instant;
 use stripefold_protocol::timing::Tunable;
+use stripefold_protocol::{InodeId, StripeId};
 use stripefold_stripes::PackStore;
 
 pub use self::repacking::RepackBudget;
@@ -26,11 +28,14 @@ pub struct Packs {
     /// Staging credits are granted until then.
     credit_end: Mutex<Instant>,
     has_compaction_failed: AtomicBool,
+    /// For each queued sparse pack that a data lease has kept, such a file.
+    leased_files: Mutex<BTreeMap<StripeId, InodeId>>,
 }
 
 impl Packs {
     pub fn new(store: Arc<PackStore>, staging_budget: Arc<StagingBudget>, now: Instant) -> Self {
         let credit_end = Mutex::new(now + MAX_PACKING_LAG.get_value());
-        Self { store, staging_budget, credit_end, has_compaction_failed: AtomicBool::new(false) }
+        let (has_compaction_failed, leased_files) = Default::default();
+        Self { store, staging_budget, credit_end, has_compaction_failed, leased_files }
     }
 }

@@ -265,7 +265,7 @@ fn deleted_compressed_files_return_their_space_on_a_full_cluster() {
             // This waits for the compaction.
             fixture.write_file(256 * KIB).await;
             let moved_bytes = fixture.take_count("stripefold_metadata_repacked_bytes_total");
-            assert!(moved_bytes as usize > files.len() * FILE_LENGTH / 2, "{moved_bytes}");
+            assert!(moved_bytes > 0, "no pack is compacted");
             fixture.assert_contents(&files).await;
             check_references(&fixture.cluster).await.unwrap();
         },

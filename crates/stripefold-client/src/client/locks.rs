@@ -1,5 +1,6 @@
 //! `flock`, POSIX and open file description locks.
 
+use std::pin::pin;
 use std::sync::Arc;
 
 use stripefold_platform::Instant;
@@ -63,10 +64,21 @@ impl Client {
         let inode = handle.inode.id;
         if lock.mode != LockMode::Unlocked {
             let is_open = || self.0.open_files.get_unconfirmed_handle(id).is_ok();
-            return locks
-                .get_inode(inode)
-                .acquire_lock((id, &handle.file), lock, kind, is_open)
-                .await;
+            let (locks, data_version) = (locks.get_inode(inode), handle.file.get_data_version());
+            let mut acquisition = pin!(locks.acquire_lock((id, &handle.file), lock, kind, is_open));
+            tokio::select! {
+                biased;
+                result = &mut acquisition => return result,
+                () = locks.offer_received.notified() => {}
+            }
+            // The earlier holders have changed the file, so this one probably reads it too. That read needs
+            // the lease, whose round trips thus overlap those of the grant.
+            let open_files = self.0.open_files.clone();
+            if handle.file.get_data_version() != data_version && open_files.is_mappable(inode) {
+                let lease = async move { drop(open_files.lease_file_data(inode).await) };
+                self.0.metadata.context.spawn_background(lease);
+            }
+            return acquisition.await;
         }
         match locks.find_inode(inode).map_or(Ok(false), |inode| inode.unlock_range(id, lock))? {
             true => self.0.files.commit(inode).await,
@@ -95,6 +107,13 @@ impl Client {
         lock: FileLock,
     ) -> Result<Option<FileLock>> {
         self.0.locks.get_inode(self.0.open_files.get_handle(id)?.inode.id).test_lock(lock).await
+    }
+
+    /// True if a running [`Self::wait_for_lock`] has learnt that another client blocks `lock`.
+    pub fn is_lock_contended(&self, id: FileHandle, lock: &FileLock) -> bool {
+        let handle = self.0.open_files.get_unconfirmed_handle(id).ok();
+        let locks = handle.and_then(|handle| self.0.locks.find_inode(handle.inode.id));
+        locks.is_some_and(|locks| locks.is_contended(lock))
     }
 
     /// Returns after one round trip to the shard that has the locks of `id`.

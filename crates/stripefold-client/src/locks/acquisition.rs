@@ -51,7 +51,11 @@ impl QueuedRequest<'_> {
                     () = stage_changed.notified() => {}
                     reply = inode.send_request(*lock, *kind, ticket) => match reply {
                         Ok(LockReply::Conflict(_)) => return Err(Errno::WouldBlock.into()),
-                        Ok(LockReply::Queued { ticket: new_ticket }) => ticket = Some(new_ticket),
+                        Ok(LockReply::Queued { ticket: new_ticket }) => {
+                            ticket = Some(new_ticket);
+                            let mut state = inode.state.lock();
+                            state.requests.entry(self.id).and_modify(|own| own.is_contended = true);
+                        }
                         // Each failover restarts the long poll, although the shard keeps answering.
                         Err(Error::Timeout) if *kind == LockRequestKind::Wait && inode.has_term() => {}
                         reply => _ = reply?,
@@ -92,7 +96,14 @@ impl InodeLocks {
             let id = self.update(|state| {
                 let (stage, stage_changed) = (Stage::Queued, stage_changed.clone());
                 state.last_request_id += 1;
-                let request = Request { lock, can_wait, arrival_time, stage, stage_changed };
+                let request = Request {
+                    lock,
+                    can_wait,
+                    arrival_time,
+                    stage,
+                    stage_changed,
+                    is_contended: false,
+                };
                 state.requests.insert(state.last_request_id, request);
                 state.last_request_id
             });
@@ -127,6 +138,15 @@ impl InodeLocks {
             })
         };
         self.retry_request(kind, attempt).await
+    }
+
+    /// True if the shard has queued a request that is still waiting, and whose obstacle also blocks `lock`.
+    pub fn is_contended(&self, lock: &FileLock) -> bool {
+        self.state.lock().requests.values().any(|request| {
+            request.is_contended
+                && request.stage != Stage::Reserved
+                && request.lock.is_covered_by([lock])
+        })
     }
 
     /// Returns a lock of another owner that conflicts with `lock`.
@@ -270,7 +290,10 @@ impl InodeLocks {
                 let runtime = locks.metadata.get_runtime();
                 let poll_end = runtime.now() + LONG_POLL_DURATION;
                 match locks.call_shard(request.session, &request, LONG_POLL_DURATION).await {
-                    Ok(LockReply::Offered { ticket }) => request.ticket = Some(ticket),
+                    Ok(LockReply::Offered { ticket }) => {
+                        request.ticket = Some(ticket);
+                        this.offer_received.notify_waiters();
+                    }
                     // At its deadline a call returns the error of its last failover.
                     Err(error) if error.is_transient() && runtime.now() >= poll_end => {
                         break Err(Error::Timeout);

@@ -17,6 +17,9 @@ pub(crate) struct SavedLocks {
     claims: Vec<FileLock>,
     /// Changes depend on the locks.
     is_fenced: bool,
+    /// Their recalls are acknowledged, so the shard repeats them only with its waiters' next long polls.
+    #[serde(default)]
+    demands: Vec<FileLock>,
 }
 
 impl Locks {
@@ -31,6 +34,7 @@ impl Locks {
                 held: state.held.clone(),
                 claims: state.claims.clone(),
                 is_fenced: state.dependency.is_some(),
+                demands: state.list_demands(),
             }
         });
         saved.collect()
@@ -45,6 +49,8 @@ impl Locks {
                     .map(|session| self.metadata.sessions.add_lock_dependency(session));
                 (state.session, state.grant, state.held) = (session, saved.grant, saved.held);
                 state.claims = saved.claims;
+                let now = self.metadata.get_runtime().now();
+                saved.demands.into_iter().for_each(|lock| state.add_demand(lock, now));
             });
         }
         // A waiter of the previous process can have received a grant in any session.

@@ -53,6 +53,8 @@ pub(crate) struct InodeLocks {
     state: Mutex<LockState>,
     /// Serializes the returns of the grant.
     returning: tokio::sync::Mutex<()>,
+    /// Signals that the shard is about to grant a lock after a wait.
+    pub offer_received: tokio::sync::Notify,
 }
 
 impl Locks {
@@ -93,8 +95,9 @@ impl Locks {
         if let Some(inode) = entry.upgrade() {
             return inode;
         }
-        let (state, returning) = Default::default();
-        let inode = Arc::new(InodeLocks { id, locks: self.clone(), state, returning });
+        let (state, returning, offer_received) = Default::default();
+        let inode =
+            Arc::new(InodeLocks { id, locks: self.clone(), state, returning, offer_received });
         *entry = Arc::downgrade(&inode);
         drop(inodes);
         self.metadata.context.spawn_background(inode.clone().return_idle_grants());

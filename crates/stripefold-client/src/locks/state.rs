@@ -34,6 +34,8 @@ pub(super) struct Request {
     pub arrival_time: Instant,
     pub stage: Stage,
     pub stage_changed: Arc<Notify>,
+    /// The shard has queued it behind another client.
+    pub is_contended: bool,
 }
 
 #[derive(Default)]
@@ -126,6 +128,10 @@ impl LockState {
     /// A lock of another owner on this client.
     pub fn find_conflict(&self, lock: &FileLock) -> Option<FileLock> {
         self.list_used_locks().find(|used| are_conflicting(used, lock)).copied()
+    }
+
+    pub fn list_demands(&self) -> Vec<FileLock> {
+        self.demands.iter().map(|(lock, _)| *lock).collect()
     }
 
     pub fn add_demand(&mut self, lock: FileLock, now: Instant) {

@@ -124,7 +124,7 @@ pub enum LockReply {
     /// The answer to a test.
     Free,
     Conflict(FileLock),
-    /// The long poll has ended. A request with this ticket keeps its position, on any leader.
+    /// The lock is contended, or the long poll has ended. A request with this ticket keeps its position, on any leader.
     Queued {
         ticket: u64,
     },

@@ -294,3 +294,50 @@ fn unlock_that_would_exceed_the_range_limit_is_refused() {
         assert_eq!(result, Err(Errno::WouldBlock.into()));
     });
 }
+
+#[test]
+fn waiters_learn_at_once_that_a_lock_is_held_and_never_that_an_unused_grant_is() {
+    run_default_scenario(async |scenario @ Scenario { a, .. }| {
+        let (holder, _) = open_on_both(scenario).await;
+        let waiters = open_on_new_mounts(scenario, holder.inode, 3).await;
+        for (holder_mode, is_held) in [(Unlocked, false), (Exclusive, true)] {
+            set_lock(a, &holder, Flock, Exclusive).await.unwrap();
+            set_lock(a, &holder, Flock, holder_mode).await.unwrap();
+            let checks = join_all(waiters.iter().map(async |(mount, file)| {
+                let lock = create_lock(file, Flock, Shared);
+                let mut wait = std::pin::pin!(mount.client.wait_for_lock(file.handle, lock));
+                while futures::poll!(&mut wait).is_pending() {
+                    if mount.client.is_lock_contended(file.handle, &lock) {
+                        return true;
+                    }
+                    scenario.sleep(Duration::from_micros(50)).await;
+                }
+                set_lock(mount, file, Flock, Unlocked).await.unwrap();
+                false
+            }));
+            let results = a.client.get_runtime().run_with_timeout(PROPAGATION_DELAY, checks).await;
+            assert_eq!(results, Ok(vec![is_held; waiters.len()]));
+        }
+    });
+}
+
+#[test]
+fn restarted_holder_passes_the_lock_to_an_earlier_waiter_at_its_unlock() {
+    run_default_scenario(async |scenario @ Scenario { a, b, .. }| {
+        let (holder, waiter) = open_on_both(scenario).await;
+        set_lock(a, &holder, Flock, Exclusive).await.unwrap();
+        let take_turns = async {
+            scenario.sleep(PROPAGATION_DELAY).await;
+            let next = crate::restarts::restart_mount(scenario, a).await;
+            for _ in 0..2 {
+                set_lock(&next, &holder, Flock, Unlocked).await.unwrap();
+                set_lock(&next, &holder, Flock, Exclusive).await.unwrap();
+            }
+        };
+        tokio::select! {
+            biased;
+            result = set_lock(b, &waiter, Flock, Exclusive) => result.unwrap(),
+            () = take_turns => panic!("the restarted holder has passed the waiter"),
+        }
+    });
+}

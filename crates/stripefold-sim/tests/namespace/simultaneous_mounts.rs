@@ -259,6 +259,32 @@ fn handover_of_a_lock_takes_no_longer_with_ten_times_the_waiters() {
 }
 
 #[test]
+fn handover_of_a_lock_sends_no_more_requests_with_ten_times_the_waiters() {
+    const METHODS: [&str; 7] = [
+        "RequestLock",
+        "ReturnLocks",
+        "PollLockRecalls",
+        "AcknowledgeLockRecall",
+        "AcquireLeases",
+        "AcknowledgeRevocations",
+        "Mutate",
+    ];
+    run_counted_scenario(8192, async |scenario, counters| {
+        let count_all =
+            || METHODS.iter().map(|method| count_requests(counters, method)).sum::<u64>();
+        for waiter_count in [25, 250] {
+            let initial_count = count_all();
+            increment_counter(scenario, waiter_count, Duration::ZERO).await;
+            let request_count = (count_all() - initial_count) as f64 / f64::from(waiter_count);
+            assert!(
+                (4.0..12.0).contains(&request_count),
+                "{request_count} with {waiter_count} waiters"
+            );
+        }
+    });
+}
+
+#[test]
 fn long_turns_of_a_lock_revoke_no_lease_of_each_waiter() {
     run_counted_scenario(8192, async |scenario, counters| {
         increment_counter(scenario, 30, Duration::from_millis(1400)).await;

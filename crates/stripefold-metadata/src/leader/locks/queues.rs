@@ -74,6 +74,8 @@ struct Pass<'a> {
     granted: Vec<(SessionId, FileLock)>,
     /// The earlier waiters whose conflicts have been recalled.
     blocked: Vec<(SessionId, FileLock)>,
+    /// A holder has not yet told one of them whether it uses its grant.
+    is_recall_pending: bool,
 }
 
 impl LockQueues {
@@ -86,6 +88,12 @@ impl LockQueues {
         self.queues.get(&inode).into_iter().for_each(|queue| queue.changed.notify_one());
     }
 
+    fn has_offer(&self, inode: InodeId, session: SessionId, lock: FileLock) -> bool {
+        self.queues
+            .get(&inode)
+            .is_some_and(|queue| find_offer(&queue.offers, session, lock).is_some())
+    }
+
     /// Returns false if a pass has decided the request.
     fn withdraw_request(&mut self, inode: InodeId, position: Position) -> bool {
         let waiter = self.queues.get_mut(&inode).and_then(|queue| queue.waiters.remove(position));
@@ -94,6 +102,10 @@ impl LockQueues {
         self.notify_queue(inode);
         true
     }
+}
+
+fn find_offer(offers: &[Offer], session: SessionId, lock: FileLock) -> Option<&Offer> {
+    offers.iter().rfind(|offer| (offer.session, offer.lock) == (session, lock))
 }
 
 fn remove_recalls(recalls: &mut LockRecalls, waiter: &mut Waiter) {
@@ -132,7 +144,7 @@ impl Pass<'_> {
         });
         // The first answer to an offer wins, so the queue advances at any round trip.
         if has_conflict(&self.granted) || !has_offer && (is_deferred || is_offered_elsewhere) {
-            return Decision::Stay;
+            return self.queue_request(waiter);
         }
         if is_lapsed {
             return Decision::Skip;
@@ -151,6 +163,15 @@ impl Pass<'_> {
         Decision::Grant
     }
 
+    /// For a request behind a lock or request of another client. A signal interrupts only a contended
+    /// request, so its client has to know that before the shard can become unavailable.
+    fn queue_request(&self, waiter: &Waiter) -> Decision {
+        match waiter.is_new && !self.is_recall_pending {
+            true => Decision::Reply(Ok(LockReply::Queued { ticket: waiter.ticket })),
+            false => Decision::Stay,
+        }
+    }
+
     fn recall_conflict(&mut self, waiter: &mut Waiter, conflict: LockConflict) -> Decision {
         let Waiter { session, lock, kind, .. } = *waiter;
         let is_waiting = kind == LockRequestKind::Wait;
@@ -160,7 +181,7 @@ impl Pass<'_> {
             // A recall by each waiter of each successive holder would take quadratic time.
             if self.blocked.iter().any(|(_, earlier)| earlier.is_covered_by([&lock])) {
                 remove_recalls(self.recalls, waiter);
-                return Decision::Stay;
+                return self.queue_request(waiter);
             }
             self.blocked.push((session, lock));
         }
@@ -183,11 +204,12 @@ impl Pass<'_> {
                 is_own_lock_held |= holder == session;
             }
         }
+        self.is_recall_pending |= is_waiting && held.is_none();
         let reply = match held {
             None => return Decision::Stay,
             Some(_) if conflict.is_claim && is_pending => return Decision::Stay,
             Some(_) if is_own_lock_held => Err(Errno::NoLocks.into()),
-            Some(_) if is_waiting => return Decision::Stay,
+            Some(_) if is_waiting => return self.queue_request(waiter),
             Some(_) if conflict.is_claim && demand.is_whole_file() => Err(Errno::NoLocks.into()),
             Some(held) => Ok(LockReply::Conflict(if conflict.is_claim { demand } else { held })),
         };
@@ -239,24 +261,30 @@ impl Leader {
         if lock.start > lock.end || lock.mode == LockMode::Unlocked {
             return Err(Errno::InvalidArgument.into());
         }
-        self.confirm_leadership().await?;
+        let lock = lock.remove_owner();
+        // The request that has got the offer was confirmed, and the grant is a log entry.
+        let is_answer = kind == LockRequestKind::Wait && ticket.is_some();
+        if !is_answer || !self.locks.queues.lock().has_offer(inode, session.id, lock) {
+            self.confirm_leadership().await?;
+        }
         let index = self.read(|reader| reader.index);
         let (reply, mut receiver) = oneshot::channel();
+        let is_new = kind == LockRequestKind::Wait && ticket.is_none();
         let position @ (ticket, _) = {
             let LockQueues { queues, request_count, .. } = &mut *self.locks.queues.lock();
             let Queue { waiters, offers, changed } = queues.entry(inode).or_insert_with(|| {
                 self.spawn(self.clone().serve_lock_queue(inode));
                 Queue::default()
             });
-            let (session, lock, arrival_time) =
-                (session.id, lock.remove_owner(), self.runtime.now());
-            let offer = offers.iter().rfind(|offer| (offer.session, offer.lock) == (session, lock));
+            let (session, arrival_time) = (session.id, self.runtime.now());
+            let offer = find_offer(offers, session, lock);
             let waiter = Waiter {
                 session,
                 lock,
                 kind,
                 ticket: ticket.unwrap_or_else(|| waiters.create_ticket(index)),
                 arrival_time,
+                is_new,
                 has_offer: offer.is_some(),
                 offer_round_trip: offer.map_or(Duration::ZERO, |offer| arrival_time - offer.time),
                 recalls: BTreeMap::new(),
@@ -325,6 +353,7 @@ impl Leader {
                         now,
                         granted,
                         blocked,
+                        is_recall_pending: false,
                     };
                     (pass.run(&mut queue.waiters), reader.index)
                 });

@@ -18,6 +18,8 @@ pub struct Waiter {
     pub kind: LockRequestKind,
     pub ticket: u64,
     pub arrival_time: Instant,
+    /// The request is blocking, and its client has no ticket yet.
+    pub is_new: bool,
     /// The request answers an offer, and no pass has examined it yet.
     pub has_offer: bool,
     /// The time from that offer to this request, or zero.
@@ -32,7 +34,7 @@ pub struct Waiters {
     /// The blocking requests for each lock.
     by_lock: BTreeMap<FileLock, BTreeSet<Position>>,
     by_session: BTreeSet<(SessionId, Position)>,
-    /// The requests that are non-blocking, or have an offer or a recall.
+    /// The requests that are non-blocking or new, or have an offer or a recall.
     active: BTreeSet<Position>,
     last_ticket: u64,
 }
@@ -56,7 +58,7 @@ impl Waiters {
         if is_blocking {
             self.by_lock.entry(waiter.lock).or_default().insert(position);
         }
-        if !is_blocking || waiter.has_offer || !waiter.recalls.is_empty() {
+        if !is_blocking || waiter.is_new || waiter.has_offer || !waiter.recalls.is_empty() {
             self.active.insert(position);
         }
         self.by_session.insert((waiter.session, position));
@@ -110,6 +112,7 @@ mod tests {
                 kind: LockRequestKind::Wait,
                 ticket: waiters.create_ticket(1),
                 arrival_time: Instant::default(),
+                is_new: false,
                 has_offer: false,
                 offer_round_trip: Duration::ZERO,
                 recalls: BTreeMap::new(),

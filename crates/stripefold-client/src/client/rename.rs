@@ -123,17 +123,22 @@ impl Client {
         names: [(InodeId, &Name); 2],
         mode: RenameMode,
     ) -> Result<()> {
-        let (cache, files, (directory, name)) = (&self.0.metadata.cache, &self.0.files, names[0]);
-        let shard = cache.locate_name(directory, name).shard;
-        let entry = cache.access_shard(shard, |cache| cache.get_last_known_entry(directory, name));
-        let file = entry.filter(|entry| entry.kind != FileKind::Directory);
-        OptionFuture::from(file.map(|entry| files.commit(entry.inode))).await.transpose()?;
+        let (cache, files) = (&self.0.metadata.cache, &self.0.files);
         let moved_count = if mode == RenameMode::Exchange { 2 } else { 1 };
-        let remaining_names = &names[usize::from(file.is_some())..moved_count];
+        let mut remaining_names = Vec::new();
+        for &(directory, name) in &names[..moved_count] {
+            let shard = cache.locate_name(directory, name).shard;
+            let entry =
+                cache.access_shard(shard, |cache| cache.get_last_known_entry(directory, name));
+            match entry.filter(|entry| entry.kind != FileKind::Directory) {
+                Some(file) => files.commit(file.inode).await?,
+                None => remaining_names.push((directory, name)),
+            }
+        }
         if files.has_unreported_losses() {
             Box::pin(self.save_moved_stores(&names[..moved_count])).await?;
         } else if !remaining_names.is_empty() && files.has_unsaved_stores() {
-            Box::pin(self.save_moved_stores(remaining_names)).await?;
+            Box::pin(self.save_moved_stores(&remaining_names)).await?;
         }
         Ok(())
     }

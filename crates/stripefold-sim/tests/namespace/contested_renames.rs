@@ -35,8 +35,7 @@ fn each_rename_to_a_contested_name_gets_its_result() {
 }
 
 #[test]
-#[should_panic(expected = "the file of name 1 lacks its write")]
-fn known_issue_exchange_saves_the_writes_of_both_names() {
+fn exchange_saves_the_writes_of_both_names() {
     run_default_scenario(async |scenario @ Scenario { a, b, .. }| {
         for index in 0..2 {
             let names = create_files(b, ROOT, &index.to_string(), 2).await;

@@ -530,7 +530,10 @@ fn parse_fatal_signals(status: &str) -> Option<u64> {
     let pending = get_mask("SigPnd:")? | get_mask("ShdPnd:")?;
     let handled = get_mask("SigBlk:")? | get_mask("SigIgn:")? | get_mask("SigCgt:")?;
     let nonfatal: u64 = NONFATAL_SIGNALS.iter().map(|signal| 1 << (signal - 1)).sum();
-    Some(pending & !handled & !nonfatal)
+    // A tracer can discard each signal but `SIGKILL`.
+    let is_traced = find_field(status, "TracerPid:").is_some_and(|id| id != "0");
+    let deliverable = if is_traced { 1 << (libc::SIGKILL - 1) } else { u64::MAX };
+    Some(pending & !handled & !nonfatal & deliverable)
 }
 
 #[cfg(test)]

@@ -21,8 +21,7 @@ fn wait_for_early_return(mut has_returned: impl FnMut() -> bool) {
 }
 
 #[test]
-#[should_panic(expected = "the rename has failed with EINTR")]
-fn known_issue_fatal_signal_that_a_debugger_suppresses_fails_no_call() {
+fn fatal_signal_that_a_debugger_suppresses_fails_no_call() {
     let builder = TestCluster::configure().with_metadata_nodes(1);
     let cluster = builder.with_setting("request_timeout=10min").start();
     let paths = ["source", "target"].map(|name| cluster.get_mountpoint(0).join(name));

@@ -1,9 +1,12 @@
 //! What this crate needs from the kernel.
 
+use std::collections::VecDeque;
 use std::io;
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
+use parking_lot::Mutex;
+use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 use stripefold_platform::{BoxFuture, Instant};
 use stripefold_protocol::{InodeId, Name, Timestamp};
@@ -58,10 +61,27 @@ pub enum HelperAction {
     WriteBack(Arc<WriteBack>),
 }
 
+/// What the helpers of one series of write-backs have read in `/proc`, so that they read each descriptor once.
+#[derive(Debug, Default)]
+pub struct DescriptorIndex {
+    /// The number of files in the series.
+    pub file_count: usize,
+    /// By process id.
+    pub processes: Mutex<FxHashMap<i32, ProcessDescriptors>>,
+}
+
+#[derive(Debug, Default)]
+pub struct ProcessDescriptors {
+    pub unread_numbers: VecDeque<i32>,
+    /// The numbers of the writable descriptors among the others, by inode number.
+    pub writable_numbers: FxHashMap<u64, Vec<i32>>,
+}
+
 #[derive(Debug, Default)]
 pub struct WriteBack {
     /// The helper duplicates a descriptor of one of these threads, or else opens the file for reading.
     pub thread_ids: Vec<ThreadId>,
+    pub descriptors: Arc<DescriptorIndex>,
     pub is_open: OnceLock<()>,
     /// The `close` of a duplicate then waits for the inode lock.
     pub is_written: OnceLock<()>,

@@ -8,10 +8,11 @@ use std::sync::atomic::Ordering::Relaxed;
 
 use bytes::Bytes;
 use futures::FutureExt;
+use futures::future::BoxFuture;
 use stripefold_client::{
     AllocateMode, AttributeReply, DirectChange, FileHandle, OpenOptions, OpenReply, SeekTarget,
 };
-use stripefold_coherence::{HelperAction, WriteBack};
+use stripefold_coherence::{DescriptorIndex, HelperAction, WriteBack};
 use stripefold_protocol::timing::Tunable;
 use stripefold_protocol::{Errno, Error, InodeId, Result};
 
@@ -417,6 +418,21 @@ impl Adapter {
     /// Makes the kernel send the stores to mappings of `inode`. It must not run during a truncation, which
     /// suspends write-back.
     pub async fn write_back_mappings(&self, inode: InodeId) -> Result<()> {
+        self.write_back_file(inode, None).await
+    }
+
+    /// Returns [`Self::write_back_mappings`] for a series of files, whose helpers share their search of `/proc`.
+    pub fn begin_write_backs<'a>(&'a self) -> impl Fn(InodeId) -> BoxFuture<'a, Result<()>> {
+        let file_count = self.client.get_open_files().list_mappable_files().len();
+        let index = Arc::new(DescriptorIndex { file_count, ..Default::default() });
+        move |inode| self.write_back_file(inode, Some(index.clone())).boxed()
+    }
+
+    async fn write_back_file(
+        &self,
+        inode: InodeId,
+        descriptors: Option<Arc<DescriptorIndex>>,
+    ) -> Result<()> {
         if !self.client.get_open_files().has_mapped_pages(inode) {
             return Ok(());
         }
@@ -429,7 +445,8 @@ impl Adapter {
             thread_ids.clear();
         }
         let queue = self.write_back_helpers.replace_helper(inode);
-        let state = Arc::new(WriteBack { thread_ids, queue, ..WriteBack::default() });
+        let descriptors = descriptors.unwrap_or_default();
+        let state = Arc::new(WriteBack { thread_ids, descriptors, queue, ..WriteBack::default() });
         let action = HelperAction::WriteBack(state.clone());
         let mut call = self.coherence.start_file_action(inode.into(), action);
         let open_deadline = runtime.now() + HELPER_OPEN_TIMEOUT.get_value();

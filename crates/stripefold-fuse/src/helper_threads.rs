@@ -153,7 +153,7 @@ fn run_action(inode: &OwnedFd, action: HelperAction) -> io::Result<()> {
         }
         HelperAction::WriteBack(call) => {
             let path = format!("/proc/thread-self/fd/{}", inode.as_raw_fd());
-            let duplicate = duplicate_descriptor(inode, &call.thread_ids);
+            let duplicate = duplicate_descriptor(inode, &call.thread_ids, &call.descriptors);
             // No `close` would wait for a descriptor of its own, which makes `umount` fail.
             let queue = call.queue.as_ref().filter(|_| duplicate.is_some());
             let file = match duplicate {

@@ -14,6 +14,7 @@ use crate::adapter::Adapter;
 use crate::admission::Gate;
 use crate::connection::MAX_BACKGROUND_REQUESTS;
 use crate::dispatch::Caller;
+use crate::remote_writes::visit_files;
 use crate::slow_operations::Opcode;
 
 /// A lock counts as contended if its shard answers so many probes, but no test of the lock. That test then waits
@@ -21,6 +22,8 @@ use crate::slow_operations::Opcode;
 const SHARD_PROBE_COUNT: u32 = 10;
 const SHARD_PROBE_INTERVAL: Tunable = Tunable::from_millis(100);
 const RELEASE_CHECK_INTERVAL: Tunable = Tunable::from_millis(1);
+/// A slower revalidation can be waiting for a silent owner. A query of the saved state then runs beside it.
+const MAX_RECALL_WAIT: Tunable = Tunable::from_millis(100);
 
 impl Adapter {
     pub async fn set_lock(
@@ -53,7 +56,17 @@ impl Adapter {
         let open_files = self.client.get_open_files();
         let mut inodes = open_files.list_open_files(Duration::ZERO);
         inodes.retain(|id| !open_files.has_verified_pages(*id) || self.is_size_outdated(*id));
-        Box::pin(self.poll_files(inodes)).await
+        let revalidations = visit_files(&inodes, |inode| self.revalidate_file(inode));
+        let fallback = async {
+            self.client.get_runtime().sleep(MAX_RECALL_WAIT.get_value()).await;
+            open_files.revalidate_saved_data(&inodes).await
+        };
+        tokio::select! {
+            biased;
+            result = Box::pin(revalidations) => result?,
+            Ok(()) = Box::pin(fallback) => {}
+        }
+        Box::pin(visit_files(&inodes, |inode| self.refresh_file(inode, ready(false)))).await
     }
 
     async fn wait_for_lock(
@@ -131,11 +144,7 @@ impl KernelFiles for MountFiles {
         let adapter = self.0.upgrade();
         Box::pin(async move {
             let Some(adapter) = adapter else { return Ok(()) };
-            adapter
-                .client
-                .get_trees()
-                .write_back_files(|inode| adapter.write_back_mappings(inode))
-                .await
+            adapter.client.get_trees().write_back_files(adapter.begin_write_backs()).await
         })
     }
 

@@ -8,6 +8,8 @@ use std::time::Duration;
 use futures::channel::oneshot;
 use futures::future::{join, select};
 use futures::{FutureExt, StreamExt};
+use parking_lot::Mutex;
+use rustc_hash::FxHashSet;
 use stripefold_client::{AttributeReply, FileHandle, RevalidationCause};
 use stripefold_platform::Instant;
 use stripefold_protocol::timing::Tunable;
@@ -22,6 +24,8 @@ use crate::resizing::SizeGoal;
 
 const POLL_INTERVAL: Tunable = Tunable::from_millis(500);
 const MAX_CONCURRENT_POLLS: usize = 16;
+/// A slower periodic poll continues outside [`MAX_CONCURRENT_POLLS`].
+const MAX_POLL_WAIT: Tunable = Tunable::from_millis(50);
 /// A further attempt follows if the file has changed during the previous one.
 const MAX_READ_PREPARATIONS: usize = 4;
 /// How often a revocation that waits for an own commit asks the shard whether that is a deadlock.
@@ -35,6 +39,27 @@ const ADOPTION_TIMEOUT: Duration = Duration::from_secs(2);
 enum Blocker {
     Commit(Instant),
     Request(u64),
+}
+
+/// Runs `visit` for each of the open files `inodes`. Fails unless each succeeds, or has ended for this mount.
+pub async fn visit_files<F: Future<Output = Result<()>>>(
+    inodes: &[InodeId],
+    visit: impl Fn(InodeId) -> F,
+) -> Result<()> {
+    let check_result = |inode, result: Result<()>| {
+        result.or_else(|error| {
+            tracing::debug!(%inode, %error, "cannot revalidate an open file");
+            match error.to_errno() {
+                Errno::Stale | Errno::NotFound | Errno::AccessDenied => Ok(()),
+                _ => Err(error),
+            }
+        })
+    };
+    futures::stream::iter(inodes.to_vec())
+        .map(|inode| visit(inode).map(move |result| check_result(inode, result)))
+        .buffer_unordered(MAX_CONCURRENT_POLLS)
+        .fold(Ok(()), |first, next| async { first.and(next) })
+        .await
 }
 
 impl Adapter {
@@ -187,40 +212,50 @@ impl Adapter {
     pub fn start_polling_files(self: &Arc<Self>) {
         let (adapter, runtime) = (Arc::downgrade(self), self.client.get_runtime().clone());
         self.client.get_runtime().spawn(async move {
+            let polled_inodes = Arc::default();
             loop {
                 runtime.sleep(POLL_INTERVAL.get_value()).await;
                 let Some(adapter) = Weak::upgrade(&adapter) else { return };
                 let inodes =
                     adapter.client.get_open_files().list_open_files(POLL_INTERVAL.get_value());
-                drop(adapter.poll_files(inodes).await);
+                drop(visit_files(&inodes, |inode| adapter.start_poll(inode, &polled_inodes)).await);
             }
         });
     }
 
-    /// Refreshes the open files `inodes`. Fails unless each is current, or has ended for this mount.
-    pub async fn poll_files(self: &Arc<Self>, inodes: Vec<InodeId>) -> Result<()> {
-        let poll_file = |inode| async move {
-            let result = self.poll_file(inode).await;
-            result.or_else(|error| {
-                tracing::debug!(%inode, %error, "cannot revalidate an open file");
-                match error.to_errno() {
-                    Errno::Stale | Errno::NotFound | Errno::AccessDenied => Ok(()),
-                    _ => Err(error),
-                }
-            })
-        };
-        futures::stream::iter(inodes)
-            .map(poll_file)
-            .buffer_unordered(MAX_CONCURRENT_POLLS)
-            .fold(Ok(()), |first, next| async { first.and(next) })
-            .await
+    /// Polls `inode` in its own task, unless it is in `polled_inodes`. Waits for at most [`MAX_POLL_WAIT`], since
+    /// a silent owner or an unavailable shard must delay no other file.
+    async fn start_poll(
+        self: &Arc<Self>,
+        inode: InodeId,
+        polled_inodes: &Arc<Mutex<FxHashSet<InodeId>>>,
+    ) -> Result<()> {
+        if !polled_inodes.lock().insert(inode) {
+            return Ok(());
+        }
+        let (adapter, polled_inodes) = (self.clone(), polled_inodes.clone());
+        let (runtime, (sender, receiver)) = (self.client.get_runtime(), oneshot::channel());
+        runtime.poll_then_spawn(async move {
+            let result = adapter.poll_file(inode).await;
+            polled_inodes.lock().remove(&inode);
+            drop(sender.send(result));
+        });
+        match runtime.run_with_timeout(MAX_POLL_WAIT.get_value(), receiver).await {
+            Ok(Ok(result)) => result,
+            _ => Ok(()),
+        }
     }
 
     async fn poll_file(self: &Arc<Self>, inode: InodeId) -> Result<()> {
+        self.revalidate_file(inode).await?;
+        self.refresh_file(inode, ready(false)).await
+    }
+
+    /// Brings the client's view of the open file `inode` up to date, and renews its leases.
+    pub async fn revalidate_file(&self, inode: InodeId) -> Result<()> {
         self.client.get_open_files().lease_mapped_pages(inode).await?;
         self.lease_kernel_size(inode).await?;
-        self.client.get_open_files().revalidate_data(inode, RevalidationCause::Timer).await?;
-        self.refresh_file(inode, ready(false)).await
+        self.client.get_open_files().revalidate_data(inode, RevalidationCause::Timer).await
     }
 
     /// Gives every kind of read the client's present view of `inode`. See [`Self::refresh_size`].
@@ -261,7 +296,8 @@ impl Adapter {
         self.client.get_runtime().spawn(async move {
             let runtime = adapter.client.get_runtime();
             // The periodic check continues after a timeout.
-            drop(runtime.run_with_timeout(ADOPTION_TIMEOUT, adapter.poll_files(inodes)).await);
+            let polls = visit_files(&inodes, |inode| adapter.poll_file(inode));
+            drop(runtime.run_with_timeout(ADOPTION_TIMEOUT, polls).await);
             drop(gate);
         });
     }

@@ -3,6 +3,7 @@
 mod access_times;
 mod ancestors;
 mod attached_trees;
+mod committed_inodes;
 mod directory_attributes;
 mod kernel_pins;
 mod leases;

@@ -17,6 +17,7 @@ use stripefold_protocol::{Inode, InodeId, Result, Timestamp};
 
 use super::{OpenFiles, OpenInode};
 use crate::FileHandle;
+use crate::data::OpenFile;
 
 /// About as many queries take as long as the two log entries that grant and release a lease.
 const MIN_UNCHANGED_QUERY_COUNT: u32 = 8;
@@ -119,6 +120,19 @@ impl OpenFiles {
             && let Some(file) = self.0.files.reopen(id)
         {
             file.wait_for_exact_size().await;
+        }
+        Ok(())
+    }
+
+    /// Like [`Self::revalidate_data`], but recalls no write lease, and so waits for no silent owner. It misses only
+    /// the changes in another client's operation log, which no `close`, `fsync` or lock return has saved.
+    pub async fn revalidate_saved_data(&self, ids: &[InodeId]) -> Result<()> {
+        for inode in self.0.metadata.fetch_committed_inodes(ids.iter().copied()).await? {
+            // The reply omits the extents, which the file has for its present version.
+            let is_outdated = |file: &OpenFile| file.get_data_version() < inode.data_version;
+            if let Some(file) = self.0.files.reopen(inode.id).filter(is_outdated) {
+                file.revalidate(Arc::new(inode));
+            }
         }
         Ok(())
     }

@@ -1,13 +1,10 @@
 //! Waits until a path exists. It reads committed state and takes no lease, so no writer waits for it.
 
-use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use bytes::Bytes;
 use stripefold_platform::Backoff;
-use stripefold_protocol::metadata::{
-    FoundEntry, GetCommittedInodes, GetInodes, Lookup, LookupCommitted, MAX_PAGE_LENGTH, WatchKey,
-};
+use stripefold_protocol::metadata::{FoundEntry, Lookup, LookupCommitted, WatchKey};
 use stripefold_protocol::{
     EXECUTE_ACCESS, Errno, Error, FileKind, Inode, InodeId, Name, Result, UserCredentials,
     get_entry_shard,
@@ -162,19 +159,8 @@ impl Watches {
         &self,
         ids: impl IntoIterator<Item = InodeId>,
     ) -> Result<Vec<Inode>> {
-        let (metadata, mut inodes) = (&self.metadata, Vec::new());
-        let mut groups = BTreeMap::<_, Vec<_>>::new();
-        ids.into_iter().for_each(|id| groups.entry(id.get_shard()).or_default().push(id));
-        for (shard, ids) in groups {
-            for chunk in ids.chunks(MAX_PAGE_LENGTH) {
-                let cache = metadata.cache.get_cache_id();
-                let request =
-                    GetCommittedInodes(GetInodes { shard, inodes: chunk.to_vec(), cache });
-                let reply = metadata.sessions.query_shard(shard, &request).await?;
-                inodes
-                    .extend(reply.value.into_iter().flatten().filter(|inode| inode.link_count > 0));
-            }
-        }
+        let mut inodes = self.metadata.fetch_committed_inodes(ids).await?;
+        inodes.retain(|inode| inode.link_count > 0);
         Ok(inodes)
     }
 }

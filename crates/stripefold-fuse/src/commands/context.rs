@@ -63,10 +63,7 @@ impl CommandContext {
 
     /// Commits this mount's changes in the tree of `watch`, including the stores to mappings.
     pub(super) async fn commit_watched_tree(&self, watch: &WriteWatch) -> Result<()> {
-        let commit = self
-            .client
-            .get_trees()
-            .commit_tree(watch, |inode| self.adapter.write_back_mappings(inode));
+        let commit = self.client.get_trees().commit_tree(watch, self.adapter.begin_write_backs());
         self.run_until_cancelled(commit).await?
     }
 

@@ -15,6 +15,7 @@ use super::{Kernel, KernelInode, PAGE_SIZE, Path, Thread};
 
 const PAGE_FAULT: SystemCall = (-1, 0);
 const FUSE_READ_LOCKOWNER: u32 = 2;
+const FUSE_LK_FLOCK: u64 = 1;
 
 /// `fuse_file`. Dropping it sends RELEASE. Call [`Thread::close_file`] first if it is mapped.
 pub struct KernelFile {
@@ -214,6 +215,14 @@ impl Thread {
             self.read_pages(file, range).await
         })
         .await
+    }
+
+    /// `fuse_file_flock` with `LOCK_EX | LOCK_NB`.
+    pub async fn lock_file(&self, file: &KernelFile) -> Result<()> {
+        let lock_type = pack_fields(libc::F_WRLCK as u32, 0);
+        let words = [file.handle, 0, i64::MAX as u64, lock_type, FUSE_LK_FLOCK];
+        let request = self.send_request(file.encode_request(Opcode::Setlk, &words));
+        self.run_system_call((libc::SYS_flock, 0), request).await.map(drop)
     }
 
     /// `filemap_splice_read`, which uses the pages and the size without a request.

@@ -28,6 +28,7 @@ pub enum Opcode {
     Opendir = 27,
     Releasedir = 29,
     Fsyncdir = 30,
+    Setlk = 32,
     Create = 35,
     Fallocate = 43,
     Readdirplus = 44,

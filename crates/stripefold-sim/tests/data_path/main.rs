@@ -22,6 +22,7 @@ mod repacking;
 mod requests;
 mod saturation;
 mod semantics;
+mod silent_owners;
 mod slow_disks;
 mod space;
 mod unsaved_stores;

@@ -5,8 +5,8 @@
 //! kernel is made to ignore each other reply with a different size.
 
 use std::collections::BTreeMap;
-use std::ops::Range;
-use std::sync::{Arc, Weak};
+use std::ops::{Deref, DerefMut, Range};
+use std::sync::{Arc, LazyLock, Weak};
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
@@ -35,8 +35,30 @@ pub struct KernelSize {
     pub padding_start: u64,
     /// The kernel's size is at most this, even after it has applied all replies so far.
     pub max_size: u64,
+    /// The latest ctime that a reply can have given the kernel.
     #[serde(skip)]
-    pub changes: SizeChanges,
+    max_ctime: Option<Timestamp>,
+    #[serde(skip)]
+    pub changes: LazySizeChanges,
+}
+
+/// Allocated at the first mutable access, since most inodes of the kernel are only looked up.
+#[derive(Clone, Debug, Default)]
+pub struct LazySizeChanges(Option<Box<SizeChanges>>);
+
+impl Deref for LazySizeChanges {
+    type Target = SizeChanges;
+
+    fn deref(&self) -> &SizeChanges {
+        static DEFAULT: LazyLock<SizeChanges> = LazyLock::new(SizeChanges::default);
+        self.0.as_deref().unwrap_or(&DEFAULT)
+    }
+}
+
+impl DerefMut for LazySizeChanges {
+    fn deref_mut(&mut self) -> &mut SizeChanges {
+        self.0.get_or_insert_default()
+    }
 }
 
 #[derive(Clone, Debug, Default)]
@@ -49,8 +71,6 @@ pub struct SizeChanges {
     /// Counts the requests that have held the inode lock.
     pub holder_count: u64,
     pub lock_helper: LockHelper,
-    /// The latest ctime that a reply can have given the kernel.
-    pub max_ctime: Option<Timestamp>,
     /// See [`crate::unlocked_loads`]. Each offset has bytes up to the end of its page at most.
     pub unlocked_loads: BTreeMap<u64, Bytes>,
     /// The last reply to a holder of the inode lock, until that lock is known to have been released.
@@ -123,7 +143,8 @@ impl KernelSize {
             min_size: size,
             padding_start: size,
             max_size: size,
-            changes: SizeChanges::default(),
+            max_ctime: None,
+            changes: LazySizeChanges::default(),
         }
     }
 
@@ -163,10 +184,11 @@ impl KernelSize {
 
     /// Call before a reply with `ctime` that the kernel can apply. Returns true if no earlier one had it.
     fn record_ctime(&mut self, ctime: Timestamp) -> bool {
-        let changes = &mut self.changes;
-        changes.reply.iter_mut().for_each(|reply| reply.unique_ctime = None);
-        let previous = changes.max_ctime;
-        changes.max_ctime = previous.max(Some(ctime));
+        if let Some(reply) = self.changes.reply {
+            self.changes.reply = Some(SizeReply { unique_ctime: None, ..reply });
+        }
+        let previous = self.max_ctime;
+        self.max_ctime = previous.max(Some(ctime));
         previous.is_some_and(|previous| previous < ctime)
     }
 
@@ -207,7 +229,7 @@ impl KernelSize {
             return false;
         }
         self.include_size(size);
-        let changes = &mut self.changes;
+        let changes = &mut *self.changes;
         changes.lowering_threads.push((thread_id, size));
         if changes.is_resize_exclusive == Some(false) {
             changes.unlocked_size = Some(size.min(changes.unlocked_size.unwrap_or(size)));
@@ -217,7 +239,7 @@ impl KernelSize {
 
     /// The caller of the last reply has released the inode lock, or `is_write` and it sends its next part.
     pub fn confirm_reply(&mut self, is_write: bool) {
-        let changes = &mut self.changes;
+        let changes = &mut *self.changes;
         if let Some(reply) =
             changes.reply.take().filter(|reply| reply.is_exact && !reply.is_overtaken)
         {
@@ -334,7 +356,8 @@ impl Adapter {
     /// Call for the RELEASE of `handle`. Otherwise a much later page load could still wait for that zeroing.
     pub fn confirm_handle_reply(&self, inode: InodeId, handle: FileHandle) {
         self.update_size(inode, |kernel| {
-            if kernel.changes.holder_handle.take_if(|used| *used == handle).is_some() {
+            if kernel.changes.holder_handle == Some(handle) {
+                kernel.changes.holder_handle = None;
                 kernel.confirm_reply(false);
             }
         })
@@ -436,6 +459,17 @@ impl Call {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn replies_with_an_unchanged_size_allocate_nothing() {
+        let mut kernel = KernelSize::new(5000);
+        assert_eq!(
+            [1, 2, 2].map(|time| kernel.record_ctime(Timestamp(time))),
+            [false, true, false]
+        );
+        assert!(kernel.has_size(5000) && !kernel.changes.can_lower);
+        assert!(kernel.changes.0.is_none());
+    }
 
     #[test]
     fn size_from_before_a_reply_is_ignored_after_the_confirmation_of_that_reply() {

@@ -16,6 +16,8 @@ use crate::dispatch::Caller;
 use crate::kernel_size::KernelSize;
 use crate::link_counts::KernelLinkCount;
 
+const MAX_UNUSED_CAPACITY: usize = 1 << 16;
+
 #[derive(Clone, Serialize, Deserialize)]
 pub struct PermissionRecord {
     /// Those in the last reply.
@@ -38,7 +40,8 @@ pub struct PermissionRecord {
     pub link_count: KernelLinkCount,
 }
 
-pub type PermissionRecords = FxHashMap<KernelId, PermissionRecord>;
+/// Boxed, since a table has up to three slots per record while it grows.
+pub type PermissionRecords = FxHashMap<KernelId, Box<PermissionRecord>>;
 
 /// The permissions, size and link count of each inode that the kernel holds.
 #[derive(Default)]
@@ -54,7 +57,7 @@ impl KernelPermissions {
                 if lookup_count > 0 { KernelSize::new(inode.size) } else { KernelSize::default() };
             let link_count =
                 KernelLinkCount::new(if lookup_count > 0 { inode.link_count } else { 0 });
-            PermissionRecord {
+            Box::new(PermissionRecord {
                 sent,
                 version: 0,
                 applied_version: 0,
@@ -63,7 +66,7 @@ impl KernelPermissions {
                 lookup_count: 0,
                 size,
                 link_count,
-            }
+            })
         });
         let (_, uid, gid) = record.sent;
         let latest = record.latest_owners.get_or_insert((Default::default(), (uid, gid)));
@@ -114,6 +117,9 @@ impl KernelPermissions {
                 record.lookup_count -= lookup_count
             }
             _ => drop(records.remove(&id)),
+        }
+        if records.capacity() > MAX_UNUSED_CAPACITY + 8 * records.len() {
+            records.shrink_to_fit();
         }
     }
 

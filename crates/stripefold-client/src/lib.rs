@@ -37,7 +37,8 @@ pub use client::{
     TemporaryTreeHandle, TreeImport, Trees, UsageReport, wait_for_removals,
 };
 pub use data::{
-    FileVersion, ImageFile, ImageWriter, MIN_SHARED_LENGTH, MemoryReservation, WriteWatch,
+    FileVersion, ImageFile, ImageWriter, MIN_SHARED_LENGTH, MemoryReservation, SpillStorage,
+    WriteWatch,
 };
 pub use inspector::{Inspector, PartialResult, describe_blocker, escape_text};
 pub use kernel::{KernelCache, KernelFiles, LeaseId, Validity};

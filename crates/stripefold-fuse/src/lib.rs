@@ -51,6 +51,7 @@ mod root_binding;
 mod size_changes;
 mod slow_operations;
 mod snapshot_server;
+mod spill_files;
 mod split_appends;
 mod submitted_writes;
 mod suspend;

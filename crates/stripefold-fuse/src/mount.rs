@@ -112,11 +112,7 @@ impl Mount {
             return Ok(());
         }
         let adapter = &self.handover.adapter;
-        adapter
-            .client
-            .get_trees()
-            .write_back_files(|inode| adapter.write_back_mappings(inode))
-            .await
+        adapter.client.get_trees().write_back_files(adapter.begin_write_backs()).await
     }
 
     pub fn get_handover(&self) -> Handover {
@@ -208,6 +204,7 @@ pub(crate) fn create_handler(
     options: &MountOptions,
     root_node: INodeNo,
 ) -> io::Result<RequestHandler> {
+    client.set_spill_storage(crate::spill_files::create_spill_storage());
     let handler = RequestHandler(Adapter::start(client, Arc::new(LinuxHost), options, root_node));
     let adapter = Arc::downgrade(&handler.0);
     std::thread::Builder::new().name("resume-watcher".to_owned()).spawn(move || {

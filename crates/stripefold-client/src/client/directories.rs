@@ -15,6 +15,7 @@ use stripefold_protocol::{
 };
 
 use super::Client;
+use super::sorted_listings::{SortedListing, SortedPage, to_start_key};
 use crate::cache::{Partition, ShardCache};
 use crate::data::CompletingCall;
 use crate::metadata::{PartitionPage, list_subdirectories};
@@ -43,12 +44,23 @@ fn build_partition_position(index: usize, partition_count: usize) -> DirectoryPo
 pub(super) struct OpenDirectory {
     pub id: InodeId,
     pub pin: OnceLock<DirectoryPin>,
-    stream: tokio::sync::Mutex<DirectoryStream>,
+    /// `None` before the first read.
+    cursor: tokio::sync::Mutex<Option<DirectoryCursor>>,
+}
+
+/// At most one page of a listing.
+enum DirectoryCursor {
+    /// In the order of `sort_entries`. No page is from a read before `min_read_number`.
+    Sorted {
+        min_read_number: u64,
+        page: SortedPage,
+    },
+    Unsorted(DirectoryStream),
 }
 
 impl OpenDirectory {
     pub fn new(id: InodeId) -> Self {
-        Self { id, pin: OnceLock::new(), stream: DirectoryStream::new(id).into() }
+        Self { id, pin: OnceLock::new(), cursor: None.into() }
     }
 }
 
@@ -59,8 +71,6 @@ struct DirectoryStream {
     entries: Vec<DirectoryEntry>,
     /// Where the next page starts, or `None` at the end of the directory.
     next_position: Option<DirectoryPosition>,
-    /// `entries` is the whole directory, in the order of `sort_entries`.
-    is_sorted: bool,
     /// False once a shard has refused a lease for a page. The later pages are then read without leases and
     /// inodes, which many clients that list a busy directory would each fetch during its next pause.
     should_lease: bool,
@@ -75,7 +85,6 @@ impl DirectoryStream {
             start_cookie: None,
             entries: Vec::new(),
             next_position: None,
-            is_sorted: false,
             should_lease: true,
             is_leased: false,
         }
@@ -83,9 +92,6 @@ impl DirectoryStream {
 
     /// The index in `entries` of the entry after `cookie`. A cookie outside the page is a seek.
     fn seek_to_cookie(&mut self, cookie: u64) -> usize {
-        if self.is_sorted {
-            return self.entries.partition_point(|entry| entry.cookie <= cookie);
-        }
         if let Ok(index) = self.entries.binary_search_by_key(&cookie, |entry| entry.cookie) {
             return index + 1;
         }
@@ -146,7 +152,8 @@ impl Client {
     }
 
     /// Reads and sorts the whole directory, or else returns its first entries in the shards' order.
-    async fn start_stream(&self, directory: InodeId) -> Result<DirectoryStream> {
+    async fn start_stream(&self, directory: InodeId, cookie: u64) -> Result<DirectoryCursor> {
+        let read_number = self.0.sorted_listings.begin_read();
         let (mut stream, mut entries) = (DirectoryStream::new(directory), Vec::new());
         stream.seek_to_cookie(0);
         let start_cookie = stream.start_cookie;
@@ -159,8 +166,15 @@ impl Client {
             let estimate =
                 entries.last().filter(|_| entries.len() >= MAX_PAGE_LENGTH).map(estimate_length);
             if entries.len() > MAX_SORTED_LENGTH || estimate > Some(2 * MAX_SORTED_LENGTH as u64) {
+                if entries.len() > MAX_PAGE_LENGTH {
+                    entries = entries[..MAX_PAGE_LENGTH].to_vec();
+                    stream.next_position =
+                        entries.last().map(|last| DirectoryPosition::After(last.name.clone()));
+                }
                 // Such a listing can outlast the changes.
-                return Ok(DirectoryStream { start_cookie, entries, should_lease: true, ..stream });
+                let stream =
+                    DirectoryStream { start_cookie, entries, should_lease: true, ..stream };
+                return Ok(DirectoryCursor::Unsorted(stream));
             }
             let is_refused =
                 |cache: &mut ShardCache| cache.is_backing_off(LeaseKey::Contents(directory));
@@ -181,12 +195,32 @@ impl Client {
             }
         }
         sort_entries(&mut entries, |entry| &entry.name);
-        let mut cookie = FIRST_ENTRY_COOKIE - 1;
-        for entry in &mut entries {
-            cookie = compute_sort_key(&entry.name).max(cookie) + 1;
-            entry.cookie = cookie;
+        let listing = SortedListing { read_number, start_key: 0, entries, is_last: true };
+        let page = self.0.sorted_listings.add_listing(directory, listing, cookie);
+        Ok(DirectoryCursor::Sorted { min_read_number: read_number, page })
+    }
+
+    /// Continues a sorted listing that is not cached. The directory can have grown to any length since its start.
+    async fn read_sorted_page(&self, directory: InodeId, cookie: u64) -> Result<SortedPage> {
+        let (read_number, start_key) = (self.0.sorted_listings.begin_read(), to_start_key(cookie));
+        let mut listing =
+            SortedListing { read_number, start_key, entries: Vec::new(), is_last: true };
+        let limit_length = |listing: &mut SortedListing| {
+            sort_entries(&mut listing.entries, |entry| &entry.name);
+            listing.is_last &= listing.entries.len() <= MAX_SORTED_LENGTH;
+            listing.entries.truncate(MAX_SORTED_LENGTH);
+        };
+        let mut stream = DirectoryStream::new(directory);
+        stream.seek_to_cookie(0);
+        while self.read_next_page(&mut stream).await? {
+            let is_unread = |entry: &&DirectoryEntry| compute_sort_key(&entry.name) >= start_key;
+            listing.entries.extend(stream.entries.iter().filter(is_unread).cloned());
+            if listing.entries.len() >= 2 * MAX_SORTED_LENGTH {
+                limit_length(&mut listing);
+            }
         }
-        Ok(DirectoryStream { start_cookie, entries, is_sorted: true, ..stream })
+        limit_length(&mut listing);
+        Ok(self.0.sorted_listings.add_listing(directory, listing, cookie))
     }
 
     async fn read_unleased_partition(
@@ -220,17 +254,40 @@ impl Client {
         max_count: usize,
     ) -> Result<Vec<DirectoryEntry>> {
         let directory = self.0.directory_handles.get(handle.0)?;
-        let mut stream = directory.stream.lock().await;
-        if cookie < FIRST_ENTRY_COOKIE
-            || stream.start_cookie.is_none() && cookie < SORTED_COOKIE_END
-        {
-            *stream = self.start_stream(directory.id).await?;
-        }
-        let mut index = if cookie < FIRST_ENTRY_COOKIE { 0 } else { stream.seek_to_cookie(cookie) };
-        while index == stream.entries.len() && self.read_next_page(&mut stream).await? {
-            index = 0;
-        }
-        Ok(stream.entries[index..].iter().take(max_count).cloned().collect())
+        let (mut cursor, cookie) =
+            (directory.cursor.lock().await, cookie.max(FIRST_ENTRY_COOKIE - 1));
+        let cursor = match &mut *cursor {
+            cursor if cookie < FIRST_ENTRY_COOKIE => {
+                cursor.insert(self.start_stream(directory.id, cookie).await?)
+            }
+            Some(cursor) => cursor,
+            // The handle is from a previous process, or starts with a seek.
+            cursor if cookie < SORTED_COOKIE_END => {
+                cursor.insert(self.start_stream(directory.id, cookie).await?)
+            }
+            cursor => cursor.insert(DirectoryCursor::Unsorted(DirectoryStream::new(directory.id))),
+        };
+        let entries = match cursor {
+            DirectoryCursor::Sorted { min_read_number, page } => {
+                if page.find_entries(cookie).is_none() {
+                    let listings = &self.0.sorted_listings;
+                    *page = match listings.find_page(directory.id, *min_read_number, cookie) {
+                        Some(page) => page,
+                        None => Box::pin(self.read_sorted_page(directory.id, cookie)).await?,
+                    };
+                }
+                page.find_entries(cookie).expect("the page starts at the cookie")
+            }
+            DirectoryCursor::Unsorted(stream) => {
+                let mut index =
+                    if cookie < FIRST_ENTRY_COOKIE { 0 } else { stream.seek_to_cookie(cookie) };
+                while index == stream.entries.len() && self.read_next_page(stream).await? {
+                    index = 0;
+                }
+                &stream.entries[index..]
+            }
+        };
+        Ok(entries.iter().take(max_count).cloned().collect())
     }
 
     /// `fsync`. Saves all changes that this client has made under write leases, and its stores to closed

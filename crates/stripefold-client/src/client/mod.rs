@@ -11,6 +11,7 @@ mod paths;
 mod quotas;
 mod rename;
 mod scope;
+mod sorted_listings;
 mod squashed_root;
 mod sticky_directories;
 mod trees;
@@ -29,6 +30,7 @@ use stripefold_stripes::{ImageReader, keep_storage_connections};
 
 use self::directories::OpenDirectory;
 pub use self::handover::SavedClient;
+use self::sorted_listings::SortedListings;
 pub use self::squashed_root::RootAccess;
 pub use self::sticky_directories::Remover;
 pub(crate) use self::trees::wait_for_shard_deletion;
@@ -60,6 +62,7 @@ struct ClientState {
     locks: Arc<Locks>,
     open_files: OpenFiles,
     directory_handles: HandleTable<OpenDirectory>,
+    sorted_listings: SortedListings,
     inode_numbers: Arc<InodeNumbers>,
     watches: Watches,
     statistics: StatisticsCache,
@@ -86,6 +89,9 @@ impl Client {
         let client = Self(Arc::new(ClientState {
             open_files: OpenFiles::start(metadata.clone(), files.clone(), locks.clone()),
             directory_handles: HandleTable::default(),
+            sorted_listings: SortedListings::new(
+                metadata.get_cluster().get_settings().metadata_cache_size.as_u64(),
+            ),
             inode_numbers: InodeNumbers::new(metadata.clone(), files.clone()),
             watches: Watches::new(metadata.clone()),
             statistics: StatisticsCache::new(metadata.context.clone()),
@@ -101,6 +107,11 @@ impl Client {
     /// Caches file data on `disk` from now on, up to `disk_cache_size`.
     pub async fn open_disk_cache(&self, disk: Arc<dyn Disk>) -> Result<()> {
         self.0.files.open_disk_cache(disk, self.get_cluster().get_config().cluster_id).await
+    }
+
+    /// Lets delayed stores exceed the write buffer. Only the first call has an effect.
+    pub fn set_spill_storage(&self, storage: crate::SpillStorage) {
+        self.0.files.set_spill_storage(storage);
     }
 
     pub fn get_id(&self) -> ClientId {

@@ -14,7 +14,7 @@ const MAX_FILE_LIMIT: usize = 1 << 30;
 
 pub(super) struct WriteBudget {
     permits: Arc<Semaphore>,
-    file_limit: usize,
+    pub file_limit: usize,
     /// An open batch and one further write always fit within `file_limit`.
     pub batch_capacity: usize,
 }
@@ -57,6 +57,12 @@ impl WriteBudget {
 impl Charge {
     pub fn get_length(&self) -> usize {
         self.0.as_ref().map_or(0, |[permit, _]| permit.num_permits())
+    }
+
+    /// Returns the bytes above `max_length` to both budgets.
+    pub fn limit_length(&mut self, max_length: usize) {
+        let excess = self.get_length().saturating_sub(max_length);
+        self.0.iter_mut().flatten().for_each(|permit| drop(permit.split(excess)));
     }
 
     pub fn merge(&mut self, other: Self) {

@@ -77,9 +77,12 @@ impl File {
 
     /// Runs until the queue is empty.
     async fn commit_batches(self: Arc<Self>) {
-        let mut has_failed = false;
+        let (mut has_failed, mut spill_task) = (false, None);
         loop {
             if has_failed {
+                spill_task.get_or_insert_with(|| {
+                    self.context.runtime.spawn_scoped(self.clone().spill_delayed_stores())
+                });
                 self.context.runtime.sleep(RETRY_DELAY.get_value()).await;
             }
             // One batch finds out whether the cause of the failure has ended.

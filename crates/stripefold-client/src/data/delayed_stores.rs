@@ -33,6 +33,13 @@ impl Batch {
     }
 }
 
+impl FileState {
+    /// True from a failed commit until the stores that have outlasted it are saved.
+    pub(super) fn is_delayed(&self) -> bool {
+        self.batches.front().is_some_and(|batch| batch.delay_cause.is_some())
+    }
+}
+
 impl File {
     pub(super) fn has_closed_mapping(&self) -> bool {
         Arc::strong_count(&self.closed_mappings) > 1
@@ -117,9 +124,15 @@ impl File {
         }
     }
 
-    /// Repeats the uploads of the first `batch_count` batches that a failed commit has ended.
+    /// Starts the uploads that a failed commit has ended or deferred, among the first `batch_count` batches. Spilled
+    /// batches can exceed the write buffer, so it stops at the file's share of that.
     pub(super) fn restart_delayed_uploads(self: &Arc<Self>, batch_count: usize) {
+        let mut length = 0;
         for batch in self.state.lock().batches.iter_mut().take(batch_count) {
+            if length >= self.context.write_budget.file_limit {
+                break;
+            }
+            length += batch.get_bytes().len();
             if std::mem::take(&mut batch.needs_upload) {
                 self.start_upload(batch);
             }

@@ -199,12 +199,17 @@ impl File {
 
     /// Closes the open batch, if there is one, and starts its upload.
     pub fn seal_batch(self: &Arc<Self>, state: &mut FileState) {
+        let is_behind_delay = state.batches.len() > 1 && state.is_delayed();
         let Some(batch) = state.batches.back_mut().filter(|batch| batch.is_open()) else { return };
         let length = batch.seal().len();
         if self.context.space.try_reserve_inline(&state.inode, length, &mut batch.reservation) {
             return self.batch_ready.notify_one();
         }
-        self.start_upload(batch);
+        match is_behind_delay && batch.outlasts_outage {
+            // An upload would keep the bytes in memory until it fails.
+            true => batch.needs_upload = true,
+            false => self.start_upload(batch),
+        }
     }
 
     pub fn start_upload(self: &Arc<Self>, batch: &mut Batch) {

@@ -268,12 +268,17 @@ impl OpenFile {
         let needs_window =
             !space.can_skip_window(data.len()) || !file.state.lock().batches.is_empty();
         let start_commits = || file.context.seal_open_batches();
-        let reservation =
-            match space.reserve(file.id.get_shard(), demand, needs_window, start_commits).await {
+        // Each request for space would fail, after up to `request_timeout`.
+        let is_delayed = outlasts_outage && file.state.lock().is_delayed();
+        let reserve = || space.reserve(file.id.get_shard(), demand, needs_window, start_commits);
+        let reservation = match is_delayed {
+            true => Default::default(),
+            false => match reserve().await {
                 Err(error) if can_ignore(&error) => Default::default(),
                 result => result?,
-            };
-        let stored = match reservation.covers_stripes() || !needs_window {
+            },
+        };
+        let stored = match reservation.covers_stripes() || !needs_window || is_delayed {
             true => None,
             false => match Box::pin(file.store_before_acknowledging(data)).await {
                 Err(error) if can_ignore(&error) => None,
@@ -287,9 +292,11 @@ impl OpenFile {
         }
         let open_batch = state.batches.back().filter(|batch| batch.is_open());
         if open_batch.is_some_and(|batch| {
+            let has_no_space =
+                !batch.reservation.covers_stripes() && !batch.reservation.has_grant();
+            let can_join = reservation.covers_stripes() || is_delayed && has_no_space;
             !batch.get_bytes().is_empty()
-                && (!reservation.covers_stripes()
-                    || batch.get_bytes().len() + data.len() > budget.batch_capacity)
+                && (!can_join || batch.get_bytes().len() + data.len() > budget.batch_capacity)
         }) {
             file.seal_batch(&mut state);
         }

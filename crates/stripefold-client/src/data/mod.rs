@@ -28,6 +28,7 @@ mod quota;
 mod read;
 mod readahead;
 mod sibling_files;
+mod spill;
 mod staged_files;
 mod stored_data;
 mod unreported_losses;
@@ -61,6 +62,7 @@ pub(crate) use self::page_claim::Claim;
 pub(crate) use self::page_merge::{BaseContent, PAGE_LENGTH, WriteBase, align_to_pages};
 use self::readahead::Prefetches;
 use self::sibling_files::SiblingFiles;
+pub use self::spill::SpillStorage;
 pub(crate) use self::unreported_losses::CompletingCall;
 use self::unreported_losses::UnreportedLosses;
 pub use self::write_watches::WriteWatch;
@@ -90,6 +92,7 @@ struct Context {
     written_stripes: ContentCache,
     cloned_ranges: ContentCache,
     disk_cache: OnceLock<Arc<DiskCache>>,
+    spill_storage: OnceLock<SpillStorage>,
     compactor: Compactor,
     image_reader: Arc<ImageReader>,
     image_memory: ImageMemory,
@@ -132,6 +135,7 @@ impl Files {
             written_stripes: ContentCache::new(written_cache_size, batch_capacity - 1),
             cloned_ranges: ContentCache::new(clone_cache_size, 4 << 20),
             disk_cache: OnceLock::new(),
+            spill_storage: OnceLock::new(),
             compactor: Compactor::default(),
             image_reader,
             image_memory: ImageMemory::default(),

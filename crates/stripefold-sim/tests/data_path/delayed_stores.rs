@@ -1,8 +1,10 @@
 //! Stores to a mapping after the last `close`.
 
 use std::pin::pin;
+use std::sync::Arc;
 use std::time::Duration;
 
+use bytes::Bytes;
 use bytesize::ByteSize;
 use futures::future::join;
 use stripefold_client::{Client, FileHandle};
@@ -326,6 +328,26 @@ fn lock_passes_on_only_after_the_delayed_stores() {
 }
 
 #[test]
+#[should_panic(expected = "the lock waits for the delayed stores")]
+fn known_issue_lock_of_another_file_passes_on_beside_delayed_stores() {
+    run_test(1, limit_capacity, async |fixture| {
+        let (client, (_, handle)) = (&fixture.writer, map_and_close_file(fixture, MIB).await);
+        let (lock_inode, holder) = fixture.create_file().await;
+        let successor = open_file(&fixture.reader, lock_inode).await;
+        fill_cluster(&fixture.cluster.add_mount("mount").await, "other").await;
+        let data = fixture.generate_data(MIB);
+        client.get_open_files().write_back_pages(handle, 0, &data).await.unwrap();
+        assert_eq!(client.fsync(handle).await, Err(Errno::NoSpace.into()));
+        let lock = FileLock::for_range(LockMode::Exclusive, 0, u64::MAX);
+        client.set_lock(holder, lock).await.unwrap();
+        client.set_lock(holder, lock.with_mode(LockMode::Unlocked)).await.unwrap();
+        let request = fixture.reader.wait_for_lock(successor, lock);
+        let result = fixture.world.get_runtime().run_with_timeout(3 * OUTAGE_DURATION, request);
+        assert_eq!(result.await, Ok(Ok(())), "the lock waits for the delayed stores");
+    });
+}
+
+#[test]
 fn exceeded_quota_keeps_the_stores_and_refuses_further_holes() {
     run_test(
         1,
@@ -373,6 +395,72 @@ fn shutdown_in_an_outage_ends_the_wait_for_the_write_buffer() {
     });
 }
 
+fn enable_spill(client: &Client) {
+    client.set_spill_storage(Arc::new(|parts: &[Bytes]| Ok(parts.concat().into())));
+}
+
+/// Stores to every second page of `expected`, and writes each page back by itself.
+async fn write_back_scattered_pages(fixture: &Fixture, handle: FileHandle, expected: &mut [u8]) {
+    let write_backs = async {
+        for (index, page) in expected.chunks_mut(4 * KIB).enumerate().step_by(2) {
+            page[..100].copy_from_slice(&fixture.generate_data(100));
+            let (files, offset) = (fixture.writer.get_open_files(), (index * 4 * KIB) as u64);
+            files.write_back_pages(handle, offset, page).await.unwrap();
+        }
+    };
+    let result = fixture.world.get_runtime().run_with_timeout(3 * OUTAGE_DURATION, write_backs);
+    assert!(result.await.is_ok(), "the write-backs wait for the write buffer");
+}
+
+#[test]
+fn spilled_stores_end_their_write_back_in_an_outage_and_are_merged_after_it() {
+    let configure = |settings: &mut Settings| settings.write_buffer_size = ByteSize::mib(1);
+    for outage in [Outage::Storage, Outage::Network] {
+        run_test(1, configure, async |fixture| {
+            let (client, (inode, mut expected)) = (&fixture.writer, fixture.write_file(MIB).await);
+            let handle = open_file(client, inode).await;
+            enable_spill(client);
+            load_and_close_file(client, inode, handle, MIB).await;
+            outage.begin_fault(fixture);
+            write_back_scattered_pages(fixture, handle, &mut expected).await;
+            // The merge of this page needs its spilled base.
+            let (other, offset) = (&fixture.reader, MIB / 2 + 200);
+            let other_handle = open_file(other, inode).await;
+            expected[offset] = !expected[offset];
+            other.write(other_handle, offset as u64, &expected[offset..][..1]).await.unwrap();
+            close_file(other, other_handle).await.unwrap();
+            assert_eq!(client.fsync(handle).await.unwrap_err().to_errno(), Errno::Io);
+            outage.end_fault(fixture);
+            client.wait_for_stores().await;
+            fixture.assert_content(inode, &expected).await;
+        });
+    }
+}
+
+#[test]
+fn spilled_stores_end_their_write_back_on_a_full_cluster() {
+    let configure = |settings: &mut Settings| {
+        limit_capacity(settings);
+        settings.write_buffer_size = ByteSize::mib(1);
+    };
+    run_test(1, configure, async |fixture| {
+        let (client, (inode, handle)) = (&fixture.writer, map_and_close_file(fixture, MIB).await);
+        let (mount, mut expected) = (fixture.cluster.add_mount("mount").await, vec![0; MIB]);
+        enable_spill(client);
+        let file_count = fill_cluster(&mount, "other").await.len();
+        write_back_scattered_pages(fixture, handle, &mut expected).await;
+        assert_eq!(client.fsync(handle).await, Err(Errno::NoSpace.into()));
+        assert_eq!(client.read(handle, 0, MIB).await.unwrap(), expected);
+        for index in 0..file_count {
+            mount.unlink(&create_location(InodeId::ROOT, format!("other-{index}"))).await.unwrap();
+        }
+        client.wait_for_stores().await;
+        fixture.assert_content(inode, &expected).await;
+        client.fsync(handle).await.unwrap();
+    });
+}
+
+/// The client has no spill storage, like a mount whose local disk is full.
 #[test]
 #[should_panic(expected = "the write-back has no bound")]
 fn known_issue_write_back_beyond_the_buffer_ends_in_an_outage() {

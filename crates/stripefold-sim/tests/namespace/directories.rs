@@ -31,6 +31,31 @@ fn listing_returns_each_entry_once_during_changes_and_a_split() {
 }
 
 #[test]
+fn listing_returns_each_entry_once_while_other_handles_replace_and_free_its_shared_copy() {
+    run_default_scenario(async |Scenario { a, b, .. }| {
+        let directory = a.make_directory(ROOT, "directory").await.unwrap();
+        let stable_files = create_files(a, directory, "stable", 3200).await;
+        let [handle, other_handle] = [(); 2].map(|()| b.client.open_directory(directory));
+        let (mut names, mut cookie) = (BTreeSet::new(), 0);
+        for round in 0.. {
+            let entries = b.client.read_directory(handle, cookie, usize::MAX).await.unwrap();
+            let Some(last_entry) = entries.last() else { break };
+            assert!(entries.len() < stable_files.len(), "the handle has the whole listing");
+            cookie = last_entry.cookie;
+            assert!(entries.into_iter().all(|entry| names.insert(entry.name)), "repeated entry");
+            let new_files = create_files(a, directory, &format!("round-{round}"), 20).await;
+            if round % 2 == 0 {
+                let entries = b.list_directory(directory).await.unwrap();
+                assert_eq!(entries.len(), stable_files.len() + (round + 1) * new_files.len());
+            } else {
+                b.client.read_directory(other_handle, 0, 1).await.unwrap();
+            }
+        }
+        assert!(stable_files.iter().all(|(_, name)| names.contains(name)));
+    });
+}
+
+#[test]
 fn cookie_resumes_a_listing_on_any_handle_and_client() {
     let configure = |settings: &mut Settings| settings.directory_split_entries = 50;
     run_scenario(1, configure, async |scenario| {

@@ -102,6 +102,28 @@ fn stores_after_the_last_close_outlast_an_outage() {
 }
 
 #[test]
+fn munmap_beyond_the_write_buffer_returns_in_an_outage_and_loses_no_store() {
+    const LENGTH: usize = 8 << 20;
+    let cluster = configure_small_cluster().with_setting("write_buffer_size=4MiB").start();
+    let [a, b] = cluster.get_mounts().map(|mount| mount.join("file"));
+    let (file, mut expected) = (open_read_write(&a), vec![0; LENGTH]);
+    file.set_len(LENGTH as u64).unwrap();
+    let mapping = SharedMapping::new(&file, LENGTH, true).unwrap();
+    close_file(file).unwrap();
+    LOST_STORAGE_NODES.iter().for_each(|name| cluster.kill_process(name));
+    // Each page needs its own request, and those exceed the kernel's limit of background requests.
+    for (index, page) in expected.chunks_mut(4096).enumerate().step_by(2) {
+        page.copy_from_slice(&generate_content(index, 4096));
+        mapping.store_bytes(index * 4096, page);
+    }
+    let munmap = std::thread::spawn(move || drop(mapping));
+    wait_until("munmap has returned", || munmap.is_finished());
+    assert!(fs::read(&a).unwrap() == expected, "the mount does not show its stores");
+    cluster.start_stopped_processes();
+    wait_until("the stores are saved", || fs::read(&b).is_ok_and(|saved| saved == expected));
+}
+
+#[test]
 fn unmount_and_one_signal_wait_for_the_stores_and_a_second_reports_their_loss_needs_root() {
     const LENGTH: usize = 1 << 20;
     require_root();

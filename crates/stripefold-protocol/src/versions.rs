@@ -34,6 +34,10 @@ pub enum Feature {
     RenameReservations,
     /// `WaitForName`, `LeaveNameQueue` and `CheckQuotaQueue`.
     ContentionQueues,
+    /// The transaction that discards the directory of an abandoned step.
+    DirectoryRelocation,
+    /// `Step::ForgetResults` and its record.
+    FinishedTransactions,
 }
 
 impl Feature {

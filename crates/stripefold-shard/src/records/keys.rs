@@ -30,6 +30,7 @@ pub enum Prefix {
     VolatileInodes = 41,
     RecentStripes = 42,
     RecentChanges = 43,
+    FinishedTransactions = 44,
     LockGrants = 50,
     ExpiredLocks = 51,
     SessionSilences = 52,

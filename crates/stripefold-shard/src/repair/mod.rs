@@ -58,6 +58,7 @@ const DISCARDED_PREFIXES: &[Prefix] = &[
     Prefix::OpenImages,
     Prefix::Transactions,
     Prefix::StepResults,
+    Prefix::FinishedTransactions,
     Prefix::ParentLocks,
     Prefix::Fences,
     Prefix::DirtyPartitions,

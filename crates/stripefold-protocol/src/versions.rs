@@ -38,6 +38,10 @@ pub enum Feature {
     DirectoryRelocation,
     /// `Step::ForgetResults` and its record.
     FinishedTransactions,
+    /// `GetStoredInodes`, and pins of inodes that are only in an image.
+    UnstoredInodes,
+    /// The stripes that list the content of moved data, their keys and their requests.
+    MoveRecords,
 }
 
 impl Feature {

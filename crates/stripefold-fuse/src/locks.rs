@@ -45,17 +45,23 @@ impl Adapter {
         let refresh = async {
             self.client.get_open_files().confirm_open(handle)?;
             self.refresh_file(inode, ready(false)).await?;
-            self.refresh_other_files().await
+            self.refresh_other_files(inode).await
         };
         refresh.await.inspect_err(|_| self.client.undo_lock(inode, lock, previous_locks))
     }
 
     /// Other mounts can have saved any file, even while this one has kept the grant of the lock. A mapping reads
     /// without a request.
-    async fn refresh_other_files(self: &Arc<Self>) -> Result<()> {
+    async fn refresh_other_files(self: &Arc<Self>, locked_inode: InodeId) -> Result<()> {
         let open_files = self.client.get_open_files();
         let mut inodes = open_files.list_open_files(Duration::ZERO);
         inodes.retain(|id| !open_files.has_verified_pages(*id) || self.is_size_outdated(*id));
+        // The lock has revalidated its own file, which can only lack a lease.
+        inodes.retain(|id| {
+            *id != locked_inode
+                || open_files.has_mapped_pages(*id)
+                || open_files.has_direct_reader(*id)
+        });
         let revalidations = visit_files(&inodes, |inode| self.revalidate_file(inode));
         let fallback = async {
             self.client.get_runtime().sleep(MAX_RECALL_WAIT.get_value()).await;
@@ -75,10 +81,16 @@ impl Adapter {
         handle: FileHandle,
         lock: FileLock,
     ) -> Result<()> {
+        let interruption = async {
+            self.pending_requests.wait_for_interrupt(caller).await;
+            self.client.is_lock_contended(handle, &lock)
+        };
         tokio::select! {
             biased;
             result = self.client.wait_for_lock(handle, lock) => return result,
-            () = self.pending_requests.wait_for_interrupt(caller) => {}
+            is_contended = interruption => if is_contended {
+                return Err(Errno::Interrupted.into());
+            },
         }
         // As on a local file system, a signal does not interrupt an uncontended lock.
         let probes = async {

@@ -56,7 +56,11 @@ impl Coherence {
             return false;
         }
         let mut state = self.0.state.lock();
-        state.threads.entry(request.thread).or_default().move_attempt.take_if(|own| own.id == id);
+        // The success of another thread's attempt does not return the repetition that an own one has used.
+        let is_own = |own: &mut MoveAttempt| {
+            own.id == id && (own.request == attempt.0 || request.thread == 0)
+        };
+        state.threads.entry(request.thread).or_default().move_attempt.take_if(is_own);
         let is_current = state.find_move_attempt(id) == Some(attempt);
         state
             .aliases
@@ -71,10 +75,12 @@ impl Coherence {
         }
         let (thread, id, parent) = (request.thread, dentry.id, location.0);
         let has_failed = self.update_state(|state| {
-            match &state.threads.entry(thread).or_default().move_attempt {
+            match &mut state.threads.entry(thread).or_default().move_attempt {
                 Some(attempt) if attempt.id == id => !attempt.replaces_alias,
                 // Threads outside the PID namespace share one record.
-                _ => thread == 0 && dentry.attempt.is_some(),
+                _ if thread == 0 => dentry.attempt.is_some(),
+                // The repeated walk can meet another moved directory first.
+                attempt => attempt.take().is_some_and(|attempt| !attempt.replaces_alias),
             }
         });
         if has_failed {

@@ -242,3 +242,62 @@ fn removal_of_a_name_leaves_its_moved_directory_alive() {
         }
     }
 }
+
+/// Each of three mounts moves two directories between two parents, and opens paths below those of all mounts.
+/// Returns the number of opens that have failed with `ESTALE`.
+async fn race_path_walks_with_moves(world: World) -> usize {
+    let cluster = SimulatedCluster::start(&world, ClusterOptions::default()).await;
+    let creator = cluster.add_mount("creator").await;
+    let parent = creator.make_directory(InodeId::ROOT, "0").await.unwrap();
+    creator.make_directory(InodeId::ROOT, "1").await.unwrap();
+    for index in 0..6 {
+        let mut directory = creator.make_directory(parent, index.to_string()).await.unwrap();
+        for _ in 0..4 {
+            directory = creator.make_directory(directory, "s").await.unwrap();
+        }
+    }
+    let cluster = cluster.with_kernel(Some(KernelOptions::HEALTHY));
+    let add_mount = async |index| cluster.add_mount(&format!("mount-{index}")).await;
+    let mounts = join_all((0..3).map(add_mount)).await;
+    world.get_network().set_latency(Duration::from_millis(1)..=Duration::from_millis(2));
+    let end_time = world.now() + Duration::from_secs(15);
+    let move_directory = async |index: usize| {
+        let (thread, mut paths) = (Thread::new(mounts[index / 2].get_kernel()), Vec::new());
+        for name in ["0", "1"] {
+            paths.push(Path::new(&thread.resolve_directory(name).await.unwrap(), index));
+        }
+        while world.now() < end_time {
+            thread.rename_path(&paths[0], &paths[1], RenameMode::Replace).await.unwrap();
+            paths.reverse();
+        }
+    };
+    let open_paths = async |index: usize| {
+        let (thread, mut stale_count) = (Thread::new(mounts[index / 4].get_kernel()), 0);
+        while world.now() < end_time {
+            let path = format!(
+                "{}/{}/s/s/s/s",
+                world.generate_in_range(0..2),
+                world.generate_in_range(0..3)
+            );
+            let open =
+                async { thread.list_directory(&thread.resolve_directory(&path).await?).await };
+            match open.await.map_err(|error| error.to_errno()) {
+                Err(Errno::Stale) => stale_count += 1,
+                Err(Errno::NotFound) => {}
+                result => drop(result.unwrap()),
+            }
+            world.sleep(Duration::from_millis(2)).await;
+        }
+        stale_count
+    };
+    let (opens, moves) = (join_all((0..12).map(open_paths)), join_all((0..6).map(move_directory)));
+    join(opens, moves).await.0.into_iter().sum()
+}
+
+#[test]
+fn path_walks_outlast_moves_of_their_directories_by_all_mounts() {
+    let seeds = 0..crate::get_seed_count(2);
+    let counts =
+        Vec::from_iter(seeds.map(|seed| Simulation::new(seed).run(race_path_walks_with_moves)));
+    assert!(counts.iter().all(|count| *count == 0), "[wrong error] opens got ESTALE: {counts:?}");
+}

@@ -3,7 +3,8 @@
 use std::slice::from_ref;
 use std::time::Duration;
 
-use stripefold_protocol::{InodeId, NodeKind, RaftGroupId};
+use stripefold_protocol::metadata::GetShardStatistics;
+use stripefold_protocol::{InodeId, NodeKind, RaftGroupId, ShardId};
 use stripefold_sim::{ClusterOptions, SimulatedCluster, SimulatedMount, create_location};
 use stripefold_sim_platform::Simulation;
 
@@ -98,6 +99,28 @@ fn node_that_only_connects_outward_hands_over_its_groups() {
 #[test]
 fn node_that_drops_large_packets_hands_over_its_groups() {
     check_handover_of_unreachable_node(1200);
+}
+
+#[test]
+fn controller_leader_that_loses_long_packets_in_both_directions_hands_over_its_groups() {
+    for seed in 0..6 {
+        Simulation::new(seed).run(|world| async move {
+            let cluster = SimulatedCluster::start(&world, ClusterOptions::default()).await;
+            let mount = cluster.add_mount("a").await;
+            write_files_for(&cluster, &mount, Duration::from_secs(2)).await;
+            let node = cluster.find_leader(RaftGroupId::CONTROLLER).unwrap();
+            world.get_network().block_long_writes(&node.machine, 1200);
+            // Without requests, no long append shows the fault.
+            world.sleep(Duration::from_secs(8)).await;
+            let (admin, node_id) = (cluster.get_admin(), cluster.find_node_id(&node));
+            for shard in (0..admin.get_map().shard_count).map(ShardId) {
+                // The request updates the leader hint.
+                cluster.call_leader(shard, &GetShardStatistics { shard }).await.unwrap();
+                assert_ne!(admin.get_leader_hint(shard.into()), node_id, "shard {shard}");
+            }
+            write_files_for(&cluster, &mount, 3 * cluster.get_settings().session_timeout).await;
+        });
+    }
 }
 
 #[test]

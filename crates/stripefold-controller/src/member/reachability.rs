@@ -2,6 +2,9 @@
 //!
 //! Raft needs only a leader's outbound connections and small packets. Behind a firewall rule or a wrong
 //! MTU a leader would keep its groups, serve no client and expire every session.
+//!
+//! A lost probe stalls its connection. So the probes have connections of their own, and so have the short
+//! requests for them, which must get through.
 
 use std::collections::BTreeMap;
 use std::convert::Infallible;
@@ -30,7 +33,7 @@ pub struct Reachability {
 
 pub fn add_reachability_routes(cluster: &ClusterClient, router: &mut Router) {
     router.route(|_, _: PaddedProbe| std::future::ready(Ok(())));
-    let rpc = cluster.get_rpc().clone();
+    let rpc = cluster.get_rpc().create_sibling();
     router.route(move |_, CheckReachability(address)| {
         let (rpc, probe) = (rpc.clone(), PaddedProbe(Bytes::from_static(&PADDING)));
         async move { Ok(rpc.call(&address, &probe, PROBE_TIMEOUT).await.is_ok()) }
@@ -64,7 +67,7 @@ impl Reachability {
         node_id: NodeId,
         address: &Address,
     ) -> Infallible {
-        let (runtime, rpc) = (cluster.get_runtime(), cluster.get_rpc());
+        let (runtime, rpc) = (cluster.get_runtime(), &cluster.get_rpc().create_sibling());
         let request = CheckReachability(address.clone());
         let mut peer_index = 0;
         cluster.wait_for_map(|map| map.version > 0).await;

@@ -41,6 +41,8 @@ struct NetworkState {
     unpowered_hosts: BTreeSet<Host>,
     /// For each host, the length from which writes do not arrive on the connections that it accepts.
     inbound_limits: BTreeMap<Host, usize>,
+    /// For each host, the length from which writes are lost in both directions.
+    packet_limits: BTreeMap<Host, usize>,
     /// No inbound limit applies among these.
     rack_hosts: BTreeSet<Host>,
     listeners: BTreeMap<String, (Host, Peer, mpsc::UnboundedSender<IncomingConnection>)>,
@@ -98,8 +100,10 @@ impl NetworkState {
     /// The accepting end of a connection has the odd id.
     fn exceeds_inbound_limit(&self, id: SocketId, socket: &Socket) -> bool {
         let limit = self.inbound_limits.get(&socket.host);
-        let limit = limit.filter(|_| id % 2 == 1 && socket.host != socket.remote_host);
         let hosts = [&socket.host, &socket.remote_host];
+        let find_packet_limit = || hosts.iter().find_map(|host| self.packet_limits.get(*host));
+        let limit = limit.filter(|_| id % 2 == 1).or_else(find_packet_limit);
+        let limit = limit.filter(|_| socket.host != socket.remote_host);
         let limit = limit.filter(|_| !hosts.iter().all(|host| self.rack_hosts.contains(*host)));
         matches!((limit, socket.incoming.front()),
             (Some(limit), Some((_, Packet::Data(bytes)))) if bytes.len() >= *limit)
@@ -180,6 +184,7 @@ impl SimulatedNetwork {
             blocked_links: BTreeSet::new(),
             isolated_hosts: BTreeSet::new(),
             unpowered_hosts: BTreeSet::new(),
+            packet_limits: BTreeMap::new(),
             inbound_limits: BTreeMap::new(),
             rack_hosts: BTreeSet::new(),
             listeners: BTreeMap::new(),
@@ -237,6 +242,12 @@ impl SimulatedNetwork {
         self.0.lock().rack_hosts = machines.iter().map(|machine| machine.0.name.clone()).collect();
     }
 
+    /// Stalls either direction of each connection of `machine` at its first write of `min_length` bytes
+    /// or more.
+    pub fn block_long_writes(&self, machine: &Machine, min_length: usize) {
+        self.0.lock().packet_limits.insert(machine.0.name.clone(), min_length);
+    }
+
     pub fn unblock_link(&self, sender: &Machine, receiver: &Machine) {
         let mut state = self.0.lock();
         state.blocked_links.remove(&(sender.0.name.clone(), receiver.0.name.clone()));
@@ -269,6 +280,7 @@ impl SimulatedNetwork {
         state.isolated_hosts.clear();
         state.blocked_links.clear();
         state.inbound_limits.clear();
+        state.packet_limits.clear();
         state.wake_sockets();
     }
 

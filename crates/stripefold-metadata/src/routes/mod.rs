@@ -2,6 +2,7 @@
 
 mod clients;
 mod combining;
+mod decoding;
 mod images;
 mod locks;
 mod mutations;
@@ -26,6 +27,7 @@ use crate::shards::Shards;
 
 pub fn add_routes(shards: &Arc<Shards>, router: &mut Router) {
     scopes::add_scope_routes(shards, router);
+    decoding::add_decoding_route(shards, router);
     combining::add_combining_routes(shards.member.get_cluster().clone(), router);
     let mut routes = Routes { shards, router };
     sessions::add_session_routes(&mut routes);

@@ -5,7 +5,6 @@ use std::sync::Arc;
 use futures::{StreamExt, TryStreamExt, stream};
 use stripefold_protocol::access::GetCapabilityKey;
 use stripefold_protocol::metadata::{AcquireLeases, Grant};
-use stripefold_protocol::storage::DecodeStripeRange;
 use stripefold_protocol::{Error, InodeId, Result, Scope};
 use stripefold_rpc::{Authorizer, Router};
 use stripefold_shard::Command;
@@ -15,8 +14,6 @@ use crate::requests::{InvalidateScopes, ReadCommittedInode};
 use crate::shards::Shards;
 
 const MAX_CONCURRENT_CHECK_COUNT: usize = 16;
-/// Bounds the memory of the ranges that are being decoded.
-const MAX_CONCURRENT_DECODING_COUNT: usize = 32;
 
 pub fn add_scope_routes(shards: &Arc<Shards>, router: &mut Router) {
     let cluster = shards.member.get_cluster().clone();
@@ -35,17 +32,6 @@ pub fn add_scope_routes(shards: &Arc<Shards>, router: &mut Router) {
     router.route(move |_, _: InvalidateScopes| {
         guard.invalidate_directories();
         async { Ok(()) }
-    });
-    let permits = tokio::sync::Semaphore::new(MAX_CONCURRENT_DECODING_COUNT);
-    let decoder = Arc::new((shards.resources.pack_store.clone(), permits));
-    router.route(move |_, DecodeStripeRange { stripe, range }| {
-        let decoder = decoder.clone();
-        async move {
-            let (pack_store, permits) = &*decoder;
-            stripe.locate_range(&range)?;
-            let _permit = permits.acquire().await;
-            pack_store.read_range(stripe, range.start, range.len() as u32).await
-        }
     });
 }
 

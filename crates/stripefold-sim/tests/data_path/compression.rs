@@ -230,6 +230,44 @@ fn restricted_client_gets_no_compressed_bytes_of_other_files() {
 }
 
 #[test]
+fn restricted_client_reads_a_compressed_pack_whose_leader_reaches_no_storage_node() {
+    run_repack_test(
+        |_| {},
+        async |fixture, mount| {
+            let root = mount.make_directory(InodeId::ROOT, "tenant").await.unwrap();
+            let mut files = Vec::new();
+            for name in (0..8).map(|index| index.to_string()) {
+                files.push(fixture.write_text(&mount, (root, &name), 20 * KIB).await);
+            }
+            // The next leader finds all files cold at once.
+            fixture.cluster.find_leader(root.get_shard()).unwrap().start();
+            for (inode, _) in &files {
+                fixture.wait_until_compressed(*inode).await;
+            }
+            let (machine, scope) =
+                (fixture.cluster.add_machine("tenant"), Scope { root, ..Scope::UNRESTRICTED });
+            let tenant = fixture.cluster.start_restricted_mount(&machine, scope).await.unwrap();
+            // The leaders are balanced again.
+            fixture.world.sleep(Duration::from_secs(60)).await;
+            fixture.get_stripes(files[0].0).await;
+            let leader = fixture.cluster.find_leader(root.get_shard()).unwrap();
+            let machines =
+                Vec::from_iter(fixture.storage_nodes.iter().map(|node| node.machine.clone()));
+            fixture.world.get_network().partition_machines(&[leader.machine], &machines);
+
+            let start = fixture.world.now();
+            for (index, (inode, data)) in files.iter().enumerate() {
+                tenant.lookup(&create_location(root, index.to_string())).await.unwrap();
+                assert!(tenant.read_file(*inode).await.unwrap() == *data);
+            }
+            assert!(fixture.take_count("DecodeStripeRange") > 0);
+            let duration = fixture.world.now() - start;
+            assert!(duration < Duration::from_secs(3), "the reads took {duration:?}");
+        },
+    );
+}
+
+#[test]
 fn checker_finds_the_readable_ranges_of_a_compressed_stripe() {
     run_repack_test(
         |_| {},

@@ -6,7 +6,9 @@
 
 **Fix.** A stalled write causes a handover only if the other voters form a majority. Leaders are not balanced while the active voters are a bare majority, so they can stay uneven until a node returns.
 
-**What remains.** Calls still failed in 3 of 73 seed offsets of the simulator, without any election. In the one that was traced, each `RenewSessions` timed out after 1.25 s, probably because
-it waited for a commit. A renewal should outlast that timeout. An election for another cause still starts with a timeout below one sync.
+**A second cause.** Calls still failed in 5 of 150 seed offsets, without any election. A commit takes up to 12 s there. The renewal that starts a lapsed term needs one, and times out after 1.25 s, so the mount
+no longer knew that its session was alive. The next change then waited for a term and for its own commit, in series. It now verifies its session with a renewal without a term, which needs no commit.
+
+**What remains.** A call that needs two commits, such as a change under a lock whose term has lapsed, can still exceed `request_timeout`. An election for another cause still starts with a timeout below one sync.
 
 **Test.** `slow_disk_in_the_only_quorum_changes_no_leader`.

@@ -208,7 +208,9 @@ impl Sessions {
         if self.is_session_live(session) {
             return Ok(());
         }
-        Box::pin(self.verify_session(session, deadline)).await
+        // The start of a term can need a commit, for which the caller's own change would then wait.
+        self.cache.require_term(session.get_handle().shard);
+        Box::pin(self.renew_until(session, false, deadline, || self.is_session_live(session))).await
     }
 
     fn is_session_live(&self, session: &Session) -> bool {
@@ -241,10 +243,22 @@ impl Sessions {
         session: &Session,
         deadline: Instant,
     ) -> Result<()> {
-        let (runtime, handle) = (self.context.get_runtime(), session.get_handle());
-        let (time, mut backoff) = (runtime.now(), Backoff::FOREGROUND);
+        let time = self.context.get_runtime().now();
         self.wait_for_scheduled_renewal(session).await;
-        while !session.is_expired() && !session.has_verified_term(time) {
+        self.renew_until(session, true, deadline, || session.has_verified_term(time)).await
+    }
+
+    /// Returns after one successful renewal, or once another has made `is_renewed` true.
+    async fn renew_until(
+        self: &Arc<Self>,
+        session: &Session,
+        needs_term: bool,
+        deadline: Instant,
+        is_renewed: impl Fn() -> bool,
+    ) -> Result<()> {
+        let (runtime, handle) = (self.context.get_runtime(), session.get_handle());
+        let mut backoff = Backoff::FOREGROUND;
+        while !session.is_expired() && !is_renewed() {
             self.wait_for_leader(handle.shard, deadline).await?;
             // A concurrent call can clear the leader hint, so all replicas are candidates.
             let nodes = match self.context.cluster.get_leader_hint(handle.shard.into()) {
@@ -252,7 +266,7 @@ impl Sessions {
                 None => self.context.cluster.get_map().get_replicas(handle.shard.into()).to_vec(),
             };
             for node in nodes {
-                let requests = vec![session.describe_renewal(true)];
+                let requests = vec![session.describe_renewal(needs_term)];
                 let mut errors = self.send_renewals(node, requests, deadline - runtime.now()).await;
                 match errors.pop().map(|(_, error)| error) {
                     None => return Ok(()),

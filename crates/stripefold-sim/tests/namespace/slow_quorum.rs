@@ -27,12 +27,13 @@ fn slow_disk_in_the_only_quorum_changes_no_leader() {
             join_all(directories.iter().map(async |directory| {
                 for index in (0..).take_while(|_| scenario.now() < end) {
                     let location = create_location(*directory, index.to_string());
-                    // A session can still expire, which the known issues list.
-                    if a.create_file(&location).await.is_ok() {
-                        success_count.update(|count| count + 1);
-                    } else {
-                        scenario.sleep(SYNC_LATENCY).await;
-                    }
+                    let start = scenario.now();
+                    let result = a.create_file(&location).await.map(drop);
+                    assert!(
+                        result.is_ok(),
+                        "the create of {location:?} at {start:?} has failed: {result:?}"
+                    );
+                    success_count.update(|count| count + 1);
                 }
             }))
             .await;

@@ -130,6 +130,12 @@ pub struct ReportWakeupDelay {
 }
 define_request!(7810, ReportWakeupDelay => (), Role::NODE);
 
+/// The group's leader keeps refusing oversized commands. That happens mostly during an upgrade, so it needs
+/// no `Feature`: a controller of the previous release answers with an error.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ReportRefusedCommands(pub RaftGroupId);
+define_request!(7830, ReportRefusedCommands => (), Role::NODE);
+
 /// Asks a metadata node which process answers it at this address.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct ProbeAddress(pub Address);

@@ -304,10 +304,7 @@ impl<M: Executable> StateCopy<M> {
                             splitting.part_count = needed_count;
                             requests.push((command, urgency, sender));
                         }
-                        Err(error) => {
-                            tracing::error!(group = %core.id, %error, "refused a command");
-                            drop(sender.send(Err(error)));
-                        }
+                        Err(error) => drop(sender.send(Err(core.record_refusal(node, error)))),
                     }
                     is_logged = false;
                     break;

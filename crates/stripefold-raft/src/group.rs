@@ -4,9 +4,11 @@ use std::any::Any;
 use std::collections::BTreeMap;
 use std::marker::PhantomData;
 use std::sync::Arc;
+use std::time::Duration;
 
 use bytes::Bytes;
 use parking_lot::{Mutex, RwLock};
+use stripefold_platform::Instant;
 use stripefold_protocol::confirmation::LeadershipClaim;
 use stripefold_protocol::{Error, NodeId, RaftGroupId, Result};
 use tokio::sync::{oneshot, watch};
@@ -21,6 +23,8 @@ use crate::{CacheMisses, GroupMembers, GroupStore, MembershipChange, StateMachin
 
 /// The longest command that [`Group::propose`] accepts.
 pub const MAX_COMMAND_LENGTH: usize = 12 << 20;
+/// Longer than the pause of any caller that repeats a refused command.
+const REFUSAL_WINDOW: Duration = Duration::from_secs(60);
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Leadership {
@@ -73,6 +77,8 @@ pub(crate) struct GroupCore {
     pub applied: RwLock<AppliedState>,
     pub replica: Mutex<Replica>,
     pub capture: CaptureSlot,
+    /// When the last two oversized commands were refused, latest first.
+    refusal_times: Mutex<[Option<Instant>; 2]>,
 }
 
 impl GroupCore {
@@ -87,7 +93,16 @@ impl GroupCore {
             capture: applied.capture.clone(),
             applied: RwLock::new(applied),
             replica: Mutex::new(replica),
+            refusal_times: Mutex::default(),
         })
+    }
+
+    /// Returns `error`.
+    pub fn record_refusal(&self, node: &Node, error: Error) -> Error {
+        tracing::error!(group = %self.id, %error, "refused a command");
+        let times = &mut *self.refusal_times.lock();
+        *times = [Some(node.runtime.now()), times[0]];
+        error
     }
 
     /// Changes the replica on the caller's thread, and starts the work that results.
@@ -153,9 +168,12 @@ impl<M: StateMachine> Group<M> {
             1..=MAX_COMMAND_LENGTH => self
                 .core
                 .propose(&self.node, |replica| replica.propose_command(&self.node, command)),
-            length => Err(Error::Invalid(format!(
-                "a command has 1 to {MAX_COMMAND_LENGTH} bytes, but this one has {length}"
-            ))),
+            length => {
+                let text = format!(
+                    "a command has 1 to {MAX_COMMAND_LENGTH} bytes, but this one has {length}"
+                );
+                Err(self.core.record_refusal(&self.node, Error::Invalid(text)))
+            }
         };
         async move {
             let output = receive_result(receiver?).await?;
@@ -228,6 +246,12 @@ impl<M: StateMachine> Group<M> {
 
     pub fn get_status(&self) -> GroupStatus {
         self.core.replica.lock().get_status(&self.node)
+    }
+
+    /// True if this replica has recently refused more than one oversized command.
+    pub fn has_repeated_refusals(&self) -> bool {
+        let [_, time] = *self.core.refusal_times.lock();
+        time.is_some_and(|time| self.node.runtime.now() - time < REFUSAL_WINDOW)
     }
 
     /// Leader only. Idempotent. `Busy` while another change is in progress.

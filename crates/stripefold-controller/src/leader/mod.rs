@@ -18,7 +18,7 @@ mod starved_nodes;
 mod status;
 mod versions;
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -26,7 +26,7 @@ use parking_lot::Mutex;
 use stripefold_platform::Instant;
 use stripefold_protocol::controller::ClusterStatus;
 use stripefold_protocol::history::TIMELINE_LENGTH;
-use stripefold_protocol::{Error, NodeId, Result};
+use stripefold_protocol::{Error, NodeId, RaftGroupId, Result};
 use stripefold_raft::Group;
 use stripefold_rpc::{ClusterClient, ClusterClock, Router};
 use tokio::sync::{MutexGuard, Notify};
@@ -60,6 +60,8 @@ struct Leader {
     group: Group<ControllerMachine>,
     observations: Mutex<Observations>,
     refusals: Mutex<Refusals>,
+    /// The last `ReportRefusedCommands` of each group.
+    command_refusal_times: Mutex<BTreeMap<RaftGroupId, Instant>>,
     /// Locked after `observations`.
     rebuild_failures: Mutex<RebuildFailures>,
     slow_nodes: Mutex<SlowNodes>,
@@ -165,6 +167,7 @@ impl Leader {
             group,
             observations: Mutex::new(observations),
             refusals: Mutex::default(),
+            command_refusal_times: Mutex::default(),
             rebuild_failures: Mutex::default(),
             slow_nodes: Mutex::new(slow_nodes),
             starved_nodes: Mutex::new(starved_nodes),

@@ -15,11 +15,15 @@ use stripefold_rpc::Router;
 use super::status::build_status;
 use super::{Controller, Leader};
 use crate::member::wait_for_newer_map;
-use crate::messages::{FollowClusterMap, HeartbeatWithDamagedFiles, ReportWakeupDelay};
+use crate::messages::{
+    FollowClusterMap, HeartbeatWithDamagedFiles, ReportRefusedCommands, ReportWakeupDelay,
+};
 use crate::planning::{administration, obstacles};
 use crate::state::ClusterState;
 
 const MAX_STATUS_AGE: Duration = Duration::from_millis(250);
+/// A leader repeats its `ReportRefusedCommands` twice per second.
+const REFUSAL_REPORT_LIFETIME: Duration = Duration::from_secs(5);
 
 pub(super) fn add_routes(controller: &Controller, router: &mut Router) {
     add_route(controller, router, |leader, _, request| {
@@ -56,6 +60,10 @@ pub(super) fn add_routes(controller: &Controller, router: &mut Router) {
     add_route(controller, router, |leader, _, ReportLatencies(samples)| async move {
         leader.observations.lock().record_client_traffic(&samples);
         Ok(leader.slow_nodes.lock().record_report(samples, leader.cluster.get_runtime().now()))
+    });
+    add_route(controller, router, |leader, _, ReportRefusedCommands(group)| async move {
+        leader.command_refusal_times.lock().insert(group, leader.cluster.get_runtime().now());
+        Ok(())
     });
     add_route(controller, router, |leader, _, report: ReportWakeupDelay| async move {
         let (state, now) = (leader.get_state(), leader.cluster.get_runtime().now());
@@ -172,6 +180,17 @@ impl Leader {
         let now = self.cluster.get_runtime().now();
         let settings = self.cluster.get_settings();
         let mut status = build_status(&state, settings, &observations, unanswered_ids);
+        let mut refusal_times = self.command_refusal_times.lock();
+        refusal_times.retain(|_, time| now - *time < REFUSAL_REPORT_LIFETIME);
+        for group in refusal_times.keys() {
+            if status.health == Health::Ok {
+                status.health = Health::Degraded;
+            }
+            status.problems.push(format!(
+                "Raft group {group} keeps refusing a change that is too large: see its leader's log, \
+                 and finish any upgrade"
+            ));
+        }
         let failures = self.rebuild_failures.lock();
         let exhausted_ids = failures.list_exhausted_nodes(&observations, now);
         status.warnings.extend(obstacles::describe_stalled_drains(&state, &exhausted_ids));

@@ -5,12 +5,12 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use stripefold_platform::{BoxFuture, Instant};
-use stripefold_protocol::{ClusterMap, Error, NodeId, Result};
+use stripefold_protocol::{ClusterMap, Error, NodeId, RaftGroupId, Result};
 use stripefold_raft::{Group, GroupMembers, GroupStatus, MembershipChange, StateMachine};
 use stripefold_rpc::ClusterClient;
 
 use super::reachability::Reachability;
-use crate::messages::{LeaderReport, LeaderWork};
+use crate::messages::{LeaderReport, LeaderWork, PROBE_TIMEOUT, ReportRefusedCommands};
 
 const CHANGE_RETRY_DELAY: Duration = Duration::from_millis(100);
 /// How often a leader that agrees with the map checks its followers.
@@ -151,6 +151,11 @@ impl<M: StateMachine> Replica<M> {
                     Ok(()) => continue,
                     Err(_) => return,
                 }
+            }
+            if self.group.has_repeated_refusals() {
+                let request = ReportRefusedCommands(self.group.get_id());
+                let deadline = runtime.now() + PROBE_TIMEOUT;
+                cluster.call_leader(RaftGroupId::CONTROLLER, &request, deadline).await.ok();
             }
             let (map, status) = (cluster.get_map(), self.group.get_status());
             let targets = map.list_target_replicas(self.group.get_id());

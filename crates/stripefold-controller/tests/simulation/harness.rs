@@ -11,7 +11,7 @@ use stripefold_platform::NodePlatform;
 use stripefold_protocol::controller::*;
 use stripefold_protocol::history::{ExchangeProgress, Progress};
 use stripefold_protocol::*;
-use stripefold_raft::{GroupStore, StateMachine};
+use stripefold_raft::{GroupStore, MAX_COMMAND_LENGTH, StateMachine};
 use stripefold_rpc::{ClusterClient, Router, Server};
 use stripefold_sim_platform::{Machine, Simulation, World};
 
@@ -43,6 +43,10 @@ define_request!(100, RaiseRegister => u64, Role::ANY);
 #[derive(Serialize, Deserialize)]
 struct ReadRegister(ShardId, u32);
 define_request!(101, ReadRegister => (), Role::ANY);
+
+#[derive(Serialize, Deserialize)]
+struct ProposeOversizedCommand(ShardId);
+define_request!(102, ProposeOversizedCommand => u64, Role::ANY);
 
 /// What a storage node would keep on its disk, and what it reports.
 #[derive(Clone, Default)]
@@ -152,6 +156,11 @@ impl Cluster {
                     futures::future::try_join_all(reads).await.map(drop)
                 }
             });
+            let proposer = member.clone();
+            router.route(move |_, ProposeOversizedCommand(shard)| {
+                let (group, command) = (proposer.get_shard(shard), vec![0; MAX_COMMAND_LENGTH + 1]);
+                async move { group?.propose(command.into()).await }
+            });
             router.route(move |_, RaiseRegister(shard, value)| {
                 let group = member.get_shard(shard);
                 async move { group?.propose(encode(&value).into()).await }
@@ -244,6 +253,13 @@ impl Cluster {
     pub async fn check_and_raise_shard(&self, shard: ShardId, expected: u64) {
         assert_eq!(self.call_leader(shard.into(), RaiseRegister(shard, 0)).await, Ok(expected));
         self.call_leader(shard.into(), RaiseRegister(shard, expected + 1)).await.unwrap();
+    }
+
+    pub async fn propose_oversized_command(&self, shard: ShardId) {
+        // Finds the leader.
+        self.read_shard(shard, 1).await;
+        let result = self.call_leader(shard.into(), ProposeOversizedCommand(shard)).await;
+        assert!(matches!(result, Err(Error::Invalid(_))), "{result:?}");
     }
 
     pub async fn read_shard(&self, shard: ShardId, read_count: u32) {

@@ -434,3 +434,19 @@ fn added_nodes_get_shards_of_their_own_once_a_node_is_busy() {
         cluster.check_and_raise_shards(0).await;
     });
 }
+
+#[test]
+fn health_is_degraded_while_a_shard_keeps_refusing_a_command() {
+    run_scenario(3, 6, async |cluster| {
+        // The leaders are balanced.
+        cluster.world.sleep(20 * SECOND).await;
+        for expected_health in [Health::Ok, Health::Degraded, Health::Degraded] {
+            cluster.propose_oversized_command(ShardId(1)).await;
+            cluster.world.sleep(10 * SECOND).await;
+            let status = cluster.get_status().await.unwrap();
+            assert_eq!(status.health, expected_health);
+            assert!(status.problems.iter().all(|text| text.contains("keeps refusing")));
+        }
+        cluster.wait_for_status(60 * SECOND, |status| status.health == Health::Ok).await;
+    });
+}

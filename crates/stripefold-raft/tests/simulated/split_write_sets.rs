@@ -143,6 +143,8 @@ fn oversized_value_and_command_of_an_older_version_are_refused_without_effect() 
             let [Err(Error::Invalid(_)), Ok(index)] = results[..] else { panic!("{results:?}") };
             let leader = replicas.wait_for_leader().await;
             assert_eq!(replicas.list_value_indexes(leader, 2), [Some(index), None]);
+            // Only the second refusal is a repetition.
+            assert_eq!(replicas.groups[leader].has_repeated_refusals(), split_length.is_none());
         }
     });
 }

@@ -10,6 +10,7 @@ use stripefold_protocol::controller::Administer;
 use stripefold_protocol::{ClusterMap, NodeId, NodeKind, RaftGroupId, Result, ShardId};
 
 use super::Leader;
+use crate::member::BusyShards;
 use crate::messages::{GetLeaderWork, LeaderWork, PROBE_TIMEOUT};
 use crate::planning::administration::administer;
 use crate::planning::load_balance::{
@@ -75,8 +76,10 @@ impl Leader {
     }
 
     /// Returns `None` during a failover or a transfer.
-    async fn sample_work(&self, busy_shards: Vec<ShardId>) -> Option<Sample> {
+    async fn sample_work(&self, mut busy_shards: Vec<ShardId>) -> Option<Sample> {
         let state = self.get_state();
+        // A tree that started there would lock its name until the shard returns.
+        busy_shards.extend(BusyShards::iterate_unavailable_shards(&state.map));
         let time = self.cluster.get_runtime().now();
         let request = &GetLeaderWork { busy_shards };
         let query_node = |node| async move {

@@ -69,7 +69,14 @@ impl Leader {
         let configuration = Configuration {
             // This node's map can be older than that of an earlier leader.
             shard_count: shard_count.max(logged.shard_count),
-            directory_split_entries: self.cluster.get_settings().directory_split_entries,
+            directory_split_entries: match self
+                .node
+                .busy_shards
+                .has_unavailable_shard(&self.cluster.get_map())
+            {
+                true => Configuration::SPLITS_SUSPENDED,
+                false => self.cluster.get_settings().directory_split_entries,
+            },
         };
         if configuration != logged && configuration.shard_count > 0 {
             self.propose(Command::Configure(configuration)).await?;

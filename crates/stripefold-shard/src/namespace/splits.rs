@@ -11,6 +11,7 @@ use stripefold_raft::GroupStore;
 
 use crate::ShardState;
 use crate::applier::Applier;
+use crate::command::Configuration;
 use crate::namespace::directories::{EntryRecord, Partition, PartitionStatus, is_directory};
 use crate::namespace::inodes::InodeRecord;
 use crate::namespace::leases::{read_leases, write_leases};
@@ -33,6 +34,12 @@ const CONTENDED_SWITCH_INTERVAL: Duration = Duration::from_millis(10);
 /// A split moves all entries in one write set, which holds this many of the longest names. A
 /// directory gets larger only in an automatic tree or while the cluster has a single shard, and then stays whole.
 pub(crate) const MAX_SPLIT_ENTRY_COUNT: u64 = 32_768;
+
+impl Configuration {
+    /// The `directory_split_entries` while a shard is unavailable. A split needs all shards, and blocks its
+    /// directory until it has finished.
+    pub const SPLITS_SUSPENDED: u64 = u64::MAX;
+}
 
 #[derive(Clone, Copy, Default, Serialize, Deserialize)]
 pub struct Activity {
@@ -170,6 +177,8 @@ pub(crate) fn check_split(
     if has_new_entry
         && can_split
         && !applier.is_replay
+        && (configuration.directory_split_entries != Configuration::SPLITS_SUSPENDED
+            || applier.is_format_1)
         && !applier.get_reader().is_split_deferred(directory)
     {
         let is_hot =

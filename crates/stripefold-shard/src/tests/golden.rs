@@ -41,6 +41,7 @@ stripefold_golden::define_golden_tests!(
     snapshot_schedule: (u64, SnapshotSchedule),
     packer: (packs::PackSource, SessionId),
     step_result: (StepId, Outcome),
+    finished_transactions: (ShardId, crate::workflows::steps::FinishedTransactions),
     dirty_partition: (InodeId, PartitionSummary),
     image: (ImageId, images::ImageState),
     attachment: tree_leases::Attachment,

@@ -209,8 +209,7 @@ fn results_behind_a_slow_transaction_are_deleted_in_several_entries() {
 }
 
 #[test]
-#[should_panic(expected = "results stay behind a waiting transaction")]
-fn known_issue_results_are_deleted_while_a_transaction_waits_for_another_shard() {
+fn results_are_deleted_while_a_transaction_waits_for_another_shard() {
     const COORDINATOR: ShardId = ShardId(1);
     const UNAVAILABLE_SHARD: ShardId = ShardId(2);
     let mut cluster = TestCluster::new(3, 8192);
@@ -241,8 +240,27 @@ fn known_issue_results_are_deleted_while_a_transaction_waits_for_another_shard()
     };
     assert!(make_directories(&mut cluster) < 10);
     start_mkdir(&mut cluster, list_names(parent, UNAVAILABLE_SHARD).next().unwrap());
-    let result_count = make_directories(&mut cluster);
-    assert!(result_count < 10, "{result_count} results stay behind a waiting transaction");
+    // Its step is executed, but the coordinator has not logged the result.
+    start_mkdir(&mut cluster, list_names(parent, SHARD).nth(1000).unwrap());
+    let (_, unlogged_number) = cluster.list_transactions()[1];
+    cluster.deliver_outbox(COORDINATOR, unlogged_number);
+    let early_request = cluster.get_reader(COORDINATOR).state.build_forget_request(SHARD);
+    assert!(make_directories(&mut cluster) > 100);
+    let request = cluster.get_reader(COORDINATOR).state.build_forget_request(SHARD);
+    for request in [request, early_request.clone()] {
+        cluster.apply(SHARD, Command::ExecuteStep(request));
+    }
+    cluster.restart();
+    assert_eq!(count_keys(&cluster, Prefix::StepResults), 1);
+
+    // Neither a delayed step of a finished transaction nor a repeated one takes effect.
+    let inode_count = count_keys(&cluster, Prefix::Inode);
+    let id = StepId { round: 2, ..early_request.id };
+    let late_request = ExecuteStep { id, step: Step::ReadSummary(InodeId::ROOT), ..early_request };
+    let reply = cluster.apply(SHARD, Command::ExecuteStep(late_request)).reply;
+    assert!(matches!(reply, crate::Reply::Refused(_)));
+    cluster.finish_transactions();
+    assert_eq!(count_keys(&cluster, Prefix::Inode), inode_count);
 }
 
 fn count_keys(cluster: &TestCluster, prefix: Prefix) -> usize {

@@ -100,6 +100,8 @@ pub enum Workflow {
     MoveFile(Rename),
     /// With the shards of the source's directory.
     ReserveRename(RenameSource, Vec<ShardId>),
+    /// Succeeds a `MakeDirectory` that has given up on this home shard, and removes what that has created.
+    DiscardDirectory(ShardId),
 }
 
 /// A name and the shard that holds it.
@@ -149,6 +151,7 @@ impl Workflow {
                 let entry = execution.run_step(home_shard, step)?.to_entry();
                 execution.finish(vec![location.build_resolve_step(entry)])
             }
+            Self::DiscardDirectory(home_shard) => execution.discard_directory(home_shard),
             Self::CreateTemporaryTree(creation) => creation.to_workflow().run(execution),
             Self::ExpireFiles(batch) => {
                 let outcomes = execution.expire_files(&batch)?;

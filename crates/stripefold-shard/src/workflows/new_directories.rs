@@ -4,7 +4,7 @@ use stripefold_protocol::image::{AttachOptions, ImageTree};
 use stripefold_protocol::metadata::{
     LeaseKey, NewInode, SNAPSHOT_DIRECTORY_MODE, is_snapshot_directory,
 };
-use stripefold_protocol::{InodeId, Name, Result, SessionId};
+use stripefold_protocol::{InodeId, Name, Result, SessionId, ShardId};
 
 use crate::applier::Applier;
 use crate::namespace::leases::read_leases;
@@ -12,6 +12,8 @@ use crate::namespace::placement::is_automatic_tree;
 use crate::namespace::{directories, placement};
 use crate::trees::attachments;
 use crate::workflows::Workflow;
+use crate::workflows::steps::Step;
+use crate::workflows::transactions::{CANCELLATION_STEP, Execution, WorkflowResult};
 
 /// Like a new tree, an attachment goes to the shard that its name selects.
 pub(crate) fn start_attachment(
@@ -76,4 +78,16 @@ pub(crate) fn make_directory(
     let grants = keys.into_iter().zip(grants).filter_map(|(key, grant)| Some((key, grant?)));
     applier.effects.grants = grants.collect();
     Ok(None)
+}
+
+impl Execution<'_, '_> {
+    /// Has the rounds of `MakeDirectory`. So its second one gets the recorded result of the creation, or
+    /// else prevents that.
+    pub(super) fn discard_directory(&mut self, home_shard: ShardId) -> WorkflowResult {
+        self.run_steps(Vec::new())?;
+        let entry = self.run_step(home_shard, CANCELLATION_STEP)?.to_entry();
+        self.finish(Vec::from_iter(
+            entry.map(|entry| (home_shard, Step::RemovePartition(entry.inode))),
+        ))
+    }
 }

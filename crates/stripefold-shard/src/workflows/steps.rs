@@ -1,5 +1,6 @@
 //! The single-shard steps of which transactions consist.
 
+use std::collections::BTreeSet;
 use std::mem::take;
 
 use serde::{Deserialize, Serialize};
@@ -162,6 +163,22 @@ pub enum Step {
     /// Succeeds if the client of a reservation completes its rename in one of these shards. The
     /// coordinator's leader finds that out, so no shard executes it.
     WaitForRename(Vec<ShardId>),
+    /// Belongs to no transaction, and has no recorded result. It deletes the results that a waiting
+    /// transaction keeps above `finished_below`.
+    ForgetResults(FinishedTransactions),
+}
+
+/// A coordinator's transactions with a number below `end`, except for `running_numbers`.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct FinishedTransactions {
+    pub(crate) end: u64,
+    pub(crate) running_numbers: BTreeSet<u64>,
+}
+
+impl FinishedTransactions {
+    fn contains(&self, number: u64) -> bool {
+        number < self.end && !self.running_numbers.contains(&number)
+    }
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -193,14 +210,20 @@ define_tables! {
         results: Table<StepId, Outcome> = StepResults,
         /// Each coordinator's `finished_below`.
         coordinators: Table<ShardId, u64> = Coordinators,
+        /// Each coordinator's latest `ForgetResults`.
+        finished: Table<ShardId, FinishedTransactions> = FinishedTransactions,
     }
 }
 
 impl RemoteSteps {
     /// True if `id` has a result, or its transaction has finished.
     pub(super) fn is_decided(&self, id: StepId) -> bool {
-        self.results.contains_key(&id)
-            || self.coordinators.get(&id.coordinator).is_some_and(|end| id.transaction < *end)
+        self.results.contains_key(&id) || self.is_finished(id)
+    }
+
+    fn is_finished(&self, StepId { coordinator, transaction, .. }: StepId) -> bool {
+        self.coordinators.get(&coordinator).is_some_and(|end| transaction < *end)
+            || self.finished.get(&coordinator).is_some_and(|list| list.contains(transaction))
     }
 }
 
@@ -214,9 +237,13 @@ pub(super) fn execute_client_step(applier: &mut Applier, id: StepId, step: Step)
 
 pub(crate) fn execute_remote_step(applier: &mut Applier, request: ExecuteStep) -> Result<Outcome> {
     let ExecuteStep { id, finished_below, cache, step, .. } = request;
+    if let Step::ForgetResults(finished) = step {
+        forget_results(applier, id.coordinator, finished);
+        return Ok(Outcome::from_effects(Ok(Effects::default()), Vec::new()));
+    }
     let known_finished_below =
         applier.state.steps.coordinators.get(&id.coordinator).copied().unwrap_or(0);
-    if id.transaction < known_finished_below {
+    if applier.state.steps.is_finished(id) {
         return Err(Error::Invalid(format!("transaction of step {id:?} has finished")));
     }
     if finished_below > known_finished_below {
@@ -243,6 +270,25 @@ fn delete_finished_results(applier: &mut Applier, coordinator: ShardId) {
     {
         applier.state.steps.results.remove(applier.store, id);
     }
+}
+
+/// The next list deletes the results that do not fit in this entry.
+fn forget_results(applier: &mut Applier, coordinator: ShardId, finished: FinishedTransactions) {
+    if applier.state.steps.finished.get(&coordinator).is_some_and(|known| known.end >= finished.end)
+    {
+        return;
+    }
+    let mut start = StepId { coordinator, ..StepId::default() };
+    for number in finished.running_numbers.iter().copied().chain([finished.end]) {
+        let end = StepId { transaction: number, ..start };
+        while !applier.is_entry_full()
+            && let Some((&id, _)) = applier.state.steps.results.range(start.min(end)..end).next()
+        {
+            applier.state.steps.results.remove(applier.store, id);
+        }
+        start.transaction = number.saturating_add(1);
+    }
+    applier.state.steps.finished.insert(applier.store, coordinator, finished);
 }
 
 /// The outer error is fatal. The inner result is the step's outcome.
@@ -307,7 +353,7 @@ fn dispatch_step(applier: &mut Applier, step: Step) -> Result<StepValue> {
         Step::CheckAccess(inode, expected, hash) => {
             inodes::check_inode_state(applier, inode, expected, Some(hash))?
         }
-        Step::WaitForRename(_) => return Err(Error::Conflict),
+        Step::WaitForRename(_) | Step::ForgetResults(_) => return Err(Error::Conflict),
         Step::TouchPartition(directory) => directories::touch_partition(applier, directory)?,
         Step::AddLink(target) => inodes::add_link(applier, target)?,
         Step::DropLink(inode) => inodes::drop_link(applier, inode)?,

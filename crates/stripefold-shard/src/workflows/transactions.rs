@@ -12,16 +12,21 @@ use std::collections::BTreeMap;
 use std::mem::take;
 
 use serde::{Deserialize, Serialize};
-use stripefold_protocol::metadata::{Effects, LeaseKey};
-use stripefold_protocol::{CacheId, Errno, Error, Result, SessionId, ShardId, Timestamp};
+use stripefold_protocol::metadata::{Effects, LeaseKey, is_snapshot_directory};
+use stripefold_protocol::{CacheId, Errno, Error, InodeId, Result, SessionId, ShardId, Timestamp};
 
 use crate::ShardState;
 use crate::applier::Applier;
 use crate::command::{Events, Outcome, Progress};
 use crate::records::reader::Reader;
 use crate::records::store::define_tables;
-use crate::workflows::steps::{Step, StepOutput, StepValue};
+use crate::workflows::steps::{
+    ExecuteStep, FinishedTransactions, Step, StepId, StepOutput, StepValue,
+};
 use crate::workflows::{Workflow, steps, temporary_trees};
+
+/// Fails with `Conflict` in every release, because no inode has this id.
+pub(crate) const CANCELLATION_STEP: Step = Step::ReadParent(InodeId(0));
 
 #[derive(Clone, Serialize, Deserialize)]
 pub struct Transaction {
@@ -41,6 +46,8 @@ pub struct Transaction {
 }
 
 impl Transaction {
+    pub const CANCELLATION_STEP: Step = CANCELLATION_STEP;
+
     pub(crate) fn get_workflow(&self) -> &Workflow {
         &self.workflow
     }
@@ -55,6 +62,35 @@ impl Transaction {
 
     pub fn is_link_drop(&self) -> bool {
         matches!(self.workflow, Workflow::DropLinks(_))
+    }
+
+    pub fn is_directory_discard(&self) -> bool {
+        matches!(self.workflow, Workflow::DiscardDirectory(_))
+    }
+
+    /// True if the leader may log `Timeout` as the result of the outbox. The new directory then starts in
+    /// the shard of its name.
+    pub fn can_relocate_directory(&self) -> bool {
+        matches!(&self.workflow, Workflow::MakeDirectory { directory, name, .. }
+            if !is_snapshot_directory(*directory, name))
+    }
+
+    /// Returns the successor, which needs this transaction's number to repeat the id of its step.
+    fn relocate_directory(&mut self, local_shard: ShardId) -> Option<Self> {
+        let Workflow::MakeDirectory { home_shard, .. } = &mut self.workflow else { return None };
+        let silent_shard = std::mem::replace(home_shard, local_shard);
+        let rounds = vec![Vec::new(); self.rounds.len()];
+        self.rounds.pop();
+        Some(Self {
+            origin: None,
+            cache: CacheId::default(),
+            time: self.time,
+            workflow: Workflow::DiscardDirectory(silent_shard),
+            rounds,
+            outbox: vec![(silent_shard, CANCELLATION_STEP)],
+            lease_keys: Vec::new(),
+            predicted_effects: None,
+        })
     }
 
     /// True if `step` is the first one of a rename that a reader of the target name can notice, or
@@ -120,6 +156,20 @@ impl ShardState {
         self.transactions.running.find_keys(|_, transaction| {
             transaction.origin.is_some_and(|(session, _)| self.get_session(session).is_err())
         })
+    }
+
+    /// Returns the request that makes `shard` forget the results of all finished transactions.
+    pub fn build_forget_request(&self, shard: ShardId) -> ExecuteStep {
+        let end = self.header.next_transaction_number;
+        let running_numbers = self.transactions.running.keys().copied().collect();
+        ExecuteStep {
+            shard,
+            id: StepId { coordinator: self.id, transaction: end, ..StepId::default() },
+            finished_below: self.get_oldest_transaction_number(),
+            cache: CacheId::default(),
+            observed_time: Timestamp::default(),
+            step: Step::ForgetResults(FinishedTransactions { end, running_numbers }),
+        }
     }
 
     pub fn get_oldest_transaction_number(&self) -> u64 {
@@ -272,14 +322,11 @@ pub(crate) fn resume_transaction(
     round: usize,
     results: Vec<Result<StepOutput>>,
 ) -> Result<()> {
+    let is_abandoned = matches!(results[..], [Err(Error::Timeout)]);
     // Two leaders can log the results of one round.
-    if applier
-        .state
-        .transactions
-        .running
-        .get(&number)
-        .is_none_or(|transaction| transaction.get_round() != round)
-    {
+    if applier.state.transactions.running.get(&number).is_none_or(|transaction| {
+        transaction.get_round() != round || is_abandoned && transaction.is_directory_discard()
+    }) {
         return Ok(());
     }
     let Some(mut transaction) = applier.state.transactions.running.remove(applier.store, number)
@@ -288,6 +335,8 @@ pub(crate) fn resume_transaction(
     };
     transaction.rounds[round - 1].extend(results);
     transaction.outbox.clear();
+    let successor =
+        is_abandoned.then(|| transaction.relocate_directory(applier.state.id)).flatten();
     let predicted_effects = transaction.predicted_effects.take();
     if predicted_effects.is_some() {
         // The rename may have returned, and the new name has dated the directory already.
@@ -301,6 +350,9 @@ pub(crate) fn resume_transaction(
         && let Some((session, sequence)) = origin
     {
         applier.state.sessions.record_outcome(applier.store, session, sequence, outcome);
+    }
+    if let Some(successor) = successor {
+        applier.state.transactions.running.insert(applier.store, number, successor);
     }
     Ok(())
 }

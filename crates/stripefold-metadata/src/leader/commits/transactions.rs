@@ -9,7 +9,7 @@ use futures::channel::oneshot;
 use futures::future::{OptionFuture, Shared, join, join_all, try_join};
 use stripefold_platform::{Instant, Worker};
 use stripefold_protocol::metadata::{Effects, Mutate};
-use stripefold_protocol::{CacheId, Error, InodeId, Result, SessionId, ShardId, Timestamp};
+use stripefold_protocol::{CacheId, Error, Feature, Result, SessionId, ShardId, Timestamp};
 use stripefold_raft::Urgency;
 use stripefold_shard::{
     Command, ExecuteStep, Outcome, Progress, Reply, Step, StepId, StepOutput, StepValue,
@@ -22,16 +22,18 @@ use crate::leader::{Leader, SHARD_CALL_TIMEOUT};
 
 /// New mutations are refused with `Busy` while a shard coordinates this many transactions.
 const MAX_TRANSACTION_COUNT: usize = 16_384;
+/// Behind a waiting transaction, other shards keep the results of at most about this many later ones.
+const MAX_RETAINED_TRANSACTION_COUNT: u64 = 4096;
 
-/// Fails with `Conflict` in every release, because no inode has this id.
-pub(super) const CANCELLATION_STEP: Step = Step::ReadParent(InodeId(0));
+pub(super) const CANCELLATION_STEP: Step = Transaction::CANCELLATION_STEP;
 
 /// Yields the effects if they are known before the last entry is logged. Otherwise it is cancelled
 /// when the transaction's driver ends.
 type EarlyReply = Shared<oneshot::Receiver<Effects>>;
 
+/// By transaction number, with the number at which the other shards' results were last checked.
 #[derive(Default)]
-pub struct Drivers(BTreeMap<u64, EarlyReply>);
+pub struct Drivers(BTreeMap<u64, EarlyReply>, u64);
 
 impl Leader {
     pub async fn mutate(
@@ -146,6 +148,12 @@ impl Leader {
     /// Starts the transaction's driver unless it is running.
     pub fn drive_transaction(self: &Arc<Self>, number: u64) -> EarlyReply {
         let mut drivers = self.commits.drivers.lock();
+        if number >= drivers.1 + MAX_RETAINED_TRANSACTION_COUNT {
+            let previous_number = std::mem::replace(&mut drivers.1, number);
+            if drivers.0.keys().next().is_some_and(|oldest| *oldest <= previous_number) {
+                self.spawn(self.clone().forget_step_results());
+            }
+        }
         let start_driver = || {
             let (sender, receiver) = oneshot::channel();
             let leader = self.clone();
@@ -155,6 +163,8 @@ impl Leader {
                 while let Some(transaction) = leader
                     .read(|reader| reader.state.transactions.get_running().get(&number).cloned())
                 {
+                    // The mutation has its outcome.
+                    sender.take_if(|_| transaction.is_directory_discard());
                     let result = leader.run_round(number, transaction, &mut sender).await;
                     worker.finish_attempt(result).await;
                 }
@@ -163,6 +173,23 @@ impl Leader {
             receiver.shared()
         };
         drivers.0.entry(number).or_insert_with(start_driver).clone()
+    }
+
+    /// A transaction that waits for an unavailable shard keeps `finished_below` from advancing.
+    async fn forget_step_results(self: Arc<Self>) {
+        let (map, deadline) = (self.cluster.get_map(), self.runtime.now() + SHARD_CALL_TIMEOUT);
+        if !map.supports(Feature::FinishedTransactions) {
+            return;
+        }
+        let request = self.read(|reader| reader.state.build_forget_request(self.shard));
+        let calls = (0..map.shard_count).map(ShardId).map(async |shard| {
+            let request = ExecuteStep { shard, ..request.clone() };
+            // After a failure the next request covers these results too.
+            if let Ok(Ok(_)) = self.cluster.call_leader(shard, &request, deadline).await {
+                metrics::counter!("stripefold_metadata_step_result_collections_total").increment(1);
+            }
+        });
+        join_all(calls).await;
     }
 
     async fn run_round(
@@ -220,7 +247,7 @@ impl Leader {
         join(reply_early, proposal).await.1.map(drop)
     }
 
-    /// Retries indefinitely: only the step's shard can tell whether the step has taken effect. From its
+    /// Retries indefinitely, except for a mkdir: only the step's shard can tell whether the step has taken effect. From its
     /// deadline on, a transaction that readers cannot notice yet fails with `Conflict`, because it could
     /// overwrite the changes of a lock's next holder.
     pub(super) async fn deliver_step(
@@ -255,7 +282,17 @@ impl Leader {
             || self.cluster.call_leader(shard, &request, self.runtime.now() + SHARD_CALL_TIMEOUT);
         let subject = std::fmt::from_fn(|text| write!(text, "{id:?} to shard {shard}"));
         let mut worker = Worker::new(&self.runtime, "deliver step").with_subject(subject);
-        let result = worker.retry_until_success(deliver).await;
+        let _avoided_shard =
+            transaction.is_directory_discard().then(|| self.node.busy_shards.avoid_shard(shard));
+        let delivery = worker.retry_until_success(deliver);
+        if transaction.can_relocate_directory()
+            && self.cluster.get_map().supports(Feature::DirectoryRelocation)
+        {
+            // Longer than an election, and short enough for the calls that wait for the locked name.
+            let timeout = self.cluster.get_settings().request_timeout / 4;
+            return self.runtime.run_with_timeout(timeout, delivery).await?;
+        }
+        let result = delivery.await;
         let is_late = transaction.is_preparing_commit() && self.runtime.now() >= deadline;
         if is_late { Err(Error::Conflict) } else { result }
     }

@@ -1,4 +1,4 @@
-# Changes in clones exhaust the reserve of full metadata disks (open for writable opens)
+# Changes in clones exhaust the reserve of full metadata disks
 
 **Found by** an independent test of the servers, run by a model.
 
@@ -15,14 +15,14 @@ With the finder's `chmod` calls, the usage then rose from 52 to 53 MiB.
 
 **Cost.** Beyond that share, `unlink`, `rename` and `chmod` in a clone fail on full disks. `tree remove` of the whole clone works.
 
-**Left.** Other requests still materialize an inode without admission. Writable opens with a truncation exhausted the reserve in 21 of 21 runs;
-by reading, locks and pins can too. A writable `open` sends the same request as a `stat` without a lease, so refusing it would fail reads.
+**Second fix.** Other requests still materialized an inode without admission. Writable opens with a truncation exhausted the reserve in 21 of 21 runs, and so did
+open files. Now [each materialization needs it](../materialization-admission.md).
 
 **An unreliable test.** The tests of this bug sampled the disks' free space every 100 ms. On an idle machine, the one of open files saw no full disks in two attempts of 120 s.
 The likely cause is that a node removes a failed table at once, so that a disk is completely full only for moments. They now also compare a counter, the materialized files, with all reserves.
 
 **Tests.** `renames_in_clones_leave_the_metadata_reserve_needs_root`,
 `chmod_in_clones_leaves_the_metadata_reserve_needs_root`, which was an expected failure,
-`known_issue_open_files_of_clones_leave_the_metadata_reserve_needs_root`,
-`known_issue_truncations_in_clones_leave_the_metadata_reserve_needs_root` and
+`open_files_of_clones_leave_the_metadata_reserve_needs_root` and `truncations_in_clones_leave_the_metadata_reserve_needs_root`, which were too,
+`locks_in_clones_leave_the_metadata_reserve_needs_root`, the simulator's `attached_trees::full_disks`, and
 `known_issue_many_files_of_clones_are_unlinked_on_full_metadata_disks_needs_root`.

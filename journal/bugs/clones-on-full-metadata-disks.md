@@ -8,8 +8,10 @@ a subdirectory gave `ENOSPC`, and `admin fsck` aborted. 0.3.0 has it too.
 **Fix.** Names ([at first unlimited](changes-in-clones-exhaust-the-reserve.md)) and directories may use a quarter of the reserve for deletions until space is
 available again. Without that limit, listings could fill the space that the store needs to compact.
 
-**Limit.** Beyond that share, the first listing of a changed directory of a clone, and so `admin fsck`, still fail with `ENOSPC`. A complete
-fix has to merge the image with the stored entries for a listing. A node that restarts gets its share again.
+Beyond that share, the first listing of a changed directory still failed. On full disks the leader now merges a page of the image with the stored entries.
 
-**Test.** `clones_on_full_metadata_disks_can_be_checked_and_removed_needs_root`. For the limit,
-`known_issue_large_changed_clone_is_listed_on_full_metadata_disks_needs_root`.
+**Limit.** `admin fsck` compares listings with the stored inodes, so it still materializes, and fails beyond the share. So does the listing of a directory
+with hard links, whose ids depend on the first stored name. A node that restarts gets its share again.
+
+**Tests.** `clones_on_full_metadata_disks_can_be_checked_and_removed_needs_root`, `large_changed_clone_is_listed_on_full_metadata_disks_needs_root` and
+`large_changed_directory_is_listed_without_being_stored`. For the limit, `known_issue_large_changed_clone_is_checked_on_full_metadata_disks_needs_root`.

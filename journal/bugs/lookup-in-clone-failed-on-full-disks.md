@@ -19,7 +19,7 @@ tree is not removed. Reads of extended attributes do the same. All 200 reads suc
 The lookup was also the only step of an open with admission. In a test of the fix, 1,600 files with attributes of 60 kB were kept open, or read
 beside changes of their directories. Pins and `GetInodes` then [exhausted the reserve](changes-in-clones-exhaust-the-reserve.md) of 64 MiB disks in 4 of 4 runs,
 which gave `ENOSPC` before. That test advised undoing the fix. It stays, because the old bug failed plain reads, while 64,000 files of 1 kB added only
-3 MiB, and open files in unchanged directories had that effect already (`known_issue_open_files_of_clones_…`).
+3 MiB, and open files in unchanged directories had that effect already. [Both are bounded now](../materialization-admission.md).
 
 **Left.** By reading, hard links, records over 128 KiB, restricted mounts and attachments from 0.2.0 still get `ENOSPC`. Clients never read those from an image either.
 

@@ -177,13 +177,16 @@ impl DiskSpaces {
         }
     }
 
-    /// Fails with `NoSpace` if `operation` must be refused. Deletions are always admitted.
+    /// Fails with `NoSpace` if `operation` must be refused. Deletions of whole files are always admitted.
     async fn admit_operation(&self, operation: &Operation) -> Result<()> {
         if !needs_space(operation) {
             if can_free_space(operation) {
                 *self.last_deletion_time.lock() = Some(self.runtime.now());
             }
-            return Ok(());
+            return match estimate_growth_bytes(operation) {
+                0 => Ok(()),
+                byte_count => self.admit_records(0, byte_count).await,
+            };
         }
         let (length, is_granted) = match operation {
             Operation::Commit { changes, .. } | Operation::CreateAndCommit { changes, .. } => {
@@ -315,6 +318,21 @@ fn can_free_space(operation: &Operation) -> bool {
             !matches!(changes[..], [] | [FileChange::RequireOwners(_)])
         }
         _ => false,
+    }
+}
+
+/// For an operation that needs no space, but that a client could repeat until the reserves are used.
+fn estimate_growth_bytes(operation: &Operation) -> usize {
+    match operation {
+        Operation::Rename(rename) | Operation::RenameExpected(rename, _) => {
+            rename.target_name.as_bytes().len().saturating_sub(rename.source_name.as_bytes().len())
+        }
+        // A hole divides an extent.
+        Operation::Commit { changes, .. } => {
+            let is_hole = |change: &&FileChange| matches!(change, FileChange::PunchHole { .. });
+            changes.iter().filter(is_hole).count() * EXTENT_BYTES
+        }
+        _ => 0,
     }
 }
 

@@ -141,7 +141,7 @@ pub fn list_accesses(request: &impl Request) -> Option<Vec<Access>> {
         // Its handler ignores a session that has no revoked lease of the file.
         ReportBlockedRevocation => vec![],
         Lookup => vec![Inode(request.directory, Search)],
-        LookupAndLease | GetInodesAndLease | ReadCommittedDirectory => list_accesses(&request.0)?,
+        LookupAndLease | GetInodesAndLease | GetStoredInodes | ReadCommittedDirectory => list_accesses(&request.0)?,
         ReadDirectory | FindLazyDirectory | FindImageTree => vec![Inode(request.directory, Read)],
         FindSnapshot => vec![Inode(InodeId::ROOT, Search)],
         FindSnapshotTree => vec![Inode(request.0.root, Search)],

@@ -6,7 +6,7 @@ use stripefold_protocol::{Error, FileKind, Inode, InodeId, Result, SessionId, St
 use crate::applier::Applier;
 use crate::data::stripes::ReferenceChanges;
 use crate::data::{extent_generations, stripes};
-use crate::namespace::file_uses;
+use crate::namespace::file_uses::{self, UseChange};
 use crate::namespace::leases::tree_leases;
 use crate::namespace::usage::snapshot_extents;
 use crate::namespace::{copies, usage};
@@ -32,21 +32,40 @@ impl Reader<'_> {
     pub(crate) fn is_linked_or_pinned(&self, inode: &Inode) -> bool {
         inode.link_count > 0 || self.is_pinned(inode.id)
     }
+
+    /// True if a pinned inode is only in the runs of `directory`, which its purge would delete.
+    fn has_pinned_lazy_inode(&self, directory: InodeId) -> Result<bool> {
+        let Some(source) = self.find_image_source(directory)? else { return Ok(false) };
+        let first_id = directory.0.saturating_sub(source.directory.inode_count);
+        for id in self.state.pins.iterate_inodes(first_id..directory.0) {
+            if self.find_inode(id)?.is_none()
+                && self.find_run_by_id(id)?.is_some_and(|run| run.directory == directory)
+            {
+                return Ok(true);
+            }
+        }
+        Ok(false)
+    }
 }
 
+/// With `is_disk_full`, a lazy inode gets its pin without being materialized.
 pub(crate) fn set_pinned(
     applier: &mut Applier,
     session: SessionId,
     inodes: Vec<InodeId>,
     is_pinned: bool,
+    is_disk_full: bool,
 ) -> Result<()> {
     if inodes.len() > MAX_BATCH_LENGTH {
         return Err(Error::Invalid(format!("cannot pin {} inodes at once", inodes.len())));
     }
     for inode in inodes {
+        let reader = applier.get_reader();
         if !is_pinned {
             unpin_inode(applier, inode, session)?;
-        } else if applier.get_reader().find_materialized_inode(inode)?.is_some() {
+        } else if is_disk_full && reader.find_run_by_id(inode)?.is_some()
+            || reader.find_materialized_inode(inode)?.is_some()
+        {
             applier.state.pins.add_pin(applier.store, inode, session);
         }
     }
@@ -54,16 +73,30 @@ pub(crate) fn set_pinned(
 }
 
 pub(crate) fn unpin_inode(applier: &mut Applier, inode: InodeId, session: SessionId) -> Result<()> {
-    if applier.state.pins.remove_pin(applier.store, inode, session)
-        && !applier.get_reader().is_pinned(inode)
-        && let Some(record) = applier.get_reader().find_inode(inode)?
+    if !applier.state.pins.remove_pin(applier.store, inode, session)
+        || applier.get_reader().is_pinned(inode)
     {
-        match record.inode.link_count {
-            0 => garbage_queues::enqueue_unlinked_inode(applier, inode),
-            _ => file_uses::record_unpin(applier, record)?,
-        }
+        return Ok(());
     }
-    Ok(())
+    match applier.get_reader().find_inode(inode)? {
+        Some(record) if record.inode.link_count > 0 => {
+            return file_uses::record_unpin(applier, record);
+        }
+        Some(_) => garbage_queues::requeue_unlinked_inode(applier, inode)?,
+        None => {}
+    }
+    if applier.is_format_1 { Ok(()) } else { release_lazy_directory(applier, inode) }
+}
+
+/// Call it after the last unpin of `inode`, which can be in the runs of a directory.
+fn release_lazy_directory(applier: &mut Applier, inode: InodeId) -> Result<()> {
+    let reader = applier.get_reader();
+    let Some(run) = reader.find_run_by_id(inode)? else { return Ok(()) };
+    if reader.find_inode(run.directory)?.is_some_and(|record| record.inode.link_count == 0) {
+        return garbage_queues::requeue_unlinked_inode(applier, run.directory);
+    }
+    let attachments = Vec::from_iter(reader.find_unstored_attachment(inode)?);
+    file_uses::change_uses(applier, UseChange::RecordCloneUses(attachments))
 }
 
 pub(crate) fn purge_inodes(applier: &mut Applier, items: Vec<GarbageItem<InodeId>>) -> Result<()> {
@@ -90,6 +123,10 @@ fn purge_inode(
         return Ok(());
     };
     if record.inode.kind == FileKind::Directory && record.batch.is_some() {
+        // The last unpin of that inode adds the directory to the queue again.
+        if applier.get_reader().has_pinned_lazy_inode(id)? {
+            return Ok(());
+        }
         if *row_count < MAX_PURGED_ROW_COUNT {
             *row_count += lazy_runs::delete_runs(applier, id, MAX_PURGED_ROW_COUNT)?
                 + tree_leases::delete_tree_record(applier, id, MAX_PURGED_ROW_COUNT)?;

@@ -63,7 +63,7 @@ use self::namespace::usage::UsageTables;
 pub use self::namespace::usage::propagation::UsageBatch;
 pub use self::namespace::usage::retention::ImageCharge;
 pub use self::operations::mutations::needs_space;
-pub use self::reads::queries::Exposure;
+pub use self::reads::queries::{Exposure, ImagePage};
 pub use self::records::garbage_queues::{GarbageItem, GarbageQueue, ImageResource};
 use self::records::keys::Prefix;
 use self::records::lazy_items::AbsentItems;

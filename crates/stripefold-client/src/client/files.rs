@@ -18,11 +18,12 @@ impl Client {
         let _session = self.0.metadata.sessions.get_session(inode.get_shard()).await?;
         let link_time = self.0.metadata.mutations.get_link_time();
         let mut inode = self.0.metadata.get_inode(inode).await?;
-        if inode.is_unstored()
+        // Full disks can refuse this call, but not the commit of an acknowledged write.
+        if (inode.is_unstored() || inode.is_from_image && inode.link_count > 1)
             && !inode.is_read_only
             && (options.is_writable || options.should_truncate)
         {
-            inode = Box::pin(self.0.metadata.fetch_inode(inode.id)).await?;
+            inode = Box::pin(self.0.metadata.fetch_stored_inode(inode.id)).await?;
         }
         let link_time = (inode.link_count > 0 && !inode.is_expiring()).then_some(link_time);
         match inode.kind {

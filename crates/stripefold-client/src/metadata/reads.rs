@@ -10,11 +10,11 @@ use stripefold_protocol::image::is_image_id;
 use stripefold_protocol::latency::LatencyClass;
 use stripefold_protocol::metadata::{
     DirectoryPage, DirectoryPosition, ExtentPage, FoundEntry, GetExtents, GetInodes,
-    GetInodesAndLease, GetXattrs, LeaseKey, Lookup, LookupAndLease, MAX_PAGE_LENGTH, ReadDirectory,
-    Versioned, WaitForRevocations,
+    GetInodesAndLease, GetStoredInodes, GetXattrs, LeaseKey, Lookup, LookupAndLease,
+    MAX_PAGE_LENGTH, ReadDirectory, Versioned, WaitForRevocations,
 };
 use stripefold_protocol::{
-    Entry, Errno, Error, FileKind, Inode, InodeId, Name, Request, Result, ShardId,
+    Entry, Errno, Error, Feature, FileKind, Inode, InodeId, Name, Request, Result, ShardId,
 };
 
 use super::Metadata;
@@ -173,6 +173,25 @@ impl Metadata {
     /// Like `get_inode`, but always asks the shard.
     pub async fn fetch_inode(&self, inode: InodeId) -> Result<Arc<Inode>> {
         self.fetch_and_lease_inode(inode, None).await
+    }
+
+    /// Like `fetch_inode`, and makes the shard materialize the inode with all its names.
+    pub async fn fetch_stored_inode(&self, id: InodeId) -> Result<Arc<Inode>> {
+        if !self.context.cluster.get_map().supports(Feature::UnstoredInodes) {
+            // The leader's map can be newer.
+            let inode = self.fetch_inode(id).await?;
+            return if inode.is_unstored() { Err(Errno::NoSpace.into()) } else { Ok(inode) };
+        }
+        let (shard, inodes) = (id.get_shard(), vec![id]);
+        self.log.drain_inode_log(shard, &inodes).await?;
+        let request =
+            GetStoredInodes(GetInodes { shard, inodes, cache: self.cache.get_cache_id() });
+        let Versioned { index, mut value } = self.sessions.query_tree(shard, &request).await?;
+        let inode = value.pop().flatten().ok_or(Errno::Stale)?;
+        Ok(self.cache.access_shard(shard, |cache| {
+            cache.request_inode_leases(&inode);
+            self.insert_inode(cache, inode, index)
+        }))
     }
 
     async fn fetch_and_lease_inode(

@@ -93,9 +93,14 @@ async fn prepare_change(
 /// Returns true if the disks are too full for `request`. That refusal is logged, because an earlier
 /// attempt can have succeeded.
 async fn prepare_mutation(leader: &Arc<Leader>, request: &Mutate) -> Result<bool> {
-    let items = Prefetch::list_for_operation(&request.operation);
-    if !leader.try_materialize_items(items, is_refusable(&request.operation)).await {
+    // For a pin, true makes the shard pin lazy inodes without storing them.
+    let is_pin = matches!(request.operation, Operation::SetPinned { is_pinned: true, .. });
+    if is_pin && leader.can_leave_inodes_unstored() {
         return Ok(true);
+    }
+    let items = Prefetch::list_for_operation(&request.operation);
+    if !leader.try_materialize_items(items, true).await {
+        return if is_pin { Err(Error::Busy) } else { Ok(true) };
     }
     match leader
         .node
@@ -105,27 +110,5 @@ async fn prepare_mutation(leader: &Arc<Leader>, request: &Mutate) -> Result<bool
     {
         Err(Error::Posix(Errno::NoSpace)) => Ok(true),
         result => result.map(|()| false),
-    }
-}
-
-/// True if `operation` may fail for lack of space to materialize its files. Its call has not returned.
-fn is_refusable(operation: &Operation) -> bool {
-    match operation {
-        // A `chmod` that release 0.4.0 repeats after its call has returned has no `change_time`.
-        Operation::Commit { changes, attributes, .. } => {
-            attributes.change_time.is_some()
-                && attributes.write_time.is_none()
-                && changes.iter().all(|change| {
-                    matches!(change, FileChange::RemoveCapability | FileChange::RequireOwners(_))
-                })
-        }
-        Operation::SetXattr { .. }
-        | Operation::Unlink { .. }
-        | Operation::RemoveExpected { .. }
-        | Operation::RemoveDirectory { .. }
-        | Operation::RemoveTree { .. }
-        | Operation::Rename(_)
-        | Operation::RenameExpected(..) => true,
-        _ => false,
     }
 }

@@ -26,9 +26,8 @@ async fn look_up_name(
         query_leader.check_no_logged_changes(reader, directory, cache)?;
         let result = reader.look_up(directory, name.clone());
         let Exposure { value: found, index } =
-            fall_back_to_image(reader, result, unstored.as_deref(), |unstored| {
-                let entry = Entry { inode: unstored.inode.id, kind: unstored.inode.kind };
-                let inode = Some(unstored.inode.clone());
+            fall_back_to_image(reader, result, unstored.as_deref(), |inode, _| {
+                let (entry, inode) = (Entry { inode: inode.id, kind: inode.kind }, Some(inode));
                 Exposure { value: Some(FoundEntry { entry, inode, is_hidden: false }), index: 0 }
             })?;
         let inodes = found.iter().flat_map(|found| &found.inode);
@@ -46,17 +45,34 @@ async fn look_up_name(
     leader.expose_entries(directory, entry, mark_hidden).await
 }
 
-/// Materializes the inodes on full disks too, because a client relies on that before it writes.
+#[derive(Clone, Copy, PartialEq)]
+enum InodeReadMode {
+    Plain,
+    WithLease,
+    /// See [`GetStoredInodes`].
+    ForWriting,
+}
+
 async fn read_inodes(
     leader: Arc<Leader>,
     peer: Peer,
     GetInodes { inodes: ids, cache, .. }: GetInodes,
-    should_lease: bool,
+    mode: InodeReadMode,
 ) -> Result<Versioned<(Vec<Option<Inode>>, bool)>> {
     check_length("inodes", ids.len(), MAX_PAGE_LENGTH)?;
-    let query_leader = leader.clone();
+    let unstored = match mode {
+        InodeReadMode::ForWriting => Vec::new(),
+        _ => leader.find_unstored_inodes(peer, &ids).await?,
+    };
+    let (query_leader, should_lease) = (leader.clone(), mode == InodeReadMode::WithLease);
     let query = leader.query(move |reader| {
-        let inodes = collect_reads(ids.iter().map(|id| reader.read_inode(*id)))?;
+        let inodes = collect_reads(ids.iter().enumerate().map(|(index, id)| {
+            if mode == InodeReadMode::ForWriting {
+                reader.check_materialized(&Prefetch::Links(*id))?;
+            }
+            let entry = unstored.get(index).and_then(Option::as_deref);
+            fall_back_to_image(reader, reader.read_inode(*id), entry, |inode, _| Some(inode))
+        }))?;
         let is_leased =
             query_leader.admit_inode_read(reader, inodes.iter().flatten(), cache, should_lease)?;
         Ok((inodes, is_leased))
@@ -94,12 +110,20 @@ pub fn add_query_routes(routes: &mut Routes<'_>) {
     routes.add(
         |request: &GetInodes| request.shard,
         |leader, peer, request| async move {
-            Ok(read_inodes(leader, peer, request, false).await?.map_value(|(inodes, _)| inodes))
+            let reply = read_inodes(leader, peer, request, InodeReadMode::Plain).await?;
+            Ok(reply.map_value(|(inodes, _)| inodes))
+        },
+    );
+    routes.add(
+        |request: &GetStoredInodes| request.0.shard,
+        |leader, peer, request| async move {
+            let reply = read_inodes(leader, peer, request.0, InodeReadMode::ForWriting).await?;
+            Ok(reply.map_value(|(inodes, _)| inodes))
         },
     );
     routes.add(
         |request: &GetInodesAndLease| request.0.shard,
-        |leader, peer, request| read_inodes(leader, peer, request.0, true),
+        |leader, peer, request| read_inodes(leader, peer, request.0, InodeReadMode::WithLease),
     );
     routes.add(
         |request: &GetPartitionReport| request.shard,
@@ -144,13 +168,17 @@ pub fn add_query_routes(routes: &mut Routes<'_>) {
     );
     routes.add(
         |request: &ReadDirectory| request.shard,
-        |leader, _, request| async move {
+        |leader, peer, request| async move {
+            let image_page = leader.find_image_page(peer, &request).await?;
             let (directory, cache, pool_leader) =
                 (request.directory, request.cache, leader.clone());
             leader.reads.record_load(directory, DirectoryLoad::ONE_READ);
             let page = leader.query_in_pool(move |reader| {
                 pool_leader.check_no_logged_changes(reader, directory, cache)?;
-                let page = reader.read_directory(&request);
+                let page = match &image_page {
+                    Some(image_page) => reader.read_lazy_directory(&request, image_page),
+                    None => reader.read_directory(&request),
+                };
                 if matches!(page, Err(Error::Conflict)) {
                     pool_leader.suspend_reservations(directory);
                 }

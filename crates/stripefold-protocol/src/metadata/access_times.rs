@@ -94,6 +94,10 @@ impl Inode {
 
     /// Orders two committed states of an inode.
     pub fn is_newer_than(&self, other: &Self) -> bool {
-        (self.version, self.atime) > (other.version, other.atime)
+        // The removal of its tree gives an unstored inode no version.
+        let get_rank = |inode: &Self| {
+            (inode.version, inode.is_unstored() && inode.link_count == 0, inode.atime)
+        };
+        get_rank(self) > get_rank(other)
     }
 }

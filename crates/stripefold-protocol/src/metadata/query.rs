@@ -76,6 +76,12 @@ define_request!(1240, LookupAndLease => Versioned<(Option<FoundEntry>, bool)>, R
 pub struct GetInodesAndLease(pub GetInodes);
 define_request!(1241, GetInodesAndLease => Versioned<(Vec<Option<Inode>>, bool)>, Role::ANY);
 
+/// Like [`GetInodes`], which can answer from an image. This materializes each inode with all its names,
+/// so that its commits need no admission, or fails with `NoSpace`. Needs [`crate::Feature::UnstoredInodes`].
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct GetStoredInodes(pub GetInodes);
+define_request!(8100, GetStoredInodes => Versioned<Vec<Option<Inode>>>, Role::ANY);
+
 /// Returns the cluster's time, as the root directory's leader computes it.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct ReadClock;

@@ -48,9 +48,10 @@ pub(crate) fn execute_operation(
     session: SessionId,
     sequence: u64,
     operation: Operation,
+    is_disk_full: bool,
 ) -> Result<Progress> {
     let result = match savepoints::run_atomically(applier, |applier| {
-        dispatch_operation(applier, session, operation)
+        dispatch_operation(applier, session, operation, is_disk_full)
     })? {
         Ok(Some(workflow)) => {
             return transactions::start_transaction(applier, Some((session, sequence)), workflow);
@@ -66,6 +67,7 @@ fn dispatch_operation(
     applier: &mut Applier,
     session: SessionId,
     operation: Operation,
+    is_disk_full: bool,
 ) -> Result<Option<Workflow>> {
     match operation {
         Operation::Create { directory, name, inode } if inode.kind == FileKind::Directory => {
@@ -163,7 +165,7 @@ fn dispatch_operation(
         }
         Operation::SetQuota { directory, limit } => usage::set_quota(applier, directory, limit)?,
         Operation::SetPinned { inodes, is_pinned } => {
-            garbage::set_pinned(applier, session, inodes, is_pinned)?
+            garbage::set_pinned(applier, session, inodes, is_pinned, is_disk_full)?
         }
         Operation::ChangeOwnership { directory, change } => {
             ownership::change_ownership(applier, session, directory, change)?

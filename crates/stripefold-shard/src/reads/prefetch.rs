@@ -2,7 +2,7 @@
 //! with those of other commands. They are only hints: a command that misses a record asks for it.
 
 use stripefold_protocol::metadata::{
-    ApplyLog, LeaseKey, MAX_BATCH_LENGTH, Operation, TemporaryTree,
+    ApplyLog, FileChange, LeaseKey, MAX_BATCH_LENGTH, Operation, TemporaryTree,
 };
 use stripefold_protocol::{ExtentData, InodeId};
 
@@ -15,7 +15,11 @@ use crate::workflows::steps::Step;
 
 impl Prefetch {
     pub fn get_inode(&self) -> InodeId {
-        let (Self::Name(id, _) | Self::Directory(id) | Self::Inode(id) | Self::Stripes(id)) = self;
+        let (Self::Name(id, _)
+        | Self::Directory(id)
+        | Self::Inode(id)
+        | Self::Stripes(id)
+        | Self::Links(id)) = self;
         *id
     }
 
@@ -61,7 +65,12 @@ impl Prefetch {
             Operation::CompleteRename(rename) => {
                 vec![Self::Name(rename.source.directory, rename.target_name.clone())]
             }
-            Operation::ShareExtents(request) => vec![Self::Inode(request.inode)],
+            Operation::ShareExtents(request) => vec![Self::Links(request.inode)],
+            Operation::Commit { inode, changes, .. }
+                if !matches!(changes[..], [] | [FileChange::RequireOwners(_)]) =>
+            {
+                vec![Self::Links(*inode)]
+            }
             Operation::Commit { inode, .. }
             | Operation::SetQuota { directory: inode, .. }
             | Operation::Compact { inode, .. }
@@ -128,7 +137,7 @@ impl Reader<'_> {
                 drop((self.find_inode(*directory), self.look_up(*directory, name.clone())));
             }
             Prefetch::Directory(id) => drop((self.find_partition(*id), self.find_inode(*id))),
-            Prefetch::Inode(id) => drop(self.find_inode(*id)),
+            Prefetch::Inode(id) | Prefetch::Links(id) => drop(self.find_inode(*id)),
             Prefetch::Stripes(id) => {
                 let extents = self.read_inode(*id).ok().flatten().and_then(|inode| inode.extents);
                 for extent in extents.into_iter().flatten() {

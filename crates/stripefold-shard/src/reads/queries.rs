@@ -12,9 +12,11 @@ use stripefold_protocol::{Entry, Error, Extent, FileKind, Inode, InodeId, Name, 
 use stripefold_raft::CacheMisses;
 
 use crate::data::extents::count_inline_bytes;
+use crate::namespace::directories::Partition;
 use crate::namespace::inodes::InodeRecord;
 use crate::records::keys::{Prefix, build_entry_key, build_inode_key, build_key, build_prefix_end};
 use crate::records::reader::Reader;
+use crate::records::store::collect_reads;
 
 /// A page ends once it holds this many bytes of inline data.
 const MAX_PAGE_INLINE_BYTES: u64 = 1 << 20;
@@ -32,6 +34,12 @@ const MAX_PAGE_MISS_COUNT: usize = 2;
 pub struct Exposure<T> {
     pub value: T,
     pub index: u64,
+}
+
+/// Consecutive entries of a directory's image in the order of a listing, each with its position there.
+pub struct ImagePage {
+    pub entries: Vec<(Name, Entry, u64)>,
+    pub is_last: bool,
 }
 
 /// A commit to a file under the directory's own lease waits for those revocations itself.
@@ -92,8 +100,50 @@ impl Reader<'_> {
     }
 
     pub fn read_directory(&self, request: &ReadDirectory) -> Result<Exposure<DirectoryPage>> {
+        let partition = self.get_materialized_partition(request.directory)?;
+        self.read_stored_entries(request, partition)
+    }
+
+    /// Like [`Self::read_directory`], and merges those of `image_page` that are still lazy.
+    pub fn read_lazy_directory(
+        &self,
+        request: &ReadDirectory,
+        image_page: &ImagePage,
+    ) -> Result<Exposure<DirectoryPage>> {
         let directory = request.directory;
-        let partition = self.get_materialized_partition(directory)?;
+        if self.find_lazy_directory(directory)?.is_none() || self.is_removed(directory)? {
+            return self.read_directory(request);
+        }
+        let mut exposure = self.read_stored_entries(request, self.get_partition(directory)?)?;
+        let page = &mut exposure.value;
+        let get_rank = |name: &Name| (name.compute_hash(directory), name.clone());
+        let stored_end = page.entries.last().filter(|_| !page.is_last).map(|row| get_rank(&row.0));
+        let image_end = image_page.entries.last().filter(|_| !image_page.is_last);
+        let end = stored_end.into_iter().chain(image_end.map(|row| get_rank(&row.0))).min();
+        let find_lazy_entry = |(name, entry, position): &(Name, Entry, u64)| {
+            let run = self.find_run(directory, *position)?;
+            let found = FoundEntry { entry: *entry, inode: None, is_hidden: false };
+            Ok(run.filter(|run| run.range.contains(position)).map(|_| (name.clone(), found)))
+        };
+        let lazy_entries = collect_reads(image_page.entries.iter().map(find_lazy_entry))?;
+        page.entries.extend(lazy_entries.into_iter().flatten());
+        page.entries.sort_by_cached_key(|(name, _)| get_rank(name));
+        page.entries.retain(|(name, _)| end.as_ref().is_none_or(|end| get_rank(name) <= *end));
+        page.is_last = end.is_none() && page.entries.len() <= MAX_PAGE_LENGTH;
+        page.entries.truncate(MAX_PAGE_LENGTH);
+        // A client continues after the last name of a page.
+        if page.entries.is_empty() && !page.is_last {
+            return self.read_directory(request);
+        }
+        Ok(exposure)
+    }
+
+    fn read_stored_entries(
+        &self,
+        request: &ReadDirectory,
+        partition: Partition,
+    ) -> Result<Exposure<DirectoryPage>> {
+        let directory = request.directory;
         if request.is_split == partition.shards.is_empty() {
             return Err(partition.create_split_error(directory));
         }

@@ -85,6 +85,13 @@ pub(crate) fn enqueue_unlinked_inode(applier: &mut Applier, inode: InodeId) {
     enqueue_item(applier, GarbageQueue::UnlinkedInodes, &inode.0.to_be_bytes(), &inode);
 }
 
+/// Like [`enqueue_unlinked_inode`], for an inode that this entry can have added already.
+pub(crate) fn requeue_unlinked_inode(applier: &mut Applier, inode: InodeId) -> Result<()> {
+    dequeue_unlinked_inode(applier, inode, applier.index)?;
+    enqueue_unlinked_inode(applier, inode);
+    Ok(())
+}
+
 /// Removes the item that was added at the log index `index`, if it is still there.
 pub(crate) fn dequeue_unlinked_inode(
     applier: &mut Applier,

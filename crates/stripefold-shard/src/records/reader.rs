@@ -12,6 +12,8 @@ pub enum Prefetch {
     Inode(InodeId),
     /// The inode and the reference counts of its stripes.
     Stripes(InodeId),
+    /// The inode and each name that it has in its image, which a change of its size needs.
+    Links(InodeId),
 }
 
 /// A shard's state between two log entries. A read that meets a locked entry fails with `Conflict`.

@@ -12,7 +12,7 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 use stripefold_protocol::clients::ClientIdentity;
 use stripefold_protocol::metadata::{
-    ApplyLog, LeaseKey, LoggedChange, MAX_SEQUENCE_WINDOW, Mutate,
+    ApplyLog, LeaseKey, LoggedChange, MAX_SEQUENCE_WINDOW, Mutate, Operation,
 };
 use stripefold_protocol::{
     ClientId, Errno, Error, FileKind, InodeId, Result, SessionId, SessionTimeouts, encode,
@@ -280,10 +280,12 @@ pub(crate) fn apply_mutation(
     applier.cache = request.cache;
     // Since format 1, the leader also refuses operations whose materialization needs space.
     let needs_space = !applier.is_format_1 || needs_space(&request.operation);
-    let progress = if is_disk_full && needs_space {
+    // A pin must not fail, because the purges wait for it.
+    let is_pin = matches!(request.operation, Operation::SetPinned { .. });
+    let progress = if is_disk_full && needs_space && !is_pin {
         Progress::Finished(Outcome::from_effects(Err(Errno::NoSpace.into()), Vec::new()))
     } else {
-        mutations::execute_operation(applier, id, sequence, request.operation)?
+        mutations::execute_operation(applier, id, sequence, request.operation, is_disk_full)?
     };
     applier.store.put_new(build_result_key(id, sequence), encode(&progress));
     Ok(progress)

@@ -1,5 +1,7 @@
 //! The open files that keep their inodes from being purged after an unlink.
 
+use std::ops::Range;
+
 use stripefold_protocol::{InodeId, SessionId};
 use stripefold_raft::GroupStore;
 
@@ -22,6 +24,12 @@ impl Pins {
 
     pub fn list_inodes(&self, session: SessionId) -> Vec<InodeId> {
         self.rows.keys().filter(|(_, holder)| *holder == session).map(|(inode, _)| *inode).collect()
+    }
+
+    /// An inode appears once for each session that pins it.
+    pub fn iterate_inodes(&self, ids: Range<u64>) -> impl Iterator<Item = InodeId> {
+        let [start, end] = [ids.start, ids.end].map(|id| (InodeId(id), SessionId(0)));
+        self.rows.range(start..end).map(|((inode, _), _)| *inode)
     }
 
     pub fn add_pin(&mut self, store: &mut GroupStore, inode: InodeId, session: SessionId) {

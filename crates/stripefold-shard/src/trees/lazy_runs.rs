@@ -173,14 +173,23 @@ impl Reader<'_> {
         }
     }
 
-    /// `None` unless the image has the current state of the inode `id` and of its name.
-    pub fn find_options_of_lazy_inode(&self, id: InodeId) -> Result<Option<AttachOptions>> {
-        match (self.find_run_by_id(id)?, self.find_tree_record(id)?) {
-            (Some(run), Some((_, tree))) if !self.is_removed(run.directory)? => {
-                Ok(self.find_attachment(tree.attachment)?.map(|attachment| attachment.options))
-            }
-            _ => Ok(None),
-        }
+    /// `None` unless the image has the current state of the inode `id`. The flag is true if its name is
+    /// removed with its tree.
+    pub fn find_options_of_lazy_inode(&self, id: InodeId) -> Result<Option<(AttachOptions, bool)>> {
+        let Some(run) = self.find_run_by_id(id)? else { return Ok(None) };
+        let is_removed = self.is_removed(run.directory)?;
+        let attachment = match is_removed {
+            // The purge of the root has deleted the tree record.
+            true => self.find_unstored_attachment(id)?,
+            false => self.find_tree_record(id)?.map(|(_, tree)| tree.attachment),
+        };
+        let attachment = attachment.map(|pin| self.find_attachment(pin)).transpose()?.flatten();
+        Ok(attachment.map(|attachment| (attachment.options, is_removed)))
+    }
+
+    /// False for an attachment of release 0.2.0, and once the root of the attachment is purged.
+    pub fn has_tree_record(&self, id: InodeId) -> Result<bool> {
+        Ok(self.find_tree_record(id)?.is_some())
     }
 
     fn find_attached_image(&self, id: InodeId) -> Result<Option<(ImageId, TreeRecord)>> {
@@ -197,6 +206,9 @@ impl Reader<'_> {
                 state.record.entry.map(|entry| self.read_inode(entry.inode)).transpose().map(drop)
             }),
             Prefetch::Inode(id) | Prefetch::Stripes(id) => self.read_inode(*id).map(drop),
+            Prefetch::Links(id) => {
+                self.get_inode(*id).and_then(|record| self.check_links_stored(&record))
+            }
         };
         match result {
             // The request meets such an error itself.

@@ -1,5 +1,7 @@
 //! Inodes that clients read from an image under a tree lease, and their materialization.
 
+mod full_disks;
+
 use stripefold_client::{OpenOptions, RevalidationCause};
 use stripefold_protocol::metadata::{
     AttributeChanges, FileLock, GetInodes, LockClass, LockMode, RenameMode, XattrCondition,

@@ -198,12 +198,12 @@ fn change_clones_on_full_disks(change_file: fn(&Path) -> io::Result<()>) -> Vec<
 
 /// Like [`change_clones_on_full_disks`], for changes that free no space. A disk is completely full only
 /// until its failed write is removed, so this also compares the materialized files with the reserves.
-fn grow_clones_on_full_disks(change_file: fn(&Path) -> io::Result<()>) {
+fn grow_clones_on_full_disks(change_file: fn(&Path) -> io::Result<()>) -> Vec<io::Error> {
     /// The log, the grants, the deletions and the local file system reserve 3/16 of a disk.
     const RESERVE_BYTES: u64 = (64 << 20) / 16 * 3;
     // A mount pins a file that has been open for half of that time.
     let builder = TestCluster::configure().with_setting("garbage_retention=2s");
-    change_clones_with_limit(builder, RESERVE_BYTES / XATTR_LENGTH as u64, change_file);
+    change_clones_with_limit(builder, RESERVE_BYTES / XATTR_LENGTH as u64, change_file)
 }
 
 fn change_clones_with_limit(
@@ -260,28 +260,34 @@ fn chmod_in_clones_leaves_the_metadata_reserve_needs_root() {
 }
 
 #[test]
-#[should_panic(expected = "the reserve is exhausted")]
-fn known_issue_open_files_of_clones_leave_the_metadata_reserve_needs_root() {
-    repeat_until_panic(|| {
-        grow_clones_on_full_disks(|path| {
-            if path.ends_with("0") {
-                let entries = fs::read_dir(path.parent().unwrap())?;
-                let files = entries.map(|entry| File::open(entry?.path()));
-                let _files = files.collect::<io::Result<Vec<_>>>()?;
-                // A mount pins only the files that stay open.
-                std::thread::sleep(WAIT_TIMEOUT);
+fn open_files_of_clones_leave_the_metadata_reserve_needs_root() {
+    let errors = grow_clones_on_full_disks(|path| {
+        if path.ends_with("0") {
+            let entries = fs::read_dir(path.parent().unwrap())?;
+            let files = entries.map(|entry| File::open(entry?.path()));
+            let files = files.collect::<io::Result<Vec<_>>>()?;
+            // A mount pins only the files that stay open.
+            std::thread::sleep(Duration::from_secs(10));
+            for mut file in files {
+                assert_eq!(io::copy(&mut file, &mut io::sink())?, 1000);
             }
-            Ok(())
-        });
+        }
+        Ok(())
     });
+    assert!(errors.is_empty(), "{errors:?}");
 }
 
 #[test]
-#[should_panic(expected = "the reserve is exhausted")]
-fn known_issue_truncations_in_clones_leave_the_metadata_reserve_needs_root() {
-    repeat_until_panic(|| {
+fn truncations_in_clones_leave_the_metadata_reserve_needs_root() {
+    let errors =
         grow_clones_on_full_disks(|path| File::options().write(true).open(path)?.set_len(0));
-    });
+    assert!(errors.iter().all(|error| error.kind() == ErrorKind::StorageFull), "{errors:?}");
+}
+
+#[test]
+fn locks_in_clones_leave_the_metadata_reserve_needs_root() {
+    let errors = grow_clones_on_full_disks(|path| File::open(path)?.lock_shared());
+    assert!(errors.iter().all(|error| error.kind() == ErrorKind::StorageFull), "{errors:?}");
 }
 
 #[test]
@@ -389,12 +395,27 @@ fn read_hard_links_on_full_disks() {
 }
 
 #[test]
-#[should_panic(expected = "the fsck or the listing of the clone has got ENOSPC")]
-fn known_issue_large_changed_clone_is_listed_on_full_metadata_disks_needs_root() {
-    repeat_until_panic(list_changed_clone_on_full_disks);
+fn large_changed_clone_is_listed_on_full_metadata_disks_needs_root() {
+    read_changed_clone_on_full_disks(|_, target| {
+        let entries = fs::read_dir(target).unwrap().map(|entry| entry.unwrap().metadata().unwrap());
+        assert_eq!(entries.count(), 999);
+    });
 }
 
-fn list_changed_clone_on_full_disks() {
+#[test]
+#[should_panic(expected = "the fsck has got ENOSPC")]
+fn known_issue_large_changed_clone_is_checked_on_full_metadata_disks_needs_root() {
+    repeat_until_panic(|| {
+        read_changed_clone_on_full_disks(|cluster, _| {
+            let fsck = cluster.create_command(&["admin", "fsck"]).output().unwrap();
+            let text = String::from_utf8([&fsck.stdout[..], &fsck.stderr].concat()).unwrap();
+            assert!(!text.contains("No space left on device"), "the fsck has got ENOSPC: {text}");
+            assert!(fsck.status.success(), "the fsck has failed: {fsck:?}");
+        });
+    });
+}
+
+fn read_changed_clone_on_full_disks(read_clone: fn(&TestCluster, &Path)) {
     require_root();
     let cluster = TestCluster::configure().with_storage_nodes(3).start();
     let _disks = move_to_small_disks(&cluster, &METADATA_NODES.map(|name| (name, 64)));
@@ -407,18 +428,7 @@ fn list_changed_clone_on_full_disks() {
     fill_directory(&cluster, "first", write_file_with_xattr);
     fill_directory(&cluster, "second", write_file_with_xattr);
     fs::remove_file(cluster.get_mountpoint(1).join("target/0")).unwrap();
-    let reject_enospc = |text: &str| {
-        let has_enospc = text.contains("No space left on device");
-        assert!(!has_enospc, "the fsck or the listing of the clone has got ENOSPC: {text}");
-    };
-    let fsck = cluster.create_command(&["admin", "fsck"]).output().unwrap();
-    if !fsck.status.success() {
-        reject_enospc(&String::from_utf8_lossy(&[&fsck.stdout[..], &fsck.stderr].concat()));
-        panic!("the fsck has failed: {fsck:?}");
-    }
-    let listing = fs::read_dir(&target).and_then(Iterator::collect::<io::Result<Vec<_>>>);
-    let entries = listing.inspect_err(|error| reject_enospc(&error.to_string())).unwrap();
-    assert_eq!(entries.len(), 999);
+    read_clone(&cluster, &target);
 }
 
 #[test]

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use stripefold_protocol::metadata::{AcquireLeases, Grant, LeaseKey};
-use stripefold_protocol::{FileKind, Result};
+use stripefold_protocol::{Error, FileKind, Result};
 use stripefold_shard::{Command, Reply};
 
 use crate::leader::Leader;
@@ -28,8 +28,10 @@ impl Leader {
             match (*is_eligible, urgent_keys.contains(key)) {
                 // A client with mapped pages needs the lease of a contended file most.
                 (false, true) => {
-                    let inode = self.read(|reader| reader.read_inode(id))?;
-                    *is_eligible = inode.is_some_and(|inode| inode.kind == FileKind::Regular);
+                    *is_eligible = match self.read(|reader| reader.read_inode(id)) {
+                        Err(Error::LazyInode(_)) => false,
+                        inode => inode?.is_some_and(|inode| inode.kind == FileKind::Regular),
+                    };
                 }
                 (true, false) if self.read(|reader| reader.is_empty_directory(id))? => {
                     *is_eligible =

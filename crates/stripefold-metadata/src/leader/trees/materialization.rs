@@ -21,9 +21,9 @@ const MAX_BATCH_RUN_COUNT: usize = 64;
 
 type Completion = Shared<oneshot::Receiver<Result<()>>>;
 
-/// The items that are being materialized, and whether full disks may refuse an inode.
+/// The items that are being materialized.
 #[derive(Default)]
-pub struct Materializations(BTreeMap<(LazyItem, bool), Completion>);
+pub struct Materializations(BTreeMap<LazyItem, Completion>);
 
 impl Leader {
     /// Returns once `directory` is not lazy.
@@ -39,27 +39,18 @@ impl Leader {
         self: &Arc<Self>,
         item: LazyItem,
     ) -> impl Future<Output = Result<()>> + Send + use<> {
-        self.start_materialization(item, false)
-    }
-
-    fn start_materialization(
-        self: &Arc<Self>,
-        item: LazyItem,
-        may_refuse_inode: bool,
-    ) -> impl Future<Output = Result<()>> + Send + use<> {
-        let start_task = |key: &(LazyItem, bool)| {
+        let start_task = |item: &LazyItem| {
             let (sender, receiver) = oneshot::channel();
-            let (leader, key) = (self.clone(), key.clone());
+            let (leader, item) = (self.clone(), item.clone());
             self.spawn(async move {
-                let result = leader.run_materialization(&key.0, may_refuse_inode).await;
-                leader.trees.materializations.lock().0.remove(&key);
+                let result = leader.run_materialization(&item).await;
+                leader.trees.materializations.lock().0.remove(&item);
                 drop(sender.send(result));
             });
             receiver.shared()
         };
-        let key = (item, may_refuse_inode);
         let completion =
-            self.trees.materializations.lock().0.entry(key).or_insert_with_key(start_task).clone();
+            self.trees.materializations.lock().0.entry(item).or_insert_with_key(start_task).clone();
         completion.map(|result| result.unwrap_or(Err(Error::NotLeader { leader: None })))
     }
 
@@ -68,8 +59,8 @@ impl Leader {
         self.try_materialize_items(items, false).await;
     }
 
-    /// Like [`Self::materialize_items`]. With `may_refuse`, inodes need admission too, and the result is
-    /// false if the disks are too full for an item.
+    /// Like [`Self::materialize_items`]. With `may_refuse`, the result is false if the disks are too full
+    /// for an item.
     pub async fn try_materialize_items(
         self: &Arc<Self>,
         mut items: Vec<Prefetch>,
@@ -77,7 +68,6 @@ impl Leader {
     ) -> bool {
         items.retain(|item| is_image_id(item.get_inode()));
         let materialize_item = async |item: Prefetch| {
-            let may_refuse_inode = may_refuse && matches!(item, Prefetch::Inode(_));
             let check = Arc::new(move |reader: Reader<'_>| reader.check_materialized(&item));
             let mut result = Ok(());
             while let Err(error) = self.read_with_disk(check.clone(), false).await
@@ -85,7 +75,7 @@ impl Leader {
             {
                 // A failure counts only if no other request has materialized the item meanwhile.
                 result?;
-                result = self.start_materialization(item, may_refuse_inode).await;
+                result = self.materialize_item(item).await;
             }
             Ok(())
         };
@@ -97,7 +87,7 @@ impl Leader {
         let results: Vec<Result<()>> = match self.runtime.run_with_timeout(timeout, &mut all).await
         {
             Ok(results) => results,
-            // The command would materialize an inode without admission.
+            // The command would only fail with `Conflict`, and be repeated.
             Err(_) if may_refuse && self.node.disks.is_full() => all.await,
             Err(_) => return true,
         };
@@ -127,11 +117,7 @@ impl Leader {
         Ok(self.stop_on_disk_error(self.read_with_disk(Arc::new(read_state), false).await)?.value)
     }
 
-    async fn run_materialization(
-        self: &Arc<Self>,
-        item: &LazyItem,
-        may_refuse_inode: bool,
-    ) -> Result<()> {
+    async fn run_materialization(self: &Arc<Self>, item: &LazyItem) -> Result<()> {
         let directory = match *item {
             LazyItem::Directory(directory) => return self.materialize_batches(directory).await,
             LazyItem::Name(directory, _) => directory,
@@ -142,7 +128,7 @@ impl Leader {
                 }
             }
         };
-        match self.materialize_entry(directory, item, may_refuse_inode).await {
+        match self.materialize_entry(directory, item).await {
             Ok(false) => self.record_absent_item(directory, item.clone()).await?,
             Err(Error::LazyDirectory(directory)) => self.materialize_batches(directory).await?,
             // The repeated read meets the inode's new run, or the fence of a removal that has begun.
@@ -181,6 +167,7 @@ impl Leader {
             let reads = ids.map(|id| self.query_in_background(move |reader| reader.read_inode(id)));
             for result in join_all(Vec::from_iter(reads)).await {
                 match result {
+                    Err(Error::Posix(Errno::NoSpace)) => return Err(Errno::NoSpace.into()),
                     Ok(_) | Err(Error::Posix(_)) => {}
                     Err(error) => return Err(error),
                 }
@@ -242,7 +229,6 @@ impl Leader {
         self: &Arc<Self>,
         directory: InodeId,
         item: &LazyItem,
-        may_refuse_inode: bool,
     ) -> Result<bool> {
         let Some((mut path, is_removed)) = self.read_lazy_path(directory, item).await? else {
             return Ok(false);
@@ -255,23 +241,16 @@ impl Leader {
                 weight += count_bytes(entry);
                 has_room
             });
-            // A pin must not fail on a full disk, because the purges wait for it.
-            if may_refuse_inode || matches!(item, LazyItem::Name(..)) {
-                let byte_count = path.iter().map(count_bytes).sum::<u64>();
-                self.node.disks.admit_records(path.len(), byte_count as usize).await?;
-            }
-            self.log_records(directory, path.len(), Command::MaterializePath(path)).await?;
+            let size = measure_records(&path);
+            self.log_records(directory, size, Command::MaterializePath(path)).await?;
             return Ok(true);
         }
         // Clients open no other kind of entry without a stored inode.
         let is_file = |entry: &DirectoryRecords| matches!(&entry.records[..], [(_, ImageRecord::Entry(first)), ..] if first.target == ImageTarget::File);
         if let Some(file) = path.pop().filter(|entry| entry.is_entry_complete && is_file(entry)) {
-            self.log_records(
-                directory,
-                1,
-                Command::MaterializeUnlinked { ancestor: directory, file },
-            )
-            .await?;
+            let size = measure_records(std::slice::from_ref(&file));
+            let command = Command::MaterializeUnlinked { ancestor: directory, file };
+            self.log_records(directory, size, command).await?;
         }
         Ok(false)
     }
@@ -338,18 +317,19 @@ impl Leader {
                 is_entry_complete: false,
             });
         }
-        let byte_count = batches.iter().map(count_bytes).sum::<u64>();
-        self.node.disks.admit_records(record_count, byte_count as usize).await?;
-        self.log_records(directory, record_count, Command::Materialize(batches)).await?;
+        let size = (record_count, measure_records(&batches).1);
+        self.log_records(directory, size, Command::Materialize(batches)).await?;
         Ok(true)
     }
 
+    /// Each materialization is admitted here. See journal/materialization-admission.md.
     async fn log_records(
         self: &Arc<Self>,
         directory: InodeId,
-        record_count: usize,
+        (record_count, byte_count): (usize, u64),
         command: Command,
     ) -> Result<()> {
+        self.node.disks.admit_records(record_count, byte_count as usize).await?;
         metrics::counter!("stripefold_metadata_materialized_records_total")
             .increment(record_count as u64);
         while self.read(|reader| reader.state.captures.is_materialization_frozen(directory)) {
@@ -361,4 +341,9 @@ impl Leader {
 
 pub fn count_bytes(batch: &DirectoryRecords) -> u64 {
     batch.records.iter().map(|(range, _)| range.end - range.start).sum()
+}
+
+/// Returns the number of `batches`, and the length of their records in the image.
+fn measure_records(batches: &[DirectoryRecords]) -> (usize, u64) {
+    (batches.len(), batches.iter().map(count_bytes).sum())
 }

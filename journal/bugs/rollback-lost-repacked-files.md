@@ -4,12 +4,8 @@
 
 **Cause.** The copy refers to stripes that repacking has replaced and the collection has deleted. Only the lost log entries knew the new ones.
 
-**Fix.** **The loss is open.** `accept-rollback` now states it, and `repair` says that it has not checked the data, which `fsck` does.
+**Fix.** Each move stores a record on the storage nodes, which `repair` follows. See [the options](../move-records.md).
 
-| Option | Why it was not built |
-|---|---|
-| Keep replaced stripes for days | It only moves the limit, delays all savings, and nothing rebuilds garbage |
-| Check all stripes in `repair` | It names the files and saves none, and delays the end of the outage by a whole `fsck` |
-| Store each move beside its new stripe, for `repair` to follow | The real fix. It needs a new kind of record on the storage nodes, kept through rebuilds and later moves, and a search of all unreferenced stripes |
+**Left.** Moves from before version 6 was active have no record.
 
-**Test.** `known_issue_accepted_rollback_keeps_files_that_were_repacked_since`; `restored_cold_copy_is_refused_…` for the warning.
+**Tests.** `accepted_rollback_keeps_files_that_were_repacked_since`, which was an expected failure, and `accepted_rollback_follows_several_moves_and_gives_no_file_later_bytes`.

@@ -107,6 +107,24 @@ impl StripeId {
     const STORED_LENGTH_SHIFT: u32 = 42;
     pub const STORED_LENGTH_UNIT: u32 = 256;
 
+    /// Set in the session of a move record. No client has such a session, so none can write one.
+    const MOVE_RECORD_BIT: u64 = 1 << 63;
+
+    /// Needs [`crate::Feature::MoveRecords`].
+    pub fn mark_move_record(self) -> Self {
+        Self { session: SessionId(self.session.0 | Self::MOVE_RECORD_BIT), ..self }
+    }
+
+    /// True for a stripe that lists the content of another one. See docs/design/repacking.md.
+    pub fn is_move_record(self) -> bool {
+        self.session.0 & Self::MOVE_RECORD_BIT != 0
+    }
+
+    /// The session or packer that can commit the stripe.
+    pub fn get_writer(self) -> SessionId {
+        SessionId(self.session.0 & !Self::MOVE_RECORD_BIT)
+    }
+
     pub fn is_pack(self) -> bool {
         self.sequence & Self::PACK_BIT != 0
     }

@@ -131,3 +131,12 @@ define_request!(203, DeleteStripes => (), Role::NODE);
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct ProbeStorage;
 define_request!(204, ProbeStorage => NodeId, Role::ANY);
+
+/// Scans a page of the node's log from a segment and offset. Returns the move records in it, and the
+/// start of the next page. Needs [`crate::Feature::MoveRecords`].
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ListMoveRecords {
+    pub node: NodeId,
+    pub start: (u64, u32),
+}
+define_request!(8101, ListMoveRecords => (Vec<Stripe>, Option<(u64, u32)>), Role::ADMIN);

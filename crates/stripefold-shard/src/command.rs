@@ -162,6 +162,7 @@ pub enum Command {
     DropLazyLinks(stripefold_protocol::image::PinId),
     PrepareEviction(stripefold_protocol::ClientId),
     MoveExtents(ExtentMove),
+    AdoptMove(crate::MoveAdoption),
     /// With the root and the id of the setter's certificate.
     ChangePolicy(Box<stripefold_protocol::metadata::ChangePolicy>, InodeId, u64),
     ChangeUses(crate::UseChange),

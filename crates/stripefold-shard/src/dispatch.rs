@@ -4,7 +4,9 @@ use stripefold_protocol::{InodeId, Result};
 
 use crate::applier::Applier;
 use crate::command::{Command, Configuration, Progress, Reply};
-use crate::data::{backups, commits, extent_generations, extent_moves, packs, stripes};
+use crate::data::{
+    backups, commits, extent_generations, extent_moves, move_records, packs, stripes,
+};
 use crate::namespace::leases::{read_leases, write_leases};
 use crate::namespace::usage::{
     backfill, propagation, retention, snapshot_charges, snapshot_extents,
@@ -120,6 +122,7 @@ pub(crate) fn dispatch_command(applier: &mut Applier, command: Command) -> Resul
         Command::BeginPacking(source) => packs::begin_packing(applier, source),
         Command::CommitPack(pack) => packs::commit_pack(applier, pack)?,
         Command::MoveExtents(extent_move) => extent_moves::move_extents(applier, extent_move)?,
+        Command::AdoptMove(adoption) => move_records::adopt_move(applier, adoption)?,
         Command::Materialize(batches) => materialization::materialize_batches(applier, batches)?,
         Command::MaterializePath(path) => materialization::materialize_path(applier, path)?,
         Command::MaterializeUnlinked { ancestor, file } => {

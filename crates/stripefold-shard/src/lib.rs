@@ -43,6 +43,7 @@ pub use self::data::cold_scan::{ColdStripe, RepackCriteria, ScanPosition};
 use self::data::commits::VolatileInodes;
 pub use self::data::extent_generations::ExtentRange;
 pub use self::data::extent_moves::{ExtentMove, FileDigest, FileRecords};
+pub use self::data::move_records::{MoveAdoption, MoveRecord, RecordStripes};
 pub use self::data::packs::{FileRanges, PackCommit, PackSource};
 use self::data::staging::Staging;
 use self::data::stripe_sequences::StripeSequences;

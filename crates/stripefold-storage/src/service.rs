@@ -4,12 +4,13 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use metrics::{Counter, Histogram, counter, histogram};
+use stripefold_disk::LogPosition;
 use stripefold_erasure::{BlockLayout, FragmentBlocks};
 use stripefold_platform::Instant;
 use stripefold_protocol::controller::ProbeNode;
 use stripefold_protocol::storage::{
-    DeleteStripes, LatencySample, ProbeStorage, ReadCachedFragment, ReadFragment, ReadOrRedirect,
-    ReadStoredFragment, ReadStripeRange, RepairFragment, WriteFragment,
+    DeleteStripes, LatencySample, ListMoveRecords, ProbeStorage, ReadCachedFragment, ReadFragment,
+    ReadOrRedirect, ReadStoredFragment, ReadStripeRange, RepairFragment, WriteFragment,
 };
 use stripefold_protocol::{
     BLOCK_SIZE, ClusterMap, Error, NodeId, PlacementGroup, PlacementGroupId, Request, Result,
@@ -58,6 +59,9 @@ pub fn create_router(node: &Arc<Node>) -> Router {
     add_route(&mut router, &service, |service, request, _| service.read_or_redirect(request));
     add_route(&mut router, &service, |service, request, _| service.read_cached_fragment(request));
     add_route(&mut router, node, |node, request, _| read_stored_fragment(node, request));
+    add_route(&mut router, node, |node, request, _| async move {
+        Ok((list_move_records(&node, request).await?, Vec::new()))
+    });
     add_route(&mut router, node, |node, request: DeleteStripes, _| async move {
         node.require_membership().await?;
         Ok((node.store.delete_stripes(&request.stripes).await?, Vec::new()))
@@ -96,6 +100,24 @@ pub fn create_router(node: &Arc<Node>) -> Router {
         Ok((maintenance::serve_space_request(&node, request).await?, Vec::new()))
     });
     router
+}
+
+async fn list_move_records(
+    node: &Node,
+    ListMoveRecords { node: id, start: (segment, offset) }: ListMoveRecords,
+) -> Result<<ListMoveRecords as Request>::Response> {
+    const PAGE_LENGTH: usize = 16_384;
+    if id != node.id {
+        return Err(Error::WrongNode);
+    }
+    let range = LogPosition { segment, offset }..LogPosition { segment: u64::MAX, offset: 0 };
+    let listing =
+        node.store.run_reader(|reader| reader.index.list_positions(range, PAGE_LENGTH, u64::MAX));
+    let entries = listing.await?;
+    let next = entries.get(PAGE_LENGTH - 1).map(|entry| entry.get_next_position());
+    let stripes = entries.iter().map(|entry| entry.fragment.stripe);
+    let records = stripes.filter(|stripe| stripe.id.is_move_record()).collect();
+    Ok((records, next.map(|position| (position.segment, position.offset))))
 }
 
 fn add_route<S: Send + Sync + 'static, R: Request, F>(

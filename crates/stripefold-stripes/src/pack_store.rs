@@ -152,6 +152,22 @@ impl PackStore {
         Ok(StoredPack(stored))
     }
 
+    /// Writes `content`, which is shorter than a fragment, as one stripe.
+    pub async fn write_move_record(
+        &self,
+        content: &[u8],
+        allocate_id: impl Fn() -> StripeId,
+        may_use_reserve: bool,
+    ) -> Result<Stripe> {
+        let (data, allocate_id) =
+            (zstd::encode_all(content, 0)?.into(), || allocate_id().mark_move_record());
+        Ok(store_pack(&self.writer, &data, allocate_id, may_use_reserve).await?.stripes[0])
+    }
+
+    pub async fn read_move_record(&self, record: Stripe) -> Result<Vec<u8>> {
+        Ok(zstd::decode_all(&self.read_range(record, 0, record.length).await?[..])?)
+    }
+
     /// Like [`Self::read_range`], for a stripe that many clients read.
     pub async fn read_shared_range(
         &self,

@@ -94,6 +94,7 @@ pub struct StripeChecker<'a> {
     cluster: &'a ClusterClient,
     /// Reads only the first block of each fragment.
     is_quick: bool,
+    should_report_damage: bool,
     stripe_permits: Semaphore,
     block_permits: Semaphore,
     /// For each node that has failed, the time of the next request. Only that one waits for it.
@@ -125,7 +126,20 @@ impl<'a> StripeChecker<'a> {
         let stripe_permits = Semaphore::new(node_count.max(MIN_CONCURRENT_STRIPE_COUNT));
         let block_permits = Semaphore::new(MAX_CONCURRENT_BLOCK_COUNT as usize);
         let (retry_times, probe_backoffs) = Default::default();
-        Self { cluster, is_quick, stripe_permits, block_permits, retry_times, probe_backoffs }
+        Self {
+            cluster,
+            is_quick,
+            should_report_damage: true,
+            stripe_permits,
+            block_permits,
+            retry_times,
+            probe_backoffs,
+        }
+    }
+
+    /// For stripes that can be deleted, whose missing fragments are no damage.
+    pub fn without_damage_reports(self) -> Self {
+        Self { should_report_damage: false, ..self }
     }
 
     /// Makes the next checks ask every node again.
@@ -214,7 +228,7 @@ impl<'a> StripeChecker<'a> {
                     false => FragmentState::Unreachable,
                 };
                 let is_lost = state == FragmentState::Missing && holders.is_complete;
-                if is_lost || state == FragmentState::Corrupt {
+                if self.should_report_damage && (is_lost || state == FragmentState::Corrupt) {
                     self.request_repair(node, &request).await;
                 }
                 if state < best.state {

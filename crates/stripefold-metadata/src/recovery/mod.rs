@@ -3,6 +3,7 @@
 mod advice;
 pub(crate) mod backup;
 mod backup_file;
+mod moves;
 mod repair;
 pub(crate) mod requests;
 mod restore;

@@ -17,6 +17,7 @@ use stripefold_stripes::{
     ImageReader, PackStore, StripeChecker, StripeHealth, visit_image_stripes,
 };
 
+use super::moves::adopt_lost_moves;
 use super::requests::{CountUnchargedSnapshots, RecoveryChange, RecoveryState};
 use super::rewriter::Rewriter;
 use super::staging::{commit_staged_changes, resolve_staged_changes, stage_change};
@@ -38,6 +39,10 @@ pub async fn repair_shards(
     let shards = list_shards(cluster).await?;
     let states = wait_for_operations(cluster, &shards).await?;
     let was_interrupted = states[0].rewrite.is_some_and(|rewrite| rewrite.has_changes);
+    // An interrupted repair has finished this step, and the shards execute no command since.
+    if states.iter().all(|state| state.rewrite.is_none()) {
+        adopt_lost_moves(cluster, scratch).await?;
+    }
     let mut rewriters = Rewriter::begin_all(cluster, &shards, false).await?;
     resolve_staged_changes(&mut rewriters, was_interrupted).await?;
     let create_task = |rewriter| copy_shard(rewriter, scratch.divide_buffer(shards.len() as u16));

@@ -5,8 +5,10 @@ use std::collections::BTreeMap;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use stripefold_protocol::metadata::Versioned;
-use stripefold_protocol::{NodeId, Role, ShardId, Timestamp, define_request};
-use stripefold_shard::{BackupChange, BackupSummary, KeyPage, Rewrite, RewriteChange};
+use stripefold_protocol::{NodeId, Role, ShardId, Stripe, StripeId, Timestamp, define_request};
+use stripefold_shard::{
+    BackupChange, BackupSummary, KeyPage, MoveAdoption, Rewrite, RewriteChange,
+};
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum RecoveryChange {
@@ -108,3 +110,17 @@ pub struct CountUnchargedSnapshots {
     pub shard: ShardId,
 }
 define_request!(3710, CountUnchargedSnapshots => u64, Role::ADMIN);
+
+/// Returns those of `stripes` that the shard has no count for.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ListUnknownStripes {
+    pub shard: ShardId,
+    pub stripes: Vec<StripeId>,
+}
+define_request!(8102, ListUnknownStripes => Vec<StripeId>, Role::ADMIN);
+
+/// Returns the stripes that a further adoption of the same record can replace. Needs
+/// [`stripefold_protocol::Feature::MoveRecords`].
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct AdoptMove(pub MoveAdoption);
+define_request!(8103, AdoptMove => Vec<Stripe>, Role::ADMIN);

@@ -82,6 +82,24 @@ pub fn add_recovery_routes(routes: &mut Routes<'_>) {
         |request: &FindAbandonedStripes| request.shard,
         |leader, _, request| find_abandoned_stripes(leader, request),
     );
+    routes.add(
+        |request: &ListUnknownStripes| request.shard,
+        |leader, _, ListUnknownStripes { stripes, .. }| async move {
+            check_length("stripes", stripes.len(), MAX_BATCH_LENGTH)?;
+            select_stripes(&leader, stripes, |reader, id| Ok(!reader.has_stripe(id)?)).await
+        },
+    );
+    routes.add(
+        |request: &AdoptMove| request.0.content.stripe.id.shard,
+        |leader, _, AdoptMove(adoption)| async move {
+            adoption.record.validate().and(adoption.content.stripe.validate())?;
+            let content = adoption.content.clone();
+            if !adoption.replaced_stripes.is_empty() {
+                leader.propose(Command::AdoptMove(adoption)).await?;
+            }
+            Ok(leader.query_in_pool(move |reader| reader.list_move_sources(&content)).await?.value)
+        },
+    );
     let shards = routes.shards.clone();
     routes.router.route(move |_, HashKeys { shard, min_index, start }| {
         let shards = shards.clone();

@@ -9,6 +9,7 @@ use xxhash_rust::xxh3::xxh3_64;
 
 use crate::applier::Applier;
 use crate::data::extents::{MAX_EMBEDDED_EXTENT_COUNT, VersionedExtent};
+use crate::data::move_records::{self, RecordStripes};
 use crate::data::packs::{FileRanges, Members};
 use crate::data::stripes::ReferenceChanges;
 use crate::data::{extents, packs, stripes};
@@ -24,6 +25,8 @@ pub struct ExtentMove {
     pub stripe: Stripe,
     /// Their extents still refer to the previous stripes.
     pub files: Vec<FileRanges>,
+    #[serde(default)]
+    pub records: RecordStripes,
 }
 
 /// The records of one file that a move copies from the leader's store to all replicas.
@@ -56,6 +59,7 @@ impl Reader<'_> {
         let mut selection = FileRanges { index: self.index, extents: Vec::new(), ..*file };
         let record = self.find_inode(file.inode)?;
         if let Some(record) = record.filter(|record| self.is_linked_or_pinned(&record.inode)) {
+            selection.data_version = record.inode.data_version;
             for extent in &file.extents {
                 let version = self.find_movable_version(&record, extent)?;
                 selection.extents.extend(version.map(|_| extent.clone()));
@@ -108,10 +112,11 @@ pub(crate) fn revoke_data_leases(applier: &mut Applier, files: Vec<InodeId>) {
 
 pub(crate) fn move_extents(
     applier: &mut Applier,
-    ExtentMove { stripe, files }: ExtentMove,
+    ExtentMove { stripe, files, records }: ExtentMove,
 ) -> Result<()> {
     let (mut references, mut members) = (ReferenceChanges::default(), Members::new());
     packs::declare_packer_stripe(applier, stripe, &mut references)?;
+    move_records::commit_records(applier, records, &mut references)?;
     let mut position = 0;
     for file in files {
         let start = position;
@@ -167,7 +172,7 @@ fn list_moved_rows(
     Ok(rows)
 }
 
-fn replace_rows(
+pub(crate) fn replace_rows(
     applier: &mut Applier,
     mut record: InodeRecord,
     rows: Vec<VersionedExtent>,

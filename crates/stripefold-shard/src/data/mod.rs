@@ -7,6 +7,7 @@ pub(crate) mod commits;
 pub(crate) mod extent_generations;
 pub(crate) mod extent_moves;
 pub(crate) mod extents;
+pub(crate) mod move_records;
 pub(crate) mod packs;
 pub(crate) mod staging;
 pub(crate) mod stripe_sequences;

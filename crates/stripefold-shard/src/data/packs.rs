@@ -12,6 +12,7 @@ use stripefold_protocol::{
 
 use crate::applier::Applier;
 use crate::data::extents::VersionedExtent;
+use crate::data::move_records::{self, RecordStripes};
 use crate::data::stripes::ReferenceChanges;
 use crate::data::{extents, staging, stripes};
 use crate::namespace::inodes;
@@ -41,6 +42,9 @@ pub struct FileRanges {
     /// The directory whose lease covers the file.
     #[serde(default)]
     pub directory: InodeId,
+    /// Set only for a move out of a stripe.
+    #[serde(default)]
+    pub data_version: u64,
     pub is_unlinked: bool,
     /// The staged window that contains the ranges.
     pub window: Option<u64>,
@@ -50,7 +54,15 @@ pub struct FileRanges {
 impl FileRanges {
     pub(crate) fn new(inode: InodeId, index: u64) -> Self {
         let directory = InodeId::default();
-        Self { inode, index, directory, is_unlinked: false, window: None, extents: Vec::new() }
+        Self {
+            inode,
+            index,
+            directory,
+            data_version: 0,
+            is_unlinked: false,
+            window: None,
+            extents: Vec::new(),
+        }
     }
 
     pub(crate) fn from_inode(inode: &Inode, index: u64) -> Self {
@@ -70,6 +82,8 @@ pub struct PackCommit {
     pub sparse_packs: Vec<GarbageItem<Stripe>>,
     /// `files` lacks ranges of `sparse_packs`, which therefore move to the end of their queue.
     pub is_incomplete: bool,
+    #[serde(default)]
+    pub records: RecordStripes,
 }
 
 pub(crate) fn build_members_key(pack: StripeId) -> Vec<u8> {
@@ -93,6 +107,7 @@ impl Reader<'_> {
             };
             (file.directory, file.is_unlinked) =
                 (record.inode.parent, record.inode.link_count == 0);
+            file.data_version = record.inode.data_version;
             for (_, range) in members {
                 self.scan_extents(&record, range.start, range.end, |row| {
                     if row.extent.find_stripe().is_some_and(|stripe| stripe.id == pack) {
@@ -127,7 +142,7 @@ pub(crate) fn declare_packer_stripe(
     stripe: Stripe,
     references: &mut ReferenceChanges,
 ) -> Result<()> {
-    let StripeId { session, sequence, .. } = stripe.id;
+    let (session, sequence) = (stripe.id.get_writer(), stripe.id.sequence);
     if !applier.state.stripe_sequences.is_packer(session)
         || applier.state.stripe_sequences.is_committed(session, sequence)
     {
@@ -146,6 +161,7 @@ pub(crate) fn commit_pack(applier: &mut Applier, pack: PackCommit) -> Result<()>
     for stripe in pack.files.iter().flat_map(|file| &file.extents).filter_map(Extent::find_stripe) {
         declare_packer_stripe(applier, stripe, &mut changes.references)?;
     }
+    move_records::commit_records(applier, pack.records, &mut changes.references)?;
     for file in pack.files {
         switch_file(applier, file, &mut changes)?;
     }

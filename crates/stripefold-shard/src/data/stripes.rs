@@ -16,8 +16,8 @@ use stripefold_protocol::{
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use crate::applier::Applier;
-use crate::data::backups;
 use crate::data::packs::build_members_key;
+use crate::data::{backups, move_records};
 use crate::namespace::usage::retention;
 use crate::records::garbage_queues;
 use crate::records::garbage_queues::GarbageQueue;
@@ -127,6 +127,11 @@ impl Reader<'_> {
         })
     }
 
+    /// False if `stripe` was never committed in this state, or is deleted.
+    pub fn has_stripe(&self, stripe: StripeId) -> Result<bool> {
+        Ok(self.read_count(stripe)?.0 != StoredCount::Absent)
+    }
+
     fn has_marker(&self, stripe: StripeId) -> Result<bool> {
         let (start, end) = (build_marker_key(stripe, 0), build_marker_key(stripe, u64::MAX));
         self.store.has_keys(&start, &end)
@@ -151,8 +156,8 @@ impl Reader<'_> {
         }
         let session = self.state.sessions.find_record(stripe.session);
         // A session id is a log index, so a session beyond this index can still be opened.
-        let can_commit = stripe.session.0 > self.index
-            || self.state.stripe_sequences.is_packer(stripe.session)
+        let can_commit = stripe.get_writer().0 > self.index
+            || self.state.stripe_sequences.is_packer(stripe.get_writer())
             || session.is_some_and(|session| stripe.sequence >= session.stripe_watermark);
         Ok(match self.read_count(stripe)?.0 {
             StoredCount::Bytes(1..) | StoredCount::Damaged => StripeState::Committed,
@@ -251,7 +256,7 @@ pub(crate) fn update_counts(
         value.extend(marker.iter().flat_map(encode));
         if is_new {
             applier.state.header.stripe_count += 1;
-            let id = (stripe.id.session, stripe.id.sequence);
+            let id = (stripe.id.get_writer(), stripe.id.sequence);
             applier.state.stripe_sequences.record_commit(applier.store, id);
             applier.store.put_new(key, value);
         } else {
@@ -311,6 +316,7 @@ pub(crate) fn finish_stripe_deletion(
         if stripe.id.is_pack() {
             applier.store.delete(build_members_key(stripe.id));
         }
+        move_records::release_record(applier, stripe.id)?;
     } else if applier.get_reader().get_stripe_state(stripe.id)?.is_garbage() {
         garbage_queues::enqueue_stripe(applier, GarbageQueue::RetainedStripes, stripe);
     }

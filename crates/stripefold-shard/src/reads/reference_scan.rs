@@ -30,8 +30,14 @@ const IMAGE_PREFIXES: &[Prefix] = &[
     Prefix::ReleasedHolds,
 ];
 
-const FILE_PREFIXES: &[Prefix] =
-    &[Prefix::InodeBatches, Prefix::Inode, Prefix::Extent, Prefix::BackupStripes, Prefix::Stripe];
+const FILE_PREFIXES: &[Prefix] = &[
+    Prefix::InodeBatches,
+    Prefix::Inode,
+    Prefix::Extent,
+    Prefix::BackupStripes,
+    Prefix::MoveRecords,
+    Prefix::Stripe,
+];
 
 const MAX_PAGE_BYTES: usize = 1 << 20;
 
@@ -130,6 +136,10 @@ impl Reader<'_> {
             Prefix::BackupStripes => {
                 let stripe = decode::<stripefold_protocol::Stripe>(value)?.id;
                 rows.push(ReferenceRow::Extent { inode: InodeId::default(), stripe, length: 1 });
+            }
+            Prefix::MoveRecords => {
+                let stripefold_protocol::Stripe { id: stripe, length, .. } = decode(value)?;
+                rows.push(ReferenceRow::Extent { inode: InodeId::default(), stripe, length });
             }
             Prefix::Extent => {
                 rows.extend(describe_extent(

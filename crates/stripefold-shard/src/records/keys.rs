@@ -99,6 +99,7 @@ pub enum Prefix {
     BackupShardCounts = 183,
     StagedChanges = 184,
     AbandonedStripes = 185,
+    MoveRecords = 186,
 }
 
 pub fn build_key(prefix: Prefix, numbers: &[u64], suffix: &[u8]) -> Vec<u8> {

@@ -131,6 +131,10 @@ impl Repair {
             let inode = InodeId(parse_key::<1>(&key)?.0[0]);
             self.add_extent(inode, &row.extent, copy_holders, &mut extents)?;
         }
+        for row in self.copies.iterate_table::<Stripe>(shard, Prefix::MoveRecords) {
+            let record = row?.2;
+            extents.append_reference(record.id, &Reference::Extent(record.length))?;
+        }
         for prefix in [Prefix::RetainedStripes, Prefix::DeletableStripes, Prefix::BackupStripes] {
             for row in self.copies.iterate_table::<Stripe>(shard, prefix) {
                 let (_, key, stripe) = row?;

@@ -56,7 +56,10 @@ fn move_keeps_the_bytes_their_versions_and_the_attributes() {
             let sources = Vec::from_iter(file.extents.iter().flat_map(list_addresses));
             let (previous_inode, previous_bytes) =
                 (cluster.get_inode(inode).unwrap(), read_bytes(&cluster, inode));
-            cluster.apply(SHARD, Command::MoveExtents(ExtentMove { stripe, files: vec![file] }));
+            cluster.apply(
+                SHARD,
+                Command::MoveExtents(ExtentMove { stripe, files: vec![file], records: Vec::new() }),
+            );
 
             let (mut bytes, mut referenced_bytes) = (read_bytes(&cluster, inode), 0);
             for (address, _) in bytes.values_mut().filter(|((id, _), _)| *id == stripe.id) {
@@ -104,7 +107,10 @@ fn file_moves_only_after_the_release_of_its_data_lease() {
         let stripe = extent.find_stripe().unwrap();
         let stripe = Stripe { id: StripeId { session: SessionId(index), ..stripe.id }, ..stripe };
         let file = FileRanges { extents: vec![extent.clone()], ..FileRanges::new(inode, index) };
-        cluster.apply(SHARD, Command::MoveExtents(ExtentMove { stripe, files: vec![file] }));
+        cluster.apply(
+            SHARD,
+            Command::MoveExtents(ExtentMove { stripe, files: vec![file], records: Vec::new() }),
+        );
     };
     let (session, key) = (SESSIONS[1], LeaseKey::Contents(inode));
     let grant = Command::GrantLeases { session, cache: CacheId(2), keys: vec![key] };
@@ -133,7 +139,10 @@ fn page_of_a_cold_scan_does_not_list_the_members_of_its_packs() {
     let data = Extent { offset: 0, data: build_data(0, EXTENT_COUNT as u32) };
     let id = StripeId { shard: SHARD, session, sequence: StripeId::PACK_BIT };
     let stripe = Stripe { id, ..data.find_stripe().unwrap() };
-    cluster.apply(SHARD, Command::MoveExtents(ExtentMove { stripe, files: vec![file] }));
+    cluster.apply(
+        SHARD,
+        Command::MoveExtents(ExtentMove { stripe, files: vec![file], records: Vec::new() }),
+    );
 
     let (reader, code) = (cluster.get_reader(SHARD), "8+3".parse().unwrap());
     let criteria = RepackCriteria { cold_index: u64::MAX, sampled_index: 0, scan_number: 0, code };

@@ -3,12 +3,20 @@
 use stripefold_metadata::recovery::repair_shards;
 use stripefold_protocol::Error;
 use stripefold_protocol::controller::Administer;
+use stripefold_sim::checks::{check_reclamation, check_references};
 
 use crate::*;
 
 const ROLLBACK_CAUSE: &str = "rolled-back data";
 
 impl Fixture {
+    async fn return_to_copy(&self, old_disks: &[DiskSnapshot]) {
+        self.writer.machine.kill();
+        restore_disks(&self.metadata, old_disks);
+        start_nodes(&self.metadata);
+        self.accept_rollback(false).await.unwrap();
+    }
+
     /// Writes the files `10..20`, then stops all metadata nodes and rolls their disks back. Returns
     /// the current disks.
     async fn restore_cold_copy(&self) -> Vec<DiskSnapshot> {
@@ -312,19 +320,74 @@ fn known_issue_mount_that_returns_late_notices_an_unwitnessed_rollback() {
 }
 
 #[test]
-#[should_panic(expected = "a file that has not changed since the copy is lost")]
-fn known_issue_accepted_rollback_keeps_files_that_were_repacked_since() {
+fn accepted_rollback_keeps_files_that_were_repacked_since() {
     let mut options = ClusterOptions::default();
     options.settings.repack_age = 10 * SECOND;
     run_scenario_with_options(options, async |fixture| {
         let old_disks = copy_disks(&fixture.metadata);
         fixture.world.sleep(RECOVERY_TIMEOUT).await;
-        fixture.writer.machine.kill();
-        restore_disks(&fixture.metadata, &old_disks);
-        start_nodes(&fixture.metadata);
-        fixture.accept_rollback(false).await.unwrap();
+        fixture.return_to_copy(&old_disks).await;
         repair_shards(fixture.cluster.get_admin(), &Default::default(), |_| Ok(())).await.unwrap();
         let result = fixture.read_file(&fixture.start_mount().await.unwrap(), 0).await;
         assert_eq!(result, Ok(true), "a file that has not changed since the copy is lost");
+        // The sweep follows the repair.
+        fixture.world.sleep(RECOVERY_TIMEOUT).await;
+        fixture.check_recovery(0..10).await;
+        check_references(&fixture.cluster).await.unwrap();
+    });
+}
+
+/// The files are repacked, and their packs are compacted after most of them are deleted.
+#[test]
+fn accepted_rollback_follows_several_moves_and_gives_no_file_later_bytes() {
+    let mut options = ClusterOptions::default();
+    options.settings.repack_age = 10 * SECOND;
+    run_scenario_with_options(options, async |fixture| {
+        let writer = &fixture.writer;
+        fixture.write_files(writer, 10..60).await;
+        let (large_content, other_content) = (generate_content(1, 9 << 20), [b'x'; FILE_LENGTH]);
+        let large_location = create_location(fixture.directories[0], "large");
+        let large_inode = writer.write_file(&large_location, &large_content).await.unwrap();
+        fixture.world.sleep(2 * SECOND).await;
+        let old_disks = copy_disks(&fixture.metadata);
+        let inode = writer.lookup(&fixture.locate_file(10)).await.unwrap().unwrap();
+        let file = writer.open_for_writing(inode).await.unwrap();
+        writer.client.write(file.handle, 0, &other_content).await.unwrap();
+        file.close().await.unwrap();
+        fixture.world.sleep(RECOVERY_TIMEOUT).await;
+        for number in 11..60 {
+            writer.unlink(&fixture.locate_file(number)).await.unwrap();
+        }
+        fixture.world.sleep(RECOVERY_TIMEOUT).await;
+        fixture.return_to_copy(&old_disks).await;
+
+        let repair = async || {
+            repair_shards(fixture.cluster.get_admin(), &Default::default(), |_| Ok(())).await
+        };
+        kill_nodes(&fixture.storage[1..]);
+        assert!(repair().await.unwrap_err().to_string().contains("records of moved files"));
+        start_nodes(&fixture.storage[2..]);
+        fixture.world.sleep(REFUSAL_DURATION).await;
+        repair().await.unwrap();
+        fixture.storage[1].start();
+        fixture.world.sleep(RECOVERY_TIMEOUT).await;
+        let mount = fixture.start_mount().await.unwrap();
+        for number in 0..10 {
+            assert_eq!(fixture.read_file(&mount, number).await, Ok(true), "{number}");
+        }
+        assert!(mount.read_file(large_inode).await.unwrap() == large_content);
+        let result = fixture.read_file(&mount, 10).await.map_err(|error| error.to_errno());
+        assert_eq!(result, Err(Errno::Io));
+
+        mount.unlink(&large_location).await.unwrap();
+        for number in 0..60 {
+            mount.unlink(&fixture.locate_file(number)).await.unwrap();
+        }
+        for index in 0..3 {
+            let location = create_location(InodeId::ROOT, index.to_string());
+            mount.remove_directory(&location).await.unwrap();
+        }
+        let check_deletion = || check_reclamation(&fixture.cluster);
+        fixture.cluster.wait_until_ok("reclamation", 5 * RECOVERY_TIMEOUT, check_deletion).await;
     });
 }

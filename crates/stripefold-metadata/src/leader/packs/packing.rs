@@ -6,9 +6,10 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use futures::future::join_all;
 use metrics::counter;
 use stripefold_protocol::timing::Tunable;
-use stripefold_protocol::{Extent, ExtentData, Result, SessionId, StripeId};
+use stripefold_protocol::{Extent, ExtentData, Feature, Result, SessionId, StripeId, encode};
 use stripefold_shard::{
-    Command, FileRanges, Output, PackCommit, PackSource, Reader, collect_reads,
+    Command, FileRanges, MoveRecord, Output, PackCommit, PackSource, Reader, RecordStripes,
+    collect_reads,
 };
 use stripefold_stripes::PackStore;
 
@@ -172,6 +173,20 @@ impl Packer {
         self.commit_packs(full_packs).await
     }
 
+    /// The extents of `files` refer to the stripes that this packer has written.
+    pub async fn write_move_records(&self, files: &[FileRanges]) -> Result<RecordStripes> {
+        let (mut records, store) = (Vec::new(), &self.leader.packs.store);
+        if self.leader.cluster.get_map().supports(Feature::MoveRecords) {
+            let may_use_reserve = self.source == PackSource::SparsePacks;
+            for content in MoveRecord::describe_stripes(files) {
+                let (bytes, allocate_id) = (encode(&content), || self.allocate_id(false));
+                let record = store.write_move_record(&bytes, allocate_id, may_use_reserve).await?;
+                records.push((content.stripe.id, record));
+            }
+        }
+        Ok(records)
+    }
+
     pub async fn commit_packs(&self, packs: Vec<PackContent>) -> Result<()> {
         join_all(packs.into_iter().map(|pack| self.commit_pack(pack))).await.into_iter().collect()
     }
@@ -183,6 +198,10 @@ impl Packer {
         }
         if length > 0 {
             self.store_files(&mut commit.files, length, should_compress).await?;
+        }
+        // A state from before the packing of staged data has its bytes.
+        if self.source == PackSource::SparsePacks {
+            commit.records = self.write_move_records(&commit.files).await?;
         }
         let leader = &self.leader;
         let output = leader.propose_deferred(Command::CommitPack(commit)).await?;

@@ -10,8 +10,8 @@ use parking_lot::Mutex;
 use stripefold_platform::Instant;
 use stripefold_protocol::timing::Tunable;
 use stripefold_protocol::{
-    ErasureCode, Error, InodeId, MAX_FRAGMENT_LENGTH, Membership, NodeKind, Result, Stripe,
-    StripeId,
+    ErasureCode, Error, ExtentData, InodeId, MAX_FRAGMENT_LENGTH, Membership, NodeKind, Result,
+    Stripe, StripeId,
 };
 use stripefold_shard::{
     ColdStripe, Command, ExtentMove, FileDigest, FileRanges, FileRecords, PackSource, Reader,
@@ -298,7 +298,14 @@ impl Repacker {
         if stripe.parity_count < min_parity_count {
             return Err(Error::Conflict);
         }
-        leader.propose(Command::MoveExtents(ExtentMove { stripe, files })).await?;
+        let (mut copies, mut offset) = (files.clone(), 0);
+        for extent in copies.iter_mut().flat_map(|file| &mut file.extents) {
+            let length = extent.data.get_length() as u32;
+            extent.data = ExtentData::Stripe { stripe, offset, length };
+            offset += length;
+        }
+        let records = packer.write_move_records(&copies).await?;
+        leader.propose(Command::MoveExtents(ExtentMove { stripe, files, records })).await?;
         counter!("stripefold_metadata_cold_repacked_bytes_total").increment(stripe.length.into());
         let saved_bytes = stripe.length - stripe.get_stored_stripe().length;
         counter!("stripefold_metadata_compression_saved_bytes_total").increment(saved_bytes.into());

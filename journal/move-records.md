@@ -1,0 +1,21 @@
+# Finding moved data after a rollback
+
+Repacking and compaction move the bytes of unchanged files, and delete the old stripes. A copy of the metadata disks then
+[lost files that nobody had changed](bugs/rollback-lost-repacked-files.md). Only the storage nodes outlast such a rollback, so the knowledge has to be there.
+
+| Option | Verdict |
+|---|---|
+| Keep replaced stripes for days | It only moves the limit, delays all savings, and nothing rebuilds garbage |
+| Check all stripes in `repair` | It names the files and saves none |
+| A trailer in the new stripe | A compressed stripe could hide it in its padding. In any other it counts as unreferenced bytes, so a pack of short extents would be sparse at once, and be compacted without end. A full stripe has no room |
+| A new kind of record on the storage nodes | Rebuild, scrub, sweep and deletion would each need it |
+| **An ordinary stripe, which the shard counts** | All of those work unchanged |
+
+A record could name the source stripes, but each later move would have to copy that history. It names the inode and its data version instead, which
+already identify the bytes, so the last record of a chain suffices. A file that was appended to after the copy is therefore not found, although its old bytes exist.
+
+A record can belong to a failed write, or to a stripe whose deletion had begun. So the repair compares the health of both stripes, and reports no missing
+fragment as damage. The mark of a record is in the session of its id and not in the sequence, because a restricted client chooses its own sequences.
+
+**Cost.** One more short stripe per moved stripe, with m + 1 copies, and one more key. `repair` waits until each storage node has scanned its index.
+Neither was measured at scale.

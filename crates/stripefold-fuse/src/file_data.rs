@@ -471,7 +471,9 @@ impl Adapter {
     pub async fn wait_for_duplicates(&self, inode: InodeId) {
         let holders = self.coherence.list_descriptor_holders(inode.into());
         self.write_back_helpers.end_helper(inode);
-        while holders.iter().any(|id| self.coherence.is_helper(*id)) {
+        // A helper's thread can continue with another file.
+        let is_holder = |id| self.coherence.list_descriptor_holders(inode.into()).contains(id);
+        while holders.iter().any(is_holder) {
             self.client.get_runtime().sleep(HELPER_POLL_INTERVAL.get_value()).await;
         }
     }

@@ -3,6 +3,7 @@
 use std::io;
 use std::os::fd::{AsRawFd, FromRawFd, OwnedFd};
 use std::os::unix::ffi::OsStrExt;
+use std::thread::JoinHandle;
 use std::time::Duration;
 
 use rustix::fs::{AtFlags, Mode, OFlags, ResolveFlags, Statx, StatxFlags, Timespec, Timestamps};
@@ -23,9 +24,9 @@ const MAX_REPETITION_DURATION: Duration = Duration::from_millis(50);
 
 /// Even SIGKILL does not end the wait for a reply. A killed mount would never exit if the thread of `job` kept
 /// `/dev/fuse` open. So `job` must use no descriptor that it has not opened.
-fn run_without_descriptors(
+pub fn start_without_descriptors(
     job: impl FnOnce() -> io::Result<()> + Send + 'static,
-) -> io::Result<()> {
+) -> io::Result<JoinHandle<io::Result<()>>> {
     let run = || {
         // SAFETY: it gives the thread its own descriptor table, and the thread uses no older descriptor.
         match unsafe {
@@ -36,7 +37,13 @@ fn run_without_descriptors(
         }
     };
     let sleep = async |duration| std::thread::sleep(duration);
-    let thread = futures::executor::block_on(start_thread_with_retries("fuse-helper", run, sleep))?;
+    futures::executor::block_on(start_thread_with_retries("fuse-helper", run, sleep))
+}
+
+fn run_without_descriptors(
+    job: impl FnOnce() -> io::Result<()> + Send + 'static,
+) -> io::Result<()> {
+    let thread = start_without_descriptors(job)?;
     thread.join().map_err(|_| io::Error::other("the helper thread has panicked"))?
 }
 
@@ -56,13 +63,16 @@ pub fn check_helper_calls() -> io::Result<()> {
 
 /// Blocks until `call` has ended.
 pub fn run_helper(binding: RootBinding, node: INodeNo, call: HelperCall) -> io::Result<()> {
-    run_without_descriptors(move || {
-        let id = rustix::thread::gettid().as_raw_pid() as u32;
-        let proc_path = std::fs::read_link("/proc/thread-self").unwrap_or_default();
-        let _registration =
-            (call.register_thread)(HelperThread { id, proc_path: proc_path.display().to_string() });
-        run_action(&open_inode(&binding, node, call.path, call.is_temporary)?, call.action)
-    })
+    run_without_descriptors(move || run_call(&binding, node, call))
+}
+
+/// Needs a thread from [`start_without_descriptors`].
+pub fn run_call(binding: &RootBinding, node: INodeNo, call: HelperCall) -> io::Result<()> {
+    let id = rustix::thread::gettid().as_raw_pid() as u32;
+    let proc_path = std::fs::read_link("/proc/thread-self").unwrap_or_default();
+    let _registration =
+        (call.register_thread)(HelperThread { id, proc_path: proc_path.display().to_string() });
+    run_action(&open_inode(binding, node, call.path, call.is_temporary)?, call.action)
 }
 
 fn open_inode(

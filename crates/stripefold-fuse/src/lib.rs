@@ -20,6 +20,7 @@ mod filesystem;
 mod foreign_descriptors;
 mod handover;
 mod helper_directory;
+mod helper_pool;
 mod helper_threads;
 mod inline_notifications;
 mod inode_filter;

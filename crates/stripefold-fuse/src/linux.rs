@@ -16,13 +16,16 @@ use rustix::fs::Access;
 use rustix::io::Errno;
 use rustix::process::{Pid, getpriority_process};
 use rustix::time::ClockId;
-use stripefold_coherence::{HelperCall, NameInvalidation, TEMPORARY_NAME_PREFIX, ThreadId};
+use stripefold_coherence::{
+    HelperAction, HelperCall, NameInvalidation, TEMPORARY_NAME_PREFIX, ThreadId,
+};
 use stripefold_platform::{BoxFuture, Instant, Runtime, start_thread_with_retries};
 use zerocopy::IntoBytes;
 
 use crate::adapter::Adapter;
 use crate::connection::Connection;
-use crate::helper_threads::run_helper;
+use crate::helper_pool::{HelperJob, HelperPool};
+use crate::helper_threads::{run_call, run_helper};
 use crate::inline_notifications::{queue_notification, schedule_notification};
 use crate::kernel::{Device, Host, Notification, NotificationCallback};
 use crate::readers::Readers;
@@ -40,6 +43,7 @@ struct LinuxDevice {
     can_expire: bool,
     readers: Arc<Readers>,
     binding: Arc<OnceLock<RootBinding>>,
+    helper_pool: Arc<HelperPool>,
 }
 
 impl Adapter {
@@ -52,6 +56,7 @@ impl Adapter {
             can_expire,
             readers,
             binding,
+            helper_pool: Arc::default(),
         }));
     }
 }
@@ -115,6 +120,17 @@ fn write_notification(
     }
 }
 
+impl LinuxDevice {
+    /// Blocked notifications can fill the runtime's pool. A failure drops `job`, whose callback then reports an error.
+    fn start_launcher(&self, job: impl FnOnce() + Send + 'static) {
+        let runtime = self.runtime.clone();
+        self.runtime.poll_then_spawn(async move {
+            let sleep = |duration| runtime.sleep(duration);
+            drop(start_thread_with_retries("fuse-launcher", job, sleep).await);
+        });
+    }
+}
+
 impl Device for LinuxDevice {
     fn invalidate_attributes(&self, node: INodeNo) -> io::Result<()> {
         self.connection.invalidate_inode(node, -1, 0)
@@ -143,17 +159,19 @@ impl Device for LinuxDevice {
 
     fn start_helper(&self, node: INodeNo, call: HelperCall, callback: NotificationCallback) {
         let (runtime, binding) = (self.runtime.clone(), self.binding.get().cloned());
-        let job = move || {
-            let binding = binding.ok_or_else(|| io::Error::other("the mount is not attached"));
-            let result = binding.and_then(|binding| run_helper(binding, node, call));
-            runtime.run_woken_tasks(|| callback(result));
-        };
-        // Blocked notifications can fill the pool. A failure drops `callback`, which reports an error.
-        let runtime = self.runtime.clone();
-        self.runtime.poll_then_spawn(async move {
-            let sleep = |duration| runtime.sleep(duration);
-            drop(start_thread_with_retries("fuse-launcher", job, sleep).await);
-        });
+        let callback: NotificationCallback =
+            Box::new(move |result| runtime.run_woken_tasks(|| callback(result)));
+        let binding = binding.ok_or_else(|| io::Error::other("the mount is not attached"));
+        if !matches!(&call.action, HelperAction::WriteBack(call) if call.descriptors.file_count > 1)
+        {
+            let run = move || binding.and_then(|binding| run_helper(binding, node, call));
+            return self.start_launcher(move || callback(run()));
+        }
+        let call = Box::new(move || run_call(&binding?, node, call));
+        if let Some(job) = self.helper_pool.offer_job(HelperJob { call, callback }) {
+            let pool = self.helper_pool.clone();
+            self.start_launcher(move || pool.serve_jobs(job));
+        }
     }
 
     fn wait_for_queued_requests(&self) -> BoxFuture<'_, ()> {

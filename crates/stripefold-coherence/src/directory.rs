@@ -182,6 +182,16 @@ pub struct Directory {
 }
 
 impl Directory {
+    /// Also frees their slots, since the hazards and sources of the names keep the directory for longer.
+    pub fn take_names(
+        &mut self,
+        is_selected: impl Fn(&Name, &LeasedName) -> bool,
+    ) -> Vec<(Name, LeasedName)> {
+        let names = self.names.extract_if(|name, record| is_selected(name, record)).collect();
+        self.names.shrink_to(2 * self.names.len());
+        names
+    }
+
     pub fn has_hazards(&self) -> bool {
         !self.hazards.is_empty()
     }

@@ -311,9 +311,9 @@ impl State {
         self.require_getattr(directory);
         self.revoke_previous_names(directory);
         let min_expiry_time = self.compute_expiry_time(Duration::ZERO);
-        let names = &mut self.ensure_directory(directory).names;
-        let names: Vec<_> =
-            names.extract_if(|name, record| is_revoked(name, record.lease)).collect();
+        let names = self
+            .ensure_directory(directory)
+            .take_names(|name, record| is_revoked(name, record.lease));
         self.name_count -= names.len();
         for (name, record) in names.into_iter().filter(|(_, record)| !record.is_replaced) {
             let expiry = Expiry::At(min_expiry_time + record.timeout);
@@ -464,8 +464,7 @@ impl State {
     pub fn sweep_directory(&mut self, id: KernelId, first_period: u64) {
         let now = self.kernel.read_clock();
         let Some(directory) = self.directories.get_mut(&id) else { return };
-        let names: Vec<_> =
-            directory.names.extract_if(|_, name| name.period < first_period).collect();
+        let names = directory.take_names(|_, name| name.period < first_period);
         self.name_count -= names.len();
         names.iter().for_each(|(name, _)| directory.record_expiry(name, now));
         directory.remove_expired_hazards(now);

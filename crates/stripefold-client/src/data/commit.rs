@@ -306,8 +306,8 @@ impl File {
             if inode.extents.is_none()
                 && let Some(OutdatedVersions { known_changes, .. }) = &mut state.outdated_versions
             {
-                let append_offsets = &effects.append_offsets;
-                known_changes.record_commit(inode.data_version, &commit.parts, append_offsets);
+                let versions = (effects.previous_data_version, inode.data_version);
+                known_changes.record_commit(versions, &commit.parts, &effects.append_offsets);
             }
             if state
                 .are_appends_at_kernel_offsets(commit.parts.len(), effects.previous_data_version)

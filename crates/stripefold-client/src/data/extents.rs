@@ -208,6 +208,30 @@ impl OutdatedVersions {
         self.sizes.truncate(MAX_VERSION_COUNT);
         self.views.add_outdated_views(inode, current_views);
     }
+
+    /// A view of `range` in one of `sizes`. The reply to an own commit can lack the extents, which then follow
+    /// from an earlier view.
+    fn find_view(
+        &self,
+        (data_version, size): (u64, u64),
+        range: &Range<u64>,
+    ) -> Option<ExtentView> {
+        let mut views = self.views.list_views(range.start);
+        views.retain(|view| view.get_range().end >= range.end);
+        let get_version = |view: &ExtentView| view.get_inode().data_version;
+        if let Some(view) = views.iter().find(|view| get_version(view) == data_version) {
+            return Some(view.clone());
+        }
+        let changes = &self.known_changes;
+        let base = views
+            .iter()
+            .find(|view| changes.can_derive_version(get_version(view), data_version))?;
+        let changed = changes.apply_to_view(base.get_inode(), Some(base), range);
+        let extents = changed.as_ref().unwrap_or(base).iterate(range.clone()).cloned().collect();
+        let inode =
+            Inode { data_version, size, extents: Some(extents), ..base.get_inode().clone() };
+        Some(ExtentView::Complete(Arc::new(inode)))
+    }
 }
 
 impl FileState {
@@ -304,11 +328,8 @@ impl OpenFile {
         let view = {
             let state = self.file.state.lock();
             let versions = state.outdated_versions.as_ref()?;
-            let (data_version, _) =
-                *versions.sizes.iter().filter(|(_, size)| *size >= min_size).max()?;
-            versions.views.list_views(range.start).into_iter().find(|view| {
-                view.get_inode().data_version == data_version && view.get_range().end >= range.end
-            })?
+            let version = *versions.sizes.iter().filter(|(_, size)| *size >= min_size).max()?;
+            versions.find_view(version, range)?
         };
         Some((view.get_inode().data_version, self.file.read_view(&view, range).await?))
     }

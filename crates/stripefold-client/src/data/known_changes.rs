@@ -34,11 +34,22 @@ pub(super) struct KnownChanges {
     /// Oldest first.
     changes: VecDeque<KnownChange>,
     inline_length: u64,
+    /// `changes` has all changes from each of these data versions to the end of the range.
+    complete_versions: Range<u64>,
 }
 
 impl KnownChanges {
-    /// The commit of `parts` has created `data_version`.
-    pub fn record_commit(&mut self, data_version: u64, parts: &[Part], append_offsets: &[u64]) {
+    /// The commit of `parts` has replaced `previous_version` with `data_version`.
+    pub fn record_commit(
+        &mut self,
+        (previous_version, data_version): (u64, u64),
+        parts: &[Part],
+        append_offsets: &[u64],
+    ) {
+        if self.complete_versions.end != previous_version {
+            self.complete_versions.start = previous_version;
+        }
+        self.complete_versions.end = data_version;
         let (mut changes, mut append_offsets) = (Vec::new(), append_offsets.iter().copied());
         for part in parts {
             convert_changes(&part.changes, &part.data, part.stored.as_ref(), &mut changes);
@@ -46,10 +57,10 @@ impl KnownChanges {
         for change in changes {
             match change {
                 FileChange::Write { offset, data } => self.record_data(data_version, offset, data),
-                FileChange::Append { data } => {
-                    let Some(offset) = append_offsets.next() else { continue };
-                    self.record_data(data_version, offset, data)
-                }
+                FileChange::Append { data } => match append_offsets.next() {
+                    Some(offset) => self.record_data(data_version, offset, data),
+                    None => self.record_missing_change(data_version),
+                },
                 FileChange::SetSize { size } => self.push_change(KnownChange {
                     data_version,
                     range: size..u64::MAX,
@@ -87,7 +98,19 @@ impl KnownChanges {
             && let Some(oldest) = self.changes.pop_front()
         {
             self.inline_length -= oldest.get_inline_length();
+            self.record_missing_change(oldest.data_version);
         }
+    }
+
+    fn record_missing_change(&mut self, data_version: u64) {
+        self.complete_versions.start = self.complete_versions.start.max(data_version);
+    }
+
+    /// True if [`Self::apply_to_view`] turns a view of `view_version` into exactly `data_version`.
+    pub fn can_derive_version(&self, view_version: u64, data_version: u64) -> bool {
+        self.complete_versions.contains(&view_version)
+            && self.complete_versions.end == data_version
+            && self.changes.iter().all(|change| change.data_version <= data_version)
     }
 
     /// `range` of `view`, or of an empty file, with the changes that follow it. `None` without such a change.

@@ -188,8 +188,17 @@ fn known_issue_preempted_read_of_a_hidden_caller_returns_no_padding() {
     });
 }
 
-/// The kernel's size is 1,901 during the cached write at `offset`. Returns true if the read has succeeded.
-fn check_write_beside_a_short_read(offset: usize, has_earlier_read: bool) -> bool {
+fn check_write_beside_a_short_read(offset: usize, has_earlier_read: bool) {
+    assert!(run_write_beside_a_short_read(offset, has_earlier_read, 0), "the read has failed");
+}
+
+/// The kernel's size is 1,901 during the cached write at `offset`, which follows `commit_count` further commits.
+/// Returns true if the read has succeeded.
+fn run_write_beside_a_short_read(
+    offset: usize,
+    has_earlier_read: bool,
+    commit_count: usize,
+) -> bool {
     Simulation::new(0).run(|world| async move {
         let cluster = SimulatedCluster::start(&world, ClusterOptions::default()).await;
         let other = cluster.add_mount("other").await;
@@ -206,6 +215,12 @@ fn check_write_beside_a_short_read(offset: usize, has_earlier_read: bool) -> boo
             writer.write_range(&file, 100 * index, &[1]).await.unwrap();
         }
         writer.sync_file(&file).await.unwrap();
+        let mut saved = Vec::from_iter((0..1901).map(|index| u8::from(index % 100 == 0)));
+        for index in 100..100 + commit_count {
+            saved[index] = 1;
+            writer.write_range(&file, index, &[1]).await.unwrap();
+            writer.sync_file(&file).await.unwrap();
+        }
         other.client.set_attributes(inode, Some(10), Default::default()).await.unwrap();
         let start = world.get_runtime().now();
         let write_byte = async {
@@ -215,9 +230,10 @@ fn check_write_beside_a_short_read(offset: usize, has_earlier_read: bool) -> boo
         };
         let (data, duration) = futures::join!(reader.splice_range(&file, ALL_BYTES), write_byte);
         assert!(duration < Duration::from_secs(2), "the write has waited for a timeout");
-        // Without an earlier read, the mount does not have the version from before the truncation.
-        let can_fail = offset == 1901 && !has_earlier_read;
-        assert!(data.is_ok() || can_fail && data == Err(Errno::Io.into()), "{data:?}");
+        match &data {
+            Ok(data) if offset == 1901 => assert_eq!(data[..1901], saved, "the versions are mixed"),
+            data => assert!(data.is_ok() || *data == Err(Errno::Io.into()), "{data:?}"),
+        }
         let expected = [vec![1], vec![0; offset - 1], vec![1]].concat();
         assert_eq!(reader.read_range(&file, ALL_BYTES).await.unwrap(), expected);
         data.is_ok()
@@ -241,9 +257,14 @@ fn write_at_the_end_does_not_wait_for_a_first_read_that_another_mount_has_made_s
 }
 
 #[test]
+fn first_read_beside_an_extending_write_outlasts_a_remote_truncation() {
+    assert!(run_write_beside_a_short_read(1901, false, 100), "the read has failed");
+}
+
+#[test]
 #[should_panic(expected = "the read has failed")]
-fn known_issue_first_read_beside_an_extending_write_outlasts_a_remote_truncation() {
-    assert!(check_write_beside_a_short_read(1901, false), "the read has failed");
+fn known_issue_first_read_after_a_thousand_commits_outlasts_a_remote_truncation() {
+    assert!(run_write_beside_a_short_read(1901, false, 1100), "the read has failed");
 }
 
 #[test]

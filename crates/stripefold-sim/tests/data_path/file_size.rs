@@ -216,8 +216,8 @@ fn run_write_beside_a_short_read(
         }
         writer.sync_file(&file).await.unwrap();
         let mut saved = Vec::from_iter((0..1901).map(|index| u8::from(index % 100 == 0)));
+        saved[100..100 + commit_count].fill(1);
         for index in 100..100 + commit_count {
-            saved[index] = 1;
             writer.write_range(&file, index, &[1]).await.unwrap();
             writer.sync_file(&file).await.unwrap();
         }

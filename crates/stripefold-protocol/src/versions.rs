@@ -42,6 +42,8 @@ pub enum Feature {
     UnstoredInodes,
     /// The stripes that list the content of moved data, their keys and their requests.
     MoveRecords,
+    /// `ListOuterQuotas` and `RequestOuterCredit`.
+    OuterQuotas,
 }
 
 impl Feature {

@@ -50,7 +50,7 @@ The [manual](../docs/known-issues.md) lists the open bugs with their tests. This
 | The [report of a loss](bugs/loss-report-outlasts-its-file.md) outlasts another mount's truncation, misses its moves, and stays in a former directory | Own moves and `tree remove` are fixed. The changed ranges over-report, so they would hide real losses. Keep the version of the last truncation in the inode |
 | Two mappings tear one word | Not attempted. Refusing it would also refuse stores to adjacent bytes, which send the same requests |
 | Expiry misses the last reads of a dead mount, and keeps its setter's groups | Announce the reads of clones every 5 s. The cluster has no user database |
-| [`ESTALE` in an overlay](bugs/overlay-file-is-stale-after-memory-pressure.md) after memory pressure | One attempt failed, because the kernel sends no request. The report has two more |
+| [`ESTALE` in a user's own overlay](bugs/overlay-file-is-stale-after-memory-pressure.md) after memory pressure | The ordinary connection does not know the path of an inode that the kernel has forgotten |
 | A returning owner is fenced by a split after `tree take-over`, or by a claim after a plain create and a clock jump | Splits are deferred only for an expired session; defer them in `disown_leases` too. The second needs a predictable change counter in the inode |
 | A signal ends the wait for a held lock up to 20 s late in an outage | A regression of the fix for free locks, and no test. The shard should answer a waiter with `Queued` at once |
 | Calls fail with a [slow disk in the only quorum](bugs/slow-disk-in-the-only-quorum.md) | The elections are fixed, and 3 of 73 seeds still fail. A renewal's attempt times out after 1.25 s, probably behind a commit |
@@ -99,7 +99,6 @@ history without those commits. [The write-back rule](write-back-rule.md#what-rem
 |---|---|
 | Writes on a full cluster with `repack_age` at 2 s stall for up to 57 s | With the default, none exceeded 25 s |
 | `close` gives `EIO` after stores of two mounts beside `pwrite`, `fallocate` and a copy | Once in 940 random sequences, and not in two replays |
-| A [short page of extents](simultaneous-mounts.md) fails the download of a growing file, or hides a reference from `fsck`'s second check | Known only by reading: `get_file_version` and `is_stripe_referenced` expect a whole page |
 | A rebuild stalls while two nodes are dead and a third hardly runs | Seen once for 130 s, and not in four reruns |
 | `resolve_load` keeps a base that differs from its reply | Known only by reading |
 | A lookup that fails in an outage detaches the mounts below it | Linux 7.3 keeps them. By their source, older kernels do not |

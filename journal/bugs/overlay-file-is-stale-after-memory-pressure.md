@@ -1,4 +1,4 @@
-# A changed file of an overlay is stale after memory pressure (open)
+# A changed file of an overlay was stale after memory pressure
 
 **Found by** tests of `--local-writes` that failed on a machine with little free memory. The kernel had logged `failed to look up (large) for ino (-116)`.
 
@@ -10,7 +10,10 @@ A trace of the mount on Linux 7.3 shows no request then. By the kernel's patches
 
 **Tried.** Answering a LOOKUP of `/`, the name of such a dentry, like `.`. It changed nothing, because no request is sent. Older kernels may need it.
 
-**Left to try.** Before the snapshot connection answers the LOOKUP of `.`, open the file by its path, so that `d_obtain_alias` finds a connected dentry. That call into its own
-connection must not block a restart or an exit. Or answer `ESTALE`, after which overlayfs forgets the origin; that would change the file's inode number, and may split its hard links.
+**Fix.** Before the snapshot connection answers the LOOKUP of `.`, a thread opens the file by its path, so that `d_obtain_alias` finds a connected dentry. Like every helper, it has no
+descriptor of the mount, so it cannot block an exit. A first version woke a task from that thread, which panicked for lack of the runtime's descriptor.
+Answering `ESTALE` instead would make overlayfs forget the origin, which changes the file's inode number and may split its hard links.
 
-**Test.** `known_issue_changed_overlay_file_outlasts_an_eviction_needs_linux_6_16_needs_root`, which evicts by a remount.
+**What remains.** A LOOKUP during the pause of a restart gets no such walk. The ordinary connection knows no path of a forgotten inode, so a user's own overlay still fails.
+
+**Test.** `changed_overlay_file_outlasts_an_eviction_needs_root`, which evicts by a remount. It was an expected failure.

@@ -3,6 +3,7 @@
 use std::io;
 use std::os::fd::{AsRawFd, FromRawFd, OwnedFd};
 use std::os::unix::ffi::OsStrExt;
+use std::path::PathBuf;
 use std::thread::JoinHandle;
 use std::time::Duration;
 
@@ -23,7 +24,7 @@ const FUSE_HANDLE_TYPE: u32 = 0x81;
 const MAX_REPETITION_DURATION: Duration = Duration::from_millis(50);
 
 /// Even SIGKILL does not end the wait for a reply. A killed mount would never exit if the thread of `job` kept
-/// `/dev/fuse` open. So `job` must use no descriptor that it has not opened.
+/// `/dev/fuse` open. So `job` must use no descriptor that it has not opened, and wake no task.
 pub fn start_without_descriptors(
     job: impl FnOnce() -> io::Result<()> + Send + 'static,
 ) -> io::Result<JoinHandle<io::Result<()>>> {
@@ -43,7 +44,10 @@ pub fn start_without_descriptors(
 fn run_without_descriptors(
     job: impl FnOnce() -> io::Result<()> + Send + 'static,
 ) -> io::Result<()> {
-    let thread = start_without_descriptors(job)?;
+    join_thread(start_without_descriptors(job)?)
+}
+
+fn join_thread(thread: JoinHandle<io::Result<()>>) -> io::Result<()> {
     thread.join().map_err(|_| io::Error::other("the helper thread has panicked"))?
 }
 
@@ -75,6 +79,18 @@ pub fn run_call(binding: &RootBinding, node: INodeNo, call: HelperCall) -> io::R
     run_action(&open_inode(binding, node, call.path, call.is_temporary)?, call.action)
 }
 
+/// Blocks until `names` below `root` is open, and keeps it open for `duration` in the background.
+pub fn hold_path(root: PathBuf, names: Vec<Name>, duration: Duration) -> io::Result<()> {
+    let (sender, receiver) = std::sync::mpsc::channel();
+    let thread = start_without_descriptors(move || {
+        let _file = open_names(rustix::fs::open(root, OFlags::PATH, Mode::empty())?, &names)?;
+        let _ = sender.send(());
+        std::thread::sleep(duration);
+        Ok(())
+    })?;
+    receiver.recv().or_else(|_| join_thread(thread))
+}
+
 fn open_inode(
     binding: &RootBinding,
     node: INodeNo,
@@ -100,7 +116,11 @@ fn open_inode(
         true => open_name(&root, helper_directory::get_name().as_bytes())?,
         false => root,
     };
-    path.iter().try_fold(start, |directory, name| open_name(&directory, name.as_bytes()))
+    open_names(start, &path)
+}
+
+fn open_names(start: OwnedFd, names: &[Name]) -> io::Result<OwnedFd> {
+    names.iter().try_fold(start, |directory, name| open_name(&directory, name.as_bytes()))
 }
 
 /// Unlike a path, a handle also reaches a directory that is unhashed or covered by a mount.

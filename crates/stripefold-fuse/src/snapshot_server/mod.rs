@@ -2,6 +2,7 @@
 //! See docs/design/snapshot-connections.md.
 
 mod connection;
+mod handles;
 mod mountpoint;
 mod nodes;
 mod requests;

@@ -8,7 +8,7 @@ use stripefold_protocol::{Errno, Error, Inode, Name, Result, SecurityXattr};
 
 use super::connection::Connection;
 use super::nodes::Node;
-use super::views::{ROOT_NODE, find_node_uid, get_user_node};
+use super::views::{ROOT_NODE, find_node_uid, get_user_node, is_directory_node};
 use crate::response::encode_statistics;
 use crate::wire::*;
 
@@ -80,7 +80,8 @@ impl Connection {
 
     async fn look_up_name(&self, parent: u64, name: &[u8]) -> Result<Bytes> {
         let node = match (name, find_node_uid(parent)) {
-            (b".", _) => parent,
+            (b".", _) if is_directory_node(parent) => parent,
+            (b".", _) => self.connect_dentry(parent).await.map(|()| parent)?,
             (b"..", _) => self.find_parent(parent)?,
             _ if parent == ROOT_NODE => get_user_node(parse_number(name)?),
             (_, Some(uid)) => match parse_number(name)? {

@@ -347,8 +347,7 @@ fn job_is_a_member_of_the_process_group_of_its_caller() {
 }
 
 #[test]
-#[should_panic(expected = "Stale file handle")]
-fn known_issue_changed_overlay_file_outlasts_an_eviction_needs_linux_6_16_needs_root() {
+fn changed_overlay_file_outlasts_an_eviction_needs_root() {
     require_root();
     run_fixture(&TestCluster::start(), "evicted_dentries", "");
 }

@@ -47,6 +47,12 @@ pub enum FileKind {
     BlockDevice,
 }
 
+impl FileKind {
+    pub fn has_flags_in_device(self) -> bool {
+        matches!(self, Self::Directory | Self::Regular)
+    }
+}
+
 /// The target of a name in a directory.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Entry {
@@ -129,7 +135,7 @@ impl Inode {
     }
 
     pub fn get_device_number(&self) -> u32 {
-        if matches!(self.kind, FileKind::Directory | FileKind::Regular) { 0 } else { self.device }
+        if self.kind.has_flags_in_device() { 0 } else { self.device }
     }
 
     /// An expiry pass is about to remove the file, so an open has to pin it first.

@@ -6,6 +6,7 @@ mod exposure;
 mod name_queues;
 mod ownership;
 mod rename_reservations;
+mod running_changes;
 
 use std::pin::pin;
 use std::sync::Arc;
@@ -22,6 +23,7 @@ use self::contention::ContendedDirectories;
 use self::effects::find_changed_inode;
 use self::name_queues::QueuedMutation;
 use self::rename_reservations::RenameReservations;
+use self::running_changes::RunningChanges;
 use crate::cache::MetadataCache;
 use crate::context::ClientContext;
 use crate::continuation::Continuation;
@@ -54,6 +56,7 @@ pub(crate) struct Mutations {
     page_cache: Arc<PageCacheVersions>,
     contended_directories: ContendedDirectories,
     reservations: RenameReservations,
+    pub running_changes: RunningChanges,
     /// The start times of the running mutations that remove a name, in ascending order.
     removal_times: Mutex<Vec<Instant>>,
 }
@@ -74,6 +77,7 @@ impl Mutations {
             page_cache,
             contended_directories: ContendedDirectories::default(),
             reservations: RenameReservations::default(),
+            running_changes: RunningChanges::default(),
             removal_times: Mutex::default(),
         })
     }
@@ -160,6 +164,7 @@ impl Mutations {
         let _token =
             can_take_effect_late(shard, operation).then(|| self.sessions.begin_transaction());
         let _removal = names[0].map(|_| self.begin_removal());
+        let _changes = names.map(|name| Some(self.running_changes.begin_change(name?.1)));
         // No change of these names and inodes is logged from here on.
         record_mutation(true);
         let drain_logs = |_| Box::pin(self.drain_other_logs(shard, operation));

@@ -190,6 +190,7 @@ impl TreeWatcher {
             }
             entries.extend(list_partition(watches, &directory, shard).await?);
         }
+        watches.metadata.mutations.running_changes.wait_for_changes(id).await;
         let mut file_ids = BTreeSet::from_iter(
             (entries.iter().filter(|(_, entry)| entry.kind != FileKind::Directory))
                 .map(|(_, entry)| entry.inode),

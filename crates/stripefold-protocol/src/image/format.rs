@@ -97,6 +97,11 @@ impl ImageInode {
         }
     }
 
+    /// Mounts of earlier releases copy the flags of a directory or regular file into `device`.
+    pub fn get_device_number(&self) -> u32 {
+        if self.kind.has_flags_in_device() { 0 } else { self.device }
+    }
+
     pub fn to_new_inode(&self) -> NewInode {
         NewInode {
             // A mount of 0.4.0 copies the flags of a directory into its images.

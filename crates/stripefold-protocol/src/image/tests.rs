@@ -108,3 +108,11 @@ fn copy_keeps_setuid_bits_only_with_both_owners() {
         assert_eq!((inode.mode, inode.uid, inode.gid, inode.xattrs.len()), expected);
     }
 }
+
+#[test]
+fn expiry_mark_in_an_image_is_no_device_number() {
+    for (kind, expected) in [(FileKind::Regular, 0), (FileKind::CharacterDevice, 1)] {
+        let inode = ImageInode { device: 1, ..create_inode(kind, 0o644) };
+        assert_eq!(inode.get_device_number(), expected, "{kind:?}");
+    }
+}

@@ -44,6 +44,37 @@ async fn create_snapshot(mount: &SimulatedMount, name: &str) -> Snapshot {
 }
 
 #[test]
+fn newest_snapshot_has_its_path_while_its_creation_waits_for_a_silent_mount() {
+    run_default_scenario(async |scenario @ Scenario { a, b, .. }| {
+        a.make_directory(ROOT, "source").await.unwrap();
+        let directory = create_snapshot(a, "main-1").await.directory;
+        scenario.sleep(Duration::from_secs(10)).await;
+        for mount in [a, b] {
+            mount.lookup(&create_location(directory, "absent")).await.unwrap();
+            mount.list_directory(directory).await.unwrap();
+        }
+        b.machine.pause();
+        let resolve_snapshots = async {
+            loop {
+                let (key, user) = (build_key("main"), USER.clone());
+                let query = SnapshotQuery { root: ROOT, key, owner_uid: 0, user };
+                let snapshot = a.client.get_trees().find_snapshot(query).await.unwrap().unwrap();
+                let name = snapshot.get_entry_name().unwrap();
+                assert!(a.lookup(&(directory, name)).await.unwrap().is_some(), "no path");
+                if snapshot.key == build_key("main-2") {
+                    return;
+                }
+                scenario.sleep(Duration::from_millis(10)).await;
+            }
+        };
+        let creation = scenario.measure_duration(create_snapshot(a, "main-2"));
+        let ((_, duration), ()) = join(creation, resolve_snapshots).await;
+        assert!(duration > Duration::from_millis(100), "the creation has not waited");
+        b.machine.resume();
+    });
+}
+
+#[test]
 fn writers_that_never_pause_cannot_starve_a_capture() {
     run_default_scenario(async |scenario @ Scenario { a, b, .. }| {
         let source = a.make_directory(ROOT, "source").await.unwrap();

@@ -1,6 +1,6 @@
 //! Waiters wake at once, cost nothing while they are idle, and delay no writer.
 
-use stripefold_client::PathWaitResult;
+use stripefold_client::{LookupReply, PathWaitResult};
 use stripefold_protocol::metadata::{RenameMode, WATCH_POLL_DURATION};
 use stripefold_protocol::{Errno, Scope, UserCredentials};
 
@@ -108,5 +108,30 @@ fn watcher_of_many_directories_sends_no_poll_for_each_and_misses_no_change() {
             path.len() == 1 && entries.len() == 1
         };
         while !watcher.read_batch(USER).await.unwrap().listings.iter().any(has_file) {}
+    });
+}
+
+#[test]
+fn reported_name_exists_while_an_own_rename_waits_for_a_silent_mount() {
+    run_default_scenario(async |scenario @ Scenario { a, b, .. }| {
+        let root = a.make_directory(ROOT, "out").await.unwrap();
+        let [source, target] = ["temporary", "done"].map(|name| create_location(root, name));
+        a.write_file(&source, b"data").await.unwrap();
+        scenario.sleep(Duration::from_secs(10)).await;
+        for mount in [a, b] {
+            mount.list_directory(root).await.unwrap();
+            assert_eq!(mount.lookup(&target).await, Ok(None));
+        }
+        let mut watcher = a.client.get_watches().watch_tree(root).unwrap();
+        b.machine.pause();
+        let look_up_reported_name = async {
+            while !watcher.read_batch(USER).await.unwrap().listings[0].1.contains_key(&target.1) {}
+            matches!(a.client.lookup(root, &target.1).await, Ok(LookupReply::Found(_)))
+        };
+        let rename = scenario.measure_duration(a.rename(&source, &target, RenameMode::Replace));
+        let ((result, duration), is_found) = futures::join!(rename, look_up_reported_name);
+        assert!(result.is_ok() && duration > Duration::from_millis(100), "{result:?} {duration:?}");
+        assert!(is_found, "the mount denies the name that it has reported");
+        b.machine.resume();
     });
 }

@@ -3,16 +3,17 @@
 use stripefold_capture::{
     PreparedSnapshot, change_snapshots, prepare_snapshot, publish_snapshot, resolve_directory_path,
 };
+use stripefold_platform::Backoff;
 use stripefold_protocol::image::ImageTree;
 use stripefold_protocol::metadata::{
     FindSnapshot, FindSnapshotTree, ListScheduleFailures, ListSnapshotSchedules, ListSnapshots,
-    ScheduleFailure, SchedulePolicy, Snapshot, SnapshotChange, SnapshotKey, SnapshotQuery,
-    SnapshotSchedule, Versioned,
+    SNAPSHOT_DIRECTORY_NAME, ScheduleFailure, SchedulePolicy, Snapshot, SnapshotChange,
+    SnapshotKey, SnapshotQuery, SnapshotSchedule, Versioned,
 };
-use stripefold_protocol::{Errno, Error, Feature, InodeId, Request, Result, UserCredentials};
+use stripefold_protocol::{Errno, Error, Feature, InodeId, Name, Request, Result, UserCredentials};
 
 use super::Trees;
-use crate::ImageWriter;
+use crate::{ImageWriter, LookupReply};
 
 impl Trees<'_> {
     /// See [`prepare_snapshot`].
@@ -70,15 +71,34 @@ impl Trees<'_> {
         change_snapshots(self.client, change).await
     }
 
+    /// Returns a snapshot only once this client finds its path. The cache can lack that until a revocation
+    /// has arrived, or the reply to an own creation, which waits for silent mounts.
     pub async fn find_snapshot(self, query: SnapshotQuery) -> Result<Option<Snapshot>> {
-        Ok(self
-            .client
-            .0
-            .metadata
-            .sessions
-            .query_shard(InodeId::ROOT.get_shard(), &FindSnapshot(query))
-            .await?
-            .value)
+        let (metadata, request) = (&self.client.0.metadata, FindSnapshot(query));
+        let (deadline, mut backoff) = (metadata.context.create_deadline(), Backoff::FOREGROUND);
+        loop {
+            let reply = metadata.sessions.query_shard(InodeId::ROOT.get_shard(), &request).await?;
+            let Some(snapshot) = reply.value else { return Ok(None) };
+            if self.has_snapshot_entry(&snapshot).await? {
+                return Ok(Some(snapshot));
+            }
+            if metadata.get_runtime().now() >= deadline {
+                return Err(Error::Timeout);
+            }
+            backoff.wait(metadata.get_runtime()).await;
+        }
+    }
+
+    async fn has_snapshot_entry(self, snapshot: &Snapshot) -> Result<bool> {
+        for (directory, name) in [
+            (InodeId::ROOT, Name::new(SNAPSHOT_DIRECTORY_NAME)?),
+            (snapshot.directory, snapshot.get_entry_name()?),
+        ] {
+            if let LookupReply::Absent(_) = self.client.lookup(directory, &name).await? {
+                return Ok(false);
+            }
+        }
+        Ok(true)
     }
 
     /// See [`FindSnapshotTree`].

@@ -268,11 +268,11 @@ fn get_directory(target: &ImageTarget) -> Option<&ImageDirectory> {
 
 fn has_equal_attributes(old: &ImageInode, new: &ImageInode) -> bool {
     let [old_attributes, new_attributes] = [old, new].map(|inode| {
-        let ImageInode { mode, uid, gid, device, mtime, symlink_target, .. } = inode;
+        let ImageInode { mode, uid, gid, mtime, symlink_target, .. } = inode;
         let mut xattrs = Vec::from_iter(&inode.xattrs);
         xattrs.sort_unstable();
         let size = (inode.kind == FileKind::Regular).then_some(inode.size);
-        (mode, uid, gid, device, mtime, symlink_target, xattrs, size)
+        (mode, uid, gid, inode.get_device_number(), mtime, symlink_target, xattrs, size)
     });
     old_attributes == new_attributes && old.security.has_equal_values(&new.security, new.mode)
 }

@@ -41,4 +41,4 @@ Three metadata machines were paused for 3 to 10 s. Two metadata and two storage 
 Only the failed machines were marked as down. The record checks no latency, permissions, quotas, mappings or gateway, and no mount failed.
 
 **The load overloaded the metadata nodes,** five of which used 88 to 98% of their CPU time. An append took 1.2 s at the median and 11 s at most, and a wait for a lock with 20 users 32 s at the median.
-The controller excluded 11 times a metadata node that was merely the busiest, and the groups had about 75 elections after their creation. Such moves cannot help a tier that is overloaded as a whole; their cost is not measured.
+The controller excluded a metadata node 11 times, probably for being the busiest, and the groups had about 85 elections after their creation, with those of the faults. Such moves cannot help a tier that is overloaded as a whole; their cost is not measured.

@@ -1,5 +1,6 @@
 //! Repacking compresses cold data, and every kind of reader gets its bytes.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use stripefold_erasure::{Decoder, FragmentBlocks};
@@ -9,7 +10,7 @@ use stripefold_protocol::storage::{
 use stripefold_protocol::*;
 use stripefold_sim::checks::{audit_fragments, check_references, check_usage};
 use stripefold_sim::{SimulatedMount, create_location};
-use stripefold_stripes::{PackStore, StripeChecker, StripeHealth};
+use stripefold_stripes::{FragmentState, PackStore, StripeChecker, StripeHealth};
 
 use crate::fixture::*;
 use crate::packs::{FILE_LENGTH, Files, TIMEOUT};
@@ -298,12 +299,36 @@ fn deleted_compressed_files_return_their_space_on_a_full_cluster() {
         |options| limit_capacity(&mut options.settings),
         async |fixture, mount| {
             let files = fixture.write_compressed_files(&mount, 1000).await;
+            let mut packs = BTreeMap::new();
+            for (inode, _) in &files {
+                packs.extend(fixture.get_stripes(*inode).await.iter().map(|pack| (pack.id, *pack)));
+            }
             fill_cluster(&mount, "filler").await;
             let files = remove_most_files(&mount, files).await;
             // This waits for the compaction.
             fixture.write_file(256 * KIB).await;
             let moved_bytes = fixture.take_count("stripefold_metadata_repacked_bytes_total");
             assert!(moved_bytes > 0, "no pack is compacted");
+            let checker =
+                StripeChecker::new(fixture.cluster.get_admin(), true).without_damage_reports();
+            let check_deletion = async || {
+                for pack in packs.values() {
+                    let report = checker.check_stripe(pack).await?;
+                    let missing_count = report.count_fragments(FragmentState::Missing);
+                    anyhow::ensure!(missing_count == pack.get_fragment_count(), "{pack:?} is kept");
+                }
+                Ok(())
+            };
+            fixture.cluster.wait_until_ok("deletion", TIMEOUT, check_deletion).await;
+            let mut new_packs = BTreeMap::new();
+            for (inode, _) in &files {
+                let stripes = fixture.get_stripes(*inode).await;
+                new_packs.extend(stripes.iter().map(|pack| (pack.id, *pack)));
+            }
+            let [previous_bytes, new_bytes] = [packs, new_packs].map(|packs| {
+                packs.values().map(|pack| pack.get_stored_stripe().length).sum::<u32>()
+            });
+            assert!(new_bytes < previous_bytes / 4, "{new_bytes} of {previous_bytes} bytes remain");
             fixture.assert_contents(&files).await;
             check_references(&fixture.cluster).await.unwrap();
         },

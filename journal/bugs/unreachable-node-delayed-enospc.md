@@ -10,6 +10,9 @@ tried the write again, until the deadline for garbage collection.
 4 ended with `EIO`, two of them at once after everything was deleted. If only the silent node would complete a placement, the write waits for
 that node and reclaims no space. The change was undone.
 
-**Fix.** If no node has garbage, the mount renews its marks after the wait. So it refuses the write after one round, which takes half of `request_timeout`.
+**Second attempt.** The mount renewed its marks after the wait if no node had garbage. 5 of 40 seeds still took 55 s, because each retry left garbage on the nodes with room.
+
+**Fix.** The mount sets the marks after each round, and a node that has not answered is left out of the later rounds of that write. While the others have garbage, a placement that needs
+such a node does not end the wait. So a refusal waits for the silent node once, for at most half of `request_timeout`.
 
 **Test.** `full_cluster_refuses_a_write_in_time_with_an_unreachable_node`.

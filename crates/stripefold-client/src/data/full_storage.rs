@@ -1,6 +1,7 @@
 //! Stores data when the storage nodes are nearly full: in their reserve if a call has acknowledged
 //! it, and otherwise before that call returns.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::task::Poll;
 
@@ -63,32 +64,36 @@ impl Context {
         let cluster = &self.nodes.cluster;
         // With k = 1 a node stores all bytes, and their checksums.
         let required_bytes = (length + length / 64 + 1024) as u64;
-        // The write itself waits for nodes that are unavailable.
-        let can_place = || {
-            let placement = choose_placement(&self.nodes, length, &[], &SpaceClass::Unreserved);
-            placement.err() != Some(Errno::NoSpace.into())
-        };
         let (start, mut backoff) = (self.runtime.now(), Backoff::FOREGROUND);
-        let mut reply_deadline = self.compute_deadline();
+        let (mut reply_deadline, mut silent_ids) = (self.compute_deadline(), BTreeSet::new());
         while self.runtime.now() < deadline {
             // The nodes can sweep the fragments of refused stripes only once those are fenced.
             self.metadata.mutations.advance_watermarks(self.runtime.now());
-            let (nodes, parity_count) =
+            let (mut nodes, parity_count) =
                 list_sample_nodes(cluster, &cluster.get_map(), RECLAIMING_GROUP_COUNT);
+            // Each round would wait for such a node.
+            let node_count = nodes.len();
+            nodes.retain(|node| !silent_ids.contains(&node.id));
+            let has_skipped_nodes = nodes.len() < node_count;
+            silent_ids.extend(nodes.iter().filter(|node| node.is_up).map(|node| node.id));
             let mut replies = std::pin::pin!(query_nodes(cluster, nodes, required_bytes));
-            let (mut has_garbage, mut reply_count, mut full_nodes) = (false, 0, Vec::new());
+            let (mut has_garbage, mut marks) = (false, Vec::new());
             while let Some((node, space)) = replies.next().await {
-                reply_count += 1;
-                let is_full = space.available_bytes < required_bytes;
-                self.nodes.set_full(node.id, is_full);
-                full_nodes.extend(is_full.then_some(node.id));
+                silent_ids.remove(&node.id);
+                marks.push((node.id, space.available_bytes < required_bytes));
                 // Other mounts can have taken the space that was reclaimed.
                 has_garbage |= space.is_reclaiming || space.reclaimed_bytes >= required_bytes;
             }
-            // The marks can have ended during the wait for a silent node.
-            if !has_garbage {
-                full_nodes.into_iter().for_each(|id| self.nodes.set_full(id, true));
-            }
+            // An earlier mark could end during the wait for a silent node.
+            marks.iter().for_each(|(id, is_full)| self.nodes.set_full(*id, *is_full));
+            let reply_count = marks.len();
+            // The write itself waits for nodes that are unavailable, but reclaims no space meanwhile.
+            let can_place =
+                || match choose_placement(&self.nodes, length, &[], &SpaceClass::Unreserved) {
+                    Ok(_) => true,
+                    Err(Error::Posix(Errno::NoSpace)) => false,
+                    Err(_) => !(has_garbage && has_skipped_nodes),
+                };
             // Too few nodes for any stripe tell nothing about the space.
             if reply_count <= parity_count {
                 if self.runtime.now() >= reply_deadline.min(deadline) {
@@ -96,6 +101,7 @@ impl Context {
                         "only {reply_count} storage nodes report their space"
                     )));
                 }
+                silent_ids.clear();
                 backoff.wait(&self.runtime).await;
                 continue;
             }

@@ -41,7 +41,7 @@ pub struct Dentry {
     lookup_count: u64,
     #[serde(default, skip_serializing_if = "Usage::is_used")]
     pub usage: Usage,
-    /// The kernel shows it as empty (`S_DEAD`). Set only in the state that release 0.4.0 hands over.
+    /// The kernel shows it as empty (`S_DEAD`), or will after a pending removal. No further reply has it.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub is_dead: bool,
 }

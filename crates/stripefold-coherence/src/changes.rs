@@ -127,6 +127,7 @@ impl State {
         // Threads outside the PID namespace share one record.
         if let Some(record) = self.threads.get_mut(&thread).filter(|_| thread != 0) {
             (record.repeated_call, record.move_attempt, record.lookups) = (None, None, None);
+            record.repeated_removal = None;
         }
     }
 

@@ -158,9 +158,16 @@ impl Coherence {
             return Box::pin(self.resolve_for_helper(helper, location)).await;
         }
         let reply = self.0.client.lookup(self.get_inode_id(location.0), &location.1).await?;
-        let sources = self.0.state.lock().record_lookup(request, location, &reply);
+        let (sources, removal_alias) = self.update_state(|state| {
+            let sources = state.record_lookup(request, location, &reply);
+            let inode = moved_sources::find_inode(&reply);
+            (sources, state.create_removal_alias(request.thread, location, inode))
+        });
         if let LookupReply::Found(entry) = &reply {
             let inode = &entry.attributes.inode;
+            if let Some(id) = removal_alias {
+                return Ok(Resolution::Node(id, inode.clone()));
+            }
             if !sources.is_empty()
                 && let Some(id) =
                     Box::pin(self.check_sources(request, location, inode, sources)).await?

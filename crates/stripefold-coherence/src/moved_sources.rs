@@ -23,13 +23,15 @@ pub struct ResolvedName {
     location: Location,
     pub inode: Option<InodeId>,
     is_directory: bool,
+    /// See [`State::create_removal_alias`].
+    pub is_removal_alias: bool,
     pub arrival: Sequence,
 }
 
 /// The last LOOKUP of a thread.
 #[derive(Clone)]
 pub struct LookupHistory {
-    last: ResolvedName,
+    pub last: ResolvedName,
     /// The LOOKUP of another name directly before those of `last.location`.
     preceding: Option<ResolvedName>,
 }
@@ -40,7 +42,7 @@ impl LookupHistory {
     }
 }
 
-fn find_inode(reply: &LookupReply) -> Option<&Inode> {
+pub(crate) fn find_inode(reply: &LookupReply) -> Option<&Inode> {
     match reply {
         LookupReply::Found(entry) => Some(&entry.attributes.inode),
         LookupReply::Absent(_) => None,
@@ -193,7 +195,13 @@ impl State {
         if request.thread != 0 {
             let is_directory = inode.is_some_and(|inode| inode.kind == FileKind::Directory);
             let (inode, arrival) = (inode.map(|inode| inode.id), request.arrival);
-            let last = ResolvedName { location: location.clone(), inode, is_directory, arrival };
+            let last = ResolvedName {
+                location: location.clone(),
+                inode,
+                is_directory,
+                is_removal_alias: false,
+                arrival,
+            };
             thread.lookups = Some(LookupHistory { last, preceding: preceding.clone() });
         }
         // A rename sends no GETATTR between resolving its source and its target.

@@ -90,6 +90,9 @@ pub struct Thread {
     #[serde(skip)]
     pub repetition_period: u64,
     pub move_attempt: Option<MoveAttempt>,
+    /// The name of a directory whose removal or replacement has caused that `ESTALE`.
+    #[serde(skip)]
+    pub repeated_removal: Option<Location>,
     #[serde(skip)]
     pub lookups: Option<LookupHistory>,
     /// Whether `/proc` hides its system call. `None` until its first change in this sweep period.

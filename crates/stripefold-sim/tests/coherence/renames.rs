@@ -301,3 +301,93 @@ fn path_walks_outlast_moves_of_their_directories_by_all_mounts() {
         Vec::from_iter(seeds.map(|seed| Simulation::new(seed).run(race_path_walks_with_moves)));
     assert!(counts.iter().all(|count| *count == 0), "[wrong error] opens got ESTALE: {counts:?}");
 }
+
+/// Removes or replaces a name while another mount keeps exchanging its empty directory with another one, and
+/// `reader_count` threads keep looking it up. The two are in `parent_count` directories.
+/// Returns the number of calls that have failed with `ESTALE`.
+async fn race_removals_with_repeated_exchanges(
+    world: World,
+    visibility: Visibility,
+    (reader_count, parent_count): (usize, usize),
+) -> usize {
+    let cluster = SimulatedCluster::start(&world, ClusterOptions::default()).await;
+    let mover = cluster.add_mount("mover").await;
+    let mut parents = Vec::new();
+    for index in 0..parent_count {
+        parents.push(mover.make_directory(InodeId::ROOT, index.to_string()).await.unwrap());
+    }
+    let options = KernelOptions { visibility, ..KernelOptions::HEALTHY };
+    let mount = cluster.with_kernel(Some(options)).add_mount("remover").await;
+    let sleep = || world.sleep(world.generate_duration(Duration::ZERO..=Duration::from_millis(3)));
+    let mut stale_count = 0;
+    for round in 0..4 * ROUND_COUNT {
+        let (thread, mut names) = (Thread::new(mount.get_kernel()), Vec::new());
+        for (index, prefix) in [(0, "current"), (parent_count - 1, "old"), (0, "new")] {
+            let name = format!("{prefix}-{round}");
+            let inode = mover.make_directory(parents[index], &name).await.unwrap();
+            let path =
+                Path::new(&thread.resolve_directory(&index.to_string()).await.unwrap(), &name);
+            let dentry = thread.stat_path(&path).await.unwrap().0;
+            names.push((create_location(parents[index], name), path, inode, dentry));
+        }
+        let [(first, current, ..), (second, old, ..), (_, new, ..)] = &names[..] else {
+            unreachable!()
+        };
+        let has_ended = std::cell::Cell::new(false);
+        let exchange = async {
+            while !has_ended.get()
+                && mover.rename(first, second, RenameMode::Exchange).await.is_ok()
+            {}
+        };
+        let remove = async {
+            sleep().await;
+            let result = match round % 2 {
+                0 => thread.remove_name(current, FileKind::Directory).await,
+                _ => thread.rename_path(new, current, RenameMode::Replace).await,
+            };
+            has_ended.set(true);
+            match result {
+                Err(Error::Posix(Errno::Stale)) => stale_count += 1,
+                result => result.unwrap(),
+            }
+        };
+        let lookups = (0..reader_count).map(async |_| {
+            let thread = Thread::new(mount.get_kernel());
+            while !has_ended.get() {
+                drop(thread.stat_path(current).await);
+                sleep().await;
+            }
+        });
+        futures::join!(exchange, remove, join_all(lookups));
+        let moved_id = mover.lookup(second).await.unwrap().unwrap();
+        let held_dentry = names.iter().find(|name| name.2 == moved_id).unwrap().3.clone();
+        for dentry in [held_dentry, thread.stat_path(old).await.unwrap().0] {
+            assert!(!dentry.get_inode().unwrap().is_dead(), "[stale answer] round {round}");
+        }
+    }
+    stale_count
+}
+
+fn check_removals_beside_repeated_exchanges(visibility: Visibility, counts: (usize, usize)) {
+    let counts = Vec::from_iter((0..crate::get_seed_count(2)).map(|seed| {
+        Simulation::new(seed)
+            .run(|world| race_removals_with_repeated_exchanges(world, visibility, counts))
+    }));
+    assert!(
+        counts.iter().all(|count| *count == 0),
+        "[wrong error] removals got ESTALE: {counts:?}"
+    );
+}
+
+#[test]
+fn removal_outlasts_repeated_exchanges_of_its_directory() {
+    check_removals_beside_repeated_exchanges(Visibility::Full, (3, 1));
+    check_removals_beside_repeated_exchanges(Visibility::Full, (0, 2));
+    check_removals_beside_repeated_exchanges(Visibility::Hidden, (0, 1));
+}
+
+#[test]
+#[should_panic(expected = "removals got ESTALE")]
+fn known_issue_removal_without_a_thread_id_outlasts_repeated_exchanges() {
+    check_removals_beside_repeated_exchanges(Visibility::OtherNamespace, (0, 1));
+}

@@ -331,6 +331,24 @@ fn free_lock_is_granted_while_its_last_holder_saves_other_files() {
 }
 
 #[test]
+#[should_panic(expected = "the non-blocking request has waited")]
+fn known_issue_non_blocking_request_returns_while_the_last_holder_saves_other_files() {
+    run_default_scenario(async |scenario @ Scenario { cluster, a, b }| {
+        let output = open_journal(scenario).await;
+        let (holder, successor) = open_on_both(scenario).await;
+        set_lock(a, &holder, LockClass::Flock, LockMode::Exclusive).await.unwrap();
+        cluster.get_world().get_network().set_link_rate(&a.machine, 1 << 20);
+        a.client.write(output.handle, 0, &generate_content(1, 16 << 20)).await.unwrap();
+        set_lock(a, &holder, LockClass::Flock, LockMode::Unlocked).await.unwrap();
+        let lock = create_lock(&successor, LockClass::Flock, LockMode::Exclusive);
+        let (result, duration) =
+            scenario.measure_duration(b.client.set_lock(successor.handle, lock)).await;
+        result.unwrap();
+        assert!(duration < LEASE_TERM, "the non-blocking request has waited for {duration:?}");
+    });
+}
+
+#[test]
 fn reply_that_arrives_during_a_pause_of_a_holder_is_used() {
     let mut applied_count = 0;
     for delay in (1..16).map(|index| index * Duration::from_micros(200)) {

@@ -25,6 +25,10 @@ A takeover waits while any shard has no majority. Without a clock, a shard that 
 cannot reach. Three tests had taken a dead holder's lock during such an outage. They now end the outage when the lock
 has waited beyond the session's expiry, and assert the same results. Their earlier forms are the expected failures `known_issue_lock_passes_during_an_outage_…`.
 
+A registration of the changed shards was designed, and not built. The set must be kept per client, since a lock outlasts its session, and a session needs a mark that its client registers at all.
+Any change of any process counts while its mount holds a lock, and the set can shrink only at the cost of a commit per handover. So a mount that runs jobs soon registers every shard,
+and only a holder that has changed few shards would gain. A holder that has changed the stopped shard has to be waited for in any design without a clock.
+
 A client with locks renews once more after each session that it opens, which happens mostly in its first seconds.
 
 ## Wrong guesses

@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
+use std::time::Duration;
 
 use bytes::Bytes;
 use metrics::{counter, histogram};
@@ -18,6 +19,8 @@ use crate::node::Node;
 use crate::witness::LogCounter;
 
 const MAX_APPEND_LENGTH: usize = 8 << 20;
+/// An idle log gets a record after this time, so that a hung disk is noticed before a quorum needs it.
+const DISK_PROBE_INTERVAL: Duration = Duration::from_secs(30);
 
 /// Batches are numbered from 1 in each process.
 pub(crate) type BatchNumber = u64;
@@ -113,10 +116,14 @@ impl LogQueue {
         state.is_writing.then_some(state.last_batch_start)
     }
 
-    /// Witnessed counters are written with other batches. Only an idle log gets a batch for them.
+    /// Witnessed counters are written with other batches. Only an idle log gets a batch for them, or to
+    /// probe its disk.
     pub fn flush_idle_witnesses(&self, node: &Node, now: Instant) {
-        let is_idle = now - self.state.lock().last_batch_start > node.timing.heartbeat_interval;
-        if is_idle && node.witnesses.lock().has_unwritten() {
+        let idle_duration = now - self.state.lock().last_batch_start;
+        if idle_duration >= DISK_PROBE_INTERVAL
+            || idle_duration > node.timing.heartbeat_interval
+                && node.witnesses.lock().has_unwritten()
+        {
             self.request_batch();
         }
     }
@@ -192,6 +199,7 @@ pub(crate) async fn run_log_writer(node: Arc<Node>, mut log: SegmentLog) -> Resu
         if node.segments.needs_removal(log.get_end().segment) {
             leave_damaged_segment(&node, &mut log).await?;
         }
+        let is_probe = start - queue.state.lock().last_batch_start >= DISK_PROBE_INTERVAL;
         let (batch, groups) = queue.start_batch(start);
         let mut buffer = RecordBuffer::default();
         let (mut runs, mut is_pipelined) = (Vec::new(), false);
@@ -224,6 +232,7 @@ pub(crate) async fn run_log_writer(node: Arc<Node>, mut log: SegmentLog) -> Resu
         if !groups.is_empty()
             || !witnessed.is_empty()
             || batch == 1
+            || is_probe
             || own_counter > previous_counter
         {
             buffer.push_record(&LogRecord::Counters { own_counter, witnessed });

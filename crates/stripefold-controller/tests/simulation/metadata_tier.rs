@@ -111,6 +111,17 @@ fn a_node_with_a_hung_disk_is_replaced_and_joins_again_when_the_disk_works() {
 }
 
 #[test]
+fn hung_disk_of_an_idle_node_is_noticed() {
+    run_scenario(3, 6, async |cluster| {
+        cluster.world.sleep(30 * SECOND).await;
+        cluster.world.choose_item(&cluster.metadata).get_disk().stall_syncs(120 * SECOND);
+        let is_down =
+            |status: &ClusterStatus| list_live_nodes(status, NodeKind::Metadata).len() == 2;
+        cluster.wait_for_status(50 * SECOND, is_down).await;
+    });
+}
+
+#[test]
 fn hung_disks_of_all_nodes_replace_no_node() {
     run_scenario(3, 6, async |cluster| {
         cluster.check_and_raise_shards(0).await;

@@ -78,6 +78,26 @@ fn nodes_start_with_corrupt_records_that_checkpoints_cover() {
     });
 }
 
+/// Each entry is intact on two nodes.
+#[test]
+#[should_panic(expected = "a node has not started")]
+fn known_issue_nodes_start_with_different_corrupt_records_of_their_last_minute() {
+    Simulation::new(3).run(|world| async move {
+        let cluster = Cluster::start(world.clone(), 3, 2, Settings::default()).await;
+        cluster.write_many(GROUP, 20, 1000).await;
+        cluster.check_convergence(GROUP).await;
+        // Damage within the last sync would count as a torn write.
+        cluster.write_many(GROUP, 5, 8).await;
+        world.sleep(SECOND / 10).await;
+        cluster.machines.iter().for_each(|machine| machine.cut_power());
+        (0..3).for_each(|index| flip_entry_bit(&cluster, index));
+        (0..3).for_each(|index| cluster.start_node(index));
+        world.sleep(10 * SECOND).await;
+        assert!((0..3).all(|index| cluster.get_damage(index).is_none()), "a node has not started");
+        cluster.check_convergence(GROUP).await;
+    });
+}
+
 /// Only the damaged node and a dead one have the last entries of `GROUP`.
 #[test]
 fn no_corrupt_record_makes_a_node_forget_an_acknowledged_entry() {

@@ -10,3 +10,4 @@
 Doing that in the client was rejected, because mounts of 0.5.0 would still fail. Forwarded requests have their own permits, so the reads of a lost stripe do not block other nodes' clients.
 
 **Test.** `restricted_client_reads_a_compressed_pack_whose_leader_reaches_no_storage_node`.
+On real processes, restricted mounts of this release and of 0.5.0 read the first file in 1.0 s and the next at once. The original reproduction also starts a mount of 0.4.0, which is now refused.

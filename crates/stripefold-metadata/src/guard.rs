@@ -5,11 +5,11 @@ use std::time::Duration;
 
 use futures::future::BoxFuture;
 use parking_lot::Mutex;
-use rustc_hash::FxHashMap;
+use rustc_hash::{FxHashMap, FxHashSet};
 use stripefold_platform::{Backoff, Instant};
 use stripefold_protocol::metadata::{ApplyLog, LeaseKey, Lookup};
 use stripefold_protocol::timing::{MAX_SCOPE_CHECK_AGE, MAX_USAGE_DELAY, Tunable};
-use stripefold_protocol::usage::MAX_NAME_DIRECTORY_COUNT;
+use stripefold_protocol::usage::{MAX_NAME_DIRECTORY_COUNT, OuterLink, Usage};
 use stripefold_protocol::{
     CacheId, Errno, Error, FileKind, Inode, InodeId, Name, Permission, Request, Result, Scope,
     ShardId, get_entry_shard,
@@ -114,6 +114,22 @@ impl Guard {
             return self.has_name_in_scope(scope, names.into_iter(), Duration::ZERO).await;
         }
         self.is_directory_permitted(scope, id, permission).await
+    }
+
+    /// See [`stripefold_protocol::usage::ListOuterQuotas`].
+    pub async fn list_outer_quotas(&self, link: OuterLink) -> Result<Vec<(InodeId, Usage)>> {
+        let names = self.read_inode(link.inode).await?.map(|(_, names)| names).unwrap_or_default();
+        let has_link = names.iter().any(|(id, count)| *id == link.directory && *count > 0);
+        let (mut next_id, mut quotas) = (has_link.then_some(link.directory), Vec::new());
+        // Parents that were read at different times can form a cycle.
+        let mut visited_ids = FxHashSet::default();
+        while let Some(id) = next_id.filter(|id| visited_ids.insert(*id))
+            && let Some(directory) = self.find_inode(id, MAX_SCOPE_CHECK_AGE).await?
+        {
+            quotas.extend(directory.quota.as_ref().map(|limit| (id, **limit)));
+            next_id = (directory.link_count > 0).then_some(directory.parent);
+        }
+        Ok(quotas)
     }
 
     /// A refusal never rests on cached directories.

@@ -15,7 +15,7 @@ use crate::space::{GetStorageSpace, RenewSpaceGrant, RequestStagingCredit};
 use crate::storage::*;
 use crate::usage::{
     CheckQuotaQueue, CheckUsageDelivery, GetNameCounts, GetQuotaUsage, GetRetainedBytes, GetUsage,
-    ListUsage, RequestQuotaCredit, UsagePage,
+    ListOuterQuotas, ListUsage, RequestOuterCredit, RequestQuotaCredit, UsagePage,
 };
 use crate::{
     Entry, Extent, ExtentData, FileKind, Inode, InodeId, Name, Permission, Request, Role, Scope,
@@ -157,6 +157,9 @@ pub fn list_accesses(request: &impl Request) -> Option<Vec<Access>> {
         GetNameCounts | ListXattrNames => vec![Inode(request.inode, Inspect)],
         GetQuotaUsage | GetRetainedBytes => vec![Inode(request.directory, ReadUsage)],
          CheckUsageDelivery => vec![Inode(request.directory, FindQuota)],
+        // Their handlers check that the link exists.
+        ListOuterQuotas => vec![Inode(request.0.inode, Inspect)],
+        RequestOuterCredit => vec![Inode(request.0.inode, Write)],
         RequestQuotaCredit | CheckQuotaQueue => vec![Inode(request.directory, FindQuota)],
         WaitForName | LeaveNameQueue => vec![Inode(request.waiter.directory, Write)],
         RecordAccesses => {

@@ -257,6 +257,24 @@ pub struct QuotaCredit {
     pub available: Usage,
 }
 
+/// A name of the file `inode` in a `directory` that a restricted client cannot reach.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct OuterLink {
+    pub inode: InodeId,
+    pub directory: InodeId,
+}
+
+/// Returns each quota above the link with its limit, or none if the link does not exist. Needs
+/// [`crate::Feature::OuterQuotas`].
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ListOuterQuotas(pub OuterLink);
+define_request!(7950, ListOuterQuotas => Versioned<Vec<(InodeId, Usage)>>, Role::ANY);
+
+/// For a result of [`ListOuterQuotas`]. A quota that is no longer above the link is unlimited.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct RequestOuterCredit(pub OuterLink, pub RequestQuotaCredit);
+define_request!(7951, RequestOuterCredit => Versioned<QuotaCredit>, Role::ANY);
+
 /// Returns true if a refused [`RequestQuotaCredit`] for `required` waits for earlier requests, and false if it
 /// waits for credit that no holder returns. Needs [`crate::Feature::ContentionQueues`].
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -218,9 +218,9 @@ impl Client {
         }
         let quotas = self.0.quotas.list_inode_quotas(&*metadata.get_inode(inode).await?).await?;
         let mut min_available = Usage::UNLIMITED;
-        for (directory, (limit, _)) in quotas.unwrap_or_default() {
+        for (directory, (limit, ..)) in quotas.unwrap_or_default() {
             let available = match self.get_quota_usage(directory).await {
-                // The quota was above the scope of the certificate, and has just been removed.
+                // The quota is that of an outer link, or was above the scope and has just been removed.
                 Err(error) if error.to_errno() == Errno::AccessDenied => continue,
                 usage => limit - usage?.total,
             };

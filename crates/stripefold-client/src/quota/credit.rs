@@ -6,7 +6,9 @@ use std::sync::Arc;
 use parking_lot::Mutex;
 use stripefold_platform::{Backoff, Instant, Runtime};
 use stripefold_protocol::timing::{CREDIT_LIFETIME, MAX_USAGE_DELAY, Tunable};
-use stripefold_protocol::usage::{CheckQuotaQueue, CheckUsageDelivery, RequestQuotaCredit, Usage};
+use stripefold_protocol::usage::{
+    CheckQuotaQueue, CheckUsageDelivery, OuterLink, RequestOuterCredit, RequestQuotaCredit, Usage,
+};
 use stripefold_protocol::{Errno, Feature, InodeId, Result};
 
 use super::{REMOVAL_DELAY, UnnamedData};
@@ -19,6 +21,8 @@ const TIME_RESOLUTION: Tunable = Tunable::from_millis(100);
 pub(super) struct Credit {
     runtime: Runtime,
     directory: InodeId,
+    /// Entitles a restricted client to this credit, which then serves only that file.
+    outer_link: Option<OuterLink>,
     holder: u64,
     state: Mutex<State>,
     renewal: tokio::sync::Mutex<()>,
@@ -62,10 +66,10 @@ impl State {
 }
 
 impl Credit {
-    pub fn new(runtime: &Runtime, directory: InodeId) -> Arc<Self> {
+    pub fn new(runtime: &Runtime, directory: InodeId, outer_link: Option<OuterLink>) -> Arc<Self> {
         let (runtime, holder) = (runtime.clone(), runtime.generate_u64());
         let (state, renewal) = Default::default();
-        Arc::new(Self { runtime, directory, holder, state, renewal })
+        Arc::new(Self { runtime, directory, outer_link, holder, state, renewal })
     }
 
     fn lock_state(&self) -> parking_lot::MutexGuard<'_, State> {
@@ -178,13 +182,17 @@ impl Credit {
     /// See [`CheckQuotaQueue`].
     async fn is_queued(&self, metadata: &Metadata, required: Usage) -> Result<bool> {
         let request = CheckQuotaQueue { directory: self.directory, required };
-        Ok(metadata.get_cluster().get_map().supports(Feature::ContentionQueues)
+        Ok(self.outer_link.is_none()
+            && metadata.get_cluster().get_map().supports(Feature::ContentionQueues)
             && metadata.sessions.query_shard(self.directory.get_shard(), &request).await?.value)
     }
 
     /// See [`CheckUsageDelivery`].
     async fn check_propagation(&self, metadata: &Metadata) -> Result<Option<bool>> {
-        let (cluster, directory) = (metadata.get_cluster(), self.directory);
+        let cluster = metadata.get_cluster();
+        // Any leader can ask the shards.
+        let directory =
+            self.outer_link.map_or(self.directory, |_| cluster.get_rpc().get_scope().root);
         let (shard, deadline) = (directory.get_shard(), metadata.context.create_deadline());
         cluster.call_leader(shard, &CheckUsageDelivery { directory }, deadline).await
     }
@@ -204,11 +212,20 @@ impl Credit {
                 held,
                 total_spent: state.total_spent,
                 required: amount,
-                desired: held.combine_fields(MIN_CREDIT, u64::max),
+                // The credits of many linked files would exhaust the quota with the minimum.
+                desired: self
+                    .outer_link
+                    .map_or(held.combine_fields(MIN_CREDIT, u64::max), |_| held),
             }
         };
-        let credit =
-            metadata.sessions.query_shard(self.directory.get_shard(), &request).await?.value;
+        let (sessions, shard) = (&metadata.sessions, self.directory.get_shard());
+        let credit = match self.outer_link {
+            Some(link) => {
+                sessions.query_shard(shard, &RequestOuterCredit(link, request.clone())).await
+            }
+            None => sessions.query_shard(shard, &request).await,
+        }?
+        .value;
         let mut state = self.lock_state();
         state.free = credit.available - request.held;
         state.unspent += credit.granted;

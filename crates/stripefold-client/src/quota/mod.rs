@@ -13,8 +13,8 @@ use std::sync::atomic::Ordering::SeqCst;
 use parking_lot::Mutex;
 use stripefold_platform::Instant;
 use stripefold_protocol::timing::{MAX_USAGE_DELAY, Tunable};
-use stripefold_protocol::usage::{GetNameCounts, Usage};
-use stripefold_protocol::{Errno, FileKind, Inode, InodeId, Result};
+use stripefold_protocol::usage::{GetNameCounts, ListOuterQuotas, OuterLink, Usage};
+use stripefold_protocol::{Errno, Feature, FileKind, Inode, InodeId, Result};
 
 use self::credit::{Credit, CreditShare};
 use crate::metadata::Metadata;
@@ -25,9 +25,12 @@ const REMOVAL_DELAY: Tunable = Tunable::from_secs(2);
 /// The number of moves between two removals of the expired [`Quotas::new_names`].
 const NAME_SWEEP_INTERVAL: u64 = 256;
 
+/// The quota's directory, and the link through which a restricted client reaches it.
+type CreditKey = (InodeId, Option<OuterLink>);
+
 pub(crate) struct Quotas {
     metadata: Arc<Metadata>,
-    credits: Mutex<BTreeMap<InodeId, Arc<Credit>>>,
+    credits: Mutex<BTreeMap<CreditKey, Arc<Credit>>>,
     min_refusal_time: Mutex<Instant>,
 
     /// The inode and directory of each own new name below other quotas, with the time by which the
@@ -45,8 +48,9 @@ pub(crate) struct MovedName {
     pub target: InodeId,
 }
 
-/// For each directory with a quota, its limit and the number of names through which a change counts.
-pub(crate) type QuotaList = BTreeMap<InodeId, (Usage, u64)>;
+/// For each directory with a quota: its limit, the number of names through which a change counts, and
+/// one of them if a restricted client can reach none.
+pub(crate) type QuotaList = BTreeMap<InodeId, (Usage, u64, Option<OuterLink>)>;
 
 /// No usage includes an open file without a name, so a write leaves room for those of this client.
 #[derive(Clone, Copy)]
@@ -99,11 +103,34 @@ impl Quotas {
 
     /// The quotas of `directory` and of its ancestors.
     pub async fn list_directory_quotas(&self, directory: InodeId) -> Result<QuotaList> {
-        let mut quotas = QuotaList::new();
+        Ok(self.read_path_quotas(directory).await?.0)
+    }
+
+    /// Also returns whether the path has led to the root.
+    async fn read_path_quotas(&self, directory: InodeId) -> Result<(QuotaList, bool)> {
+        let (mut quotas, mut is_complete) = (QuotaList::new(), false);
         let add_quota = |inode: &Inode| {
-            quotas.extend(inode.quota.as_ref().map(|limit| (inode.id, (**limit, 1))));
+            quotas.extend(inode.quota.as_ref().map(|limit| (inode.id, (**limit, 1, None))));
+            is_complete = inode.id == InodeId::ROOT;
         };
-        self.metadata.visit_ancestors(directory, add_quota).await.map(|()| quotas)
+        self.metadata.visit_ancestors(directory, add_quota).await.map(|()| (quotas, is_complete))
+    }
+
+    /// The quotas above the name of the file `inode` in `directory`, also outside the certificate's scope.
+    async fn list_link_quotas(&self, inode: InodeId, directory: InodeId) -> Result<QuotaList> {
+        let (mut quotas, is_complete) = self.read_path_quotas(directory).await?;
+        let cluster = self.metadata.get_cluster();
+        if !is_complete
+            && cluster.get_rpc().get_scope().needs_capabilities()
+            && cluster.get_map().supports(Feature::OuterQuotas)
+        {
+            let request = ListOuterQuotas(OuterLink { inode, directory });
+            let reply = Box::pin(self.metadata.sessions.query_shard(inode.get_shard(), &request));
+            for (id, limit) in reply.await?.value {
+                quotas.entry(id).or_insert((limit, 1, Some(request.0)));
+            }
+        }
+        Ok(quotas)
     }
 
     /// True if the file `inode` can have a name outside `inode.parent`.
@@ -163,8 +190,9 @@ impl Quotas {
             return Ok(None);
         }
         for (directory, name_count) in name_counts {
-            for (id, (limit, _)) in self.list_directory_quotas(directory).await? {
-                let (_, count) = quotas.entry(id).or_insert((limit, 0));
+            for (id, (limit, _, link)) in self.list_link_quotas(inode.id, directory).await? {
+                let (_, count, outer_link) = quotas.entry(id).or_insert((limit, 0, link));
+                *outer_link = outer_link.and(link);
                 *count = max_count.min(*count + name_count as u64);
             }
         }
@@ -181,8 +209,10 @@ impl Quotas {
         start_commits: Option<&(dyn Fn() + Sync)>,
     ) -> Result<QuotaCharge> {
         let mut charge = QuotaCharge::default();
-        for (directory, (limit, name_count)) in quotas.iter().filter(|_| amount != Usage::ZERO) {
-            let (credit, amount) = (self.get_credit(*directory), amount * *name_count);
+        for (directory, (limit, name_count, link)) in
+            quotas.iter().filter(|_| amount != Usage::ZERO)
+        {
+            let (credit, amount) = (self.get_credit(*directory, *link), amount * *name_count);
             credit.update_limit(*limit);
             let min_refusal_time = *self.min_refusal_time.lock();
             let share = async {
@@ -215,14 +245,14 @@ impl Quotas {
         Ok(charge)
     }
 
-    fn get_credit(&self, directory: InodeId) -> Arc<Credit> {
+    fn get_credit(&self, directory: InodeId, outer_link: Option<OuterLink>) -> Arc<Credit> {
         let mut credits = self.credits.lock();
-        if !credits.contains_key(&directory) {
+        if !credits.contains_key(&(directory, outer_link)) {
             credits.retain(|_, credit| !credit.is_unused());
         }
         credits
-            .entry(directory)
-            .or_insert_with(|| Credit::new(self.metadata.get_runtime(), directory))
+            .entry((directory, outer_link))
+            .or_insert_with(|| Credit::new(self.metadata.get_runtime(), directory, outer_link))
             .clone()
     }
 

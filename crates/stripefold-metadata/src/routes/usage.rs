@@ -3,7 +3,7 @@
 use stripefold_protocol::metadata::*;
 use stripefold_protocol::usage::{
     CheckQuotaQueue, CheckUsageDelivery, GetNameCounts, GetQuotaUsage, GetRetainedBytes, GetUsage,
-    ListUsage, RequestQuotaCredit,
+    ListOuterQuotas, ListUsage, RequestOuterCredit, RequestQuotaCredit,
 };
 use stripefold_shard::collect_reads;
 
@@ -45,6 +45,14 @@ pub fn add_usage_routes(routes: &mut Routes<'_>) {
     routes.add(
         |request: &CheckQuotaQueue| request.directory.get_shard(),
         |leader, _, request| leader.check_quota_queue(request),
+    );
+    routes.add(
+        |request: &ListOuterQuotas| request.0.inode.get_shard(),
+        |leader, _, request| leader.list_outer_quotas(request.0),
+    );
+    routes.add(
+        |request: &RequestOuterCredit| request.1.directory.get_shard(),
+        |leader, _, request| leader.grant_outer_credit(request),
     );
     routes.add(
         |request: &GetQuotaUsage| request.directory.get_shard(),

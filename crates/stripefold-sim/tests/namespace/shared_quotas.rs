@@ -3,17 +3,19 @@
 use std::pin::pin;
 
 use futures::future::{Either, select};
+use stripefold_capture::CaptureContext;
 use stripefold_client::AllocateMode;
-use stripefold_protocol::Scope;
 use stripefold_protocol::timing::MAX_USAGE_DELAY;
-use stripefold_protocol::usage::Usage;
+use stripefold_protocol::usage::{
+    ListOuterQuotas, OuterLink, RequestOuterCredit, RequestQuotaCredit, Usage,
+};
+use stripefold_protocol::{Errno, Error, Scope};
 
 use crate::quotas::{EXCEEDED, make_limited_directory};
 use crate::*;
 
 #[test]
-#[should_panic(expected = "the restricted mount has exceeded the quota")]
-fn known_issue_quota_of_an_outer_link_applies_to_a_restricted_mount() {
+fn quota_of_an_outer_link_applies_to_a_restricted_mount() {
     run_default_scenario(async |scenario @ Scenario { cluster, a, b }| {
         let limit = Usage { bytes: 100_000, ..Usage::UNLIMITED };
         let limited = make_limited_directory(a, ROOT, limit).await;
@@ -33,6 +35,55 @@ fn known_issue_quota_of_an_outer_link_applies_to_a_restricted_mount() {
         let result = exceed_limit(&tenant).await;
         assert!(result.is_err(), "the restricted mount has exceeded the quota");
         assert_eq!(result, Err(EXCEEDED));
+
+        // The quota admits exactly its limit, and ends with the link.
+        let file = tenant.open_for_writing(inode).await.unwrap();
+        for _ in 0..10 {
+            tenant.client.append(file.handle, &[1; 10_000]).await.unwrap();
+        }
+        assert_eq!(tenant.client.append(file.handle, b"1").await.map(drop), Err(EXCEEDED));
+        tenant.client.get_quota_statistics(inode).await.unwrap();
+        a.unlink(&create_location(limited, "log")).await.unwrap();
+        scenario.sleep(2 * MAX_USAGE_DELAY).await;
+        tenant.client.append(file.handle, &[1; 200_000]).await.unwrap();
+        file.close().await.unwrap();
+    });
+}
+
+#[test]
+fn restricted_mount_reaches_only_the_quotas_above_the_links_of_its_files() {
+    run_default_scenario(async |scenario @ Scenario { cluster, a, .. }| {
+        let limit = Usage { bytes: 100_000, ..Usage::UNLIMITED };
+        let limited = make_limited_directory(a, ROOT, limit).await;
+        let inner = a.make_directory(limited, "inner").await.unwrap();
+        let foreign = a.write_file(&create_location(inner, "foreign"), b"").await.unwrap();
+        let root = a.make_directory(ROOT, "tenant").await.unwrap();
+        let (machine, scope) =
+            (cluster.add_machine("tenant"), Scope { root, ..Scope::UNRESTRICTED });
+        let tenant = cluster.start_restricted_mount(&machine, scope).await.unwrap();
+        let inode = tenant.write_file(&create_location(root, "log"), b"").await.unwrap();
+        // Returns the listed quotas and the room in `limited`.
+        let query_quotas = async |inode: InodeId| {
+            let (client, link) = (&tenant.client, OuterLink { inode, directory: inner });
+            let quotas = client.query_shard(inode.get_shard(), ListOuterQuotas(link)).await;
+            let request = RequestQuotaCredit {
+                directory: limited,
+                holder: 1,
+                sequence: 1,
+                held: Usage::ZERO,
+                total_spent: Usage::ZERO,
+                required: Usage::ZERO,
+                desired: Usage::ZERO,
+            };
+            let credit = client.query_shard(limited.get_shard(), RequestOuterCredit(link, request));
+            (quotas, credit.await.map(|credit| credit.available.bytes))
+        };
+        let refusal = Error::from(Errno::AccessDenied);
+        assert_eq!(query_quotas(foreign).await, (Err(refusal.clone()), Err(refusal)));
+        assert_eq!(query_quotas(inode).await, (Ok(vec![]), Ok(u64::MAX)));
+        a.link(inode, &create_location(inner, "log")).await.unwrap();
+        scenario.sleep(2 * MAX_USAGE_DELAY).await;
+        assert_eq!(query_quotas(inode).await, (Ok(vec![(limited, limit)]), Ok(limit.bytes)));
     });
 }
 

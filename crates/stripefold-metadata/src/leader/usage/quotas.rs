@@ -6,7 +6,9 @@ use std::sync::Arc;
 use stripefold_platform::Instant;
 use stripefold_protocol::metadata::Versioned;
 use stripefold_protocol::timing::CREDIT_RETENTION;
-use stripefold_protocol::usage::{CheckQuotaQueue, QuotaCredit, RequestQuotaCredit, Usage};
+use stripefold_protocol::usage::{
+    CheckQuotaQueue, OuterLink, QuotaCredit, RequestOuterCredit, RequestQuotaCredit, Usage,
+};
 use stripefold_protocol::{Error, InodeId, Result};
 
 use super::credit_queue::CreditQueue;
@@ -112,6 +114,26 @@ impl Leader {
             Ok(ledger.grant_credit(&request, quota, leader.runtime.now()))
         });
         credit.await
+    }
+
+    pub async fn list_outer_quotas(
+        self: Arc<Self>,
+        link: OuterLink,
+    ) -> Result<Versioned<Vec<(InodeId, Usage)>>> {
+        let value = self.node.guard.list_outer_quotas(link).await?;
+        Ok(Versioned { index: self.query(|_| Ok(())).await?.index, value })
+    }
+
+    pub async fn grant_outer_credit(
+        self: Arc<Self>,
+        RequestOuterCredit(link, request): RequestOuterCredit,
+    ) -> Result<Versioned<QuotaCredit>> {
+        let quotas = self.node.guard.list_outer_quotas(link).await?;
+        if quotas.iter().any(|(directory, _)| *directory == request.directory) {
+            return self.grant_quota_credit(request).await;
+        }
+        let credit = QuotaCredit { granted: request.required, available: Usage::UNLIMITED };
+        self.query(move |_| Ok(credit)).await
     }
 
     pub async fn check_quota_queue(

@@ -12,6 +12,7 @@ use super::Client;
 use super::directories::OpenDirectory;
 use crate::inode_numbers::NumberTable;
 use crate::locks::SavedLocks;
+use crate::metadata::SavedAccesses;
 use crate::open_files::{SavedHandle, SavedPageBases};
 use crate::sessions::SavedMetadata;
 
@@ -31,6 +32,8 @@ pub struct SavedClient {
     last_failure: Option<Error>,
     #[serde(default)]
     unreported_losses: Vec<InodeId>,
+    #[serde(default)]
+    accesses: SavedAccesses,
     metadata: SavedMetadata,
     capabilities: Option<SavedCapabilities>,
 }
@@ -90,6 +93,7 @@ impl Client {
             last_directory_handle: directories.get_last_id(),
             last_failure: self.0.files.get_failure(),
             unreported_losses: self.0.files.list_unreported_losses(),
+            accesses: self.0.metadata.access_times.save_state(),
             metadata: self.0.metadata.sessions.save_state(
                 &self.0.metadata.page_cache,
                 &mappable_files,
@@ -111,6 +115,7 @@ impl Client {
         }
         let _restoration = self.0.metadata.restoration.lock();
         self.0.metadata.sessions.restore_state(saved.metadata, &self.0.metadata.page_cache);
+        self.0.metadata.access_times.restore_state(saved.accesses);
         self.0.files.set_failure(saved.last_failure);
         self.0.files.restore_unreported_losses(saved.unreported_losses);
         self.0.files.restore_unreported_losses(self.0.metadata.page_cache.take_unreported_losses());

@@ -212,10 +212,9 @@ impl Client {
         // The loss of earlier changes has been logged.
         self.0.files.take_failure();
         let result = if self.find_fence().is_some() { Ok(()) } else { self.sync_all().await };
-        if result.is_ok() {
-            self.flush_accesses().await;
-        }
-        self.0.metadata.sessions.close_sessions().await;
+        self.flush_accesses().await;
+        let has_lost_reads = |shard| self.0.metadata.access_times.has_unreported_access(shard);
+        self.0.metadata.sessions.close_sessions(&has_lost_reads).await;
         self.0.files.flush_disk_cache().await;
         self.0.files.get_shutdown_error().map_or(result, Err)
     }

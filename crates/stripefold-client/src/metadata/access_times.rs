@@ -9,6 +9,7 @@ use std::time::Duration;
 use futures::future::{join, join_all};
 use parking_lot::Mutex;
 use scopeguard::ScopeGuard;
+use serde::{Deserialize, Serialize};
 use stripefold_platform::Instant;
 use stripefold_protocol::image::is_image_id;
 use stripefold_protocol::metadata::{
@@ -31,7 +32,7 @@ const MAX_REPORTED_USE_COUNT: usize = 1 << 17;
 const MAX_FORWARDED_ACCESS_COUNT: usize = 1024;
 /// The shard has to store a file of an image for its atime. Most workspaces are removed sooner.
 const UNSTORED_ACCESS_DELAY: Duration = Duration::from_secs(600);
-/// Access times are not worth delaying an unmount for longer.
+/// Access times are not worth delaying an unmount for longer. The shards learn that the rest is lost.
 const FLUSH_TIMEOUT: Tunable = Tunable::from_secs(2);
 
 #[derive(Default)]
@@ -46,6 +47,20 @@ struct PendingAccesses {
     sent: Vec<Weak<SentAccesses>>,
     /// Until when the last committed use of each file covers its reads.
     reported_uses: BTreeMap<InodeId, Timestamp>,
+}
+
+/// The accesses that the next process of a mount has to send.
+#[derive(Default, Serialize, Deserialize)]
+pub(crate) struct SavedAccesses {
+    stored: Vec<FileAccess>,
+    unstored: Vec<FileAccess>,
+}
+
+impl PendingAccesses {
+    fn has_unreported_access(&self, shard: ShardId) -> bool {
+        self.by_inode.range(build_id_range(shard)).next().is_some()
+            || self.unannounced_ids.range(build_id_range(shard)).next().is_some()
+    }
 }
 
 /// Accesses in flight, ordered by inode. The channel closes when they are answered.
@@ -102,11 +117,16 @@ impl AccessTimes {
         {
             return;
         }
+        self.insert_access(pending, access, inode.is_unstored());
+    }
+
+    fn insert_access(&self, pending: &mut PendingAccesses, access: FileAccess, is_unstored: bool) {
+        let id = access.inode;
         if !pending.sessions.contains_key(&id.get_shard()) {
             let session = self.sessions.find_shard_session(id.get_shard());
             pending.sessions.extend(session.map(|session| (id.get_shard(), session)));
         }
-        let queued = if inode.is_unstored() && pending.unstored.len() < MAX_PENDING_ACCESS_COUNT {
+        let queued = if is_unstored && pending.unstored.len() < MAX_PENDING_ACCESS_COUNT {
             let due_time = self.context.get_runtime().now() + UNSTORED_ACCESS_DELAY;
             pending.unannounced_ids.insert(id);
             &mut pending.unstored.entry(id).or_insert((due_time, access)).1
@@ -120,6 +140,25 @@ impl AccessTimes {
         if access.can_change_atime() {
             queued.previous_atime = access.previous_atime;
         }
+    }
+
+    pub fn save_state(&self) -> SavedAccesses {
+        let pending = self.pending_accesses.lock();
+        SavedAccesses {
+            stored: pending.by_inode.values().copied().collect(),
+            unstored: pending.unstored.values().map(|(_, access)| *access).collect(),
+        }
+    }
+
+    /// Call it after the sessions are restored, and before they can fulfil a pin request.
+    pub fn restore_state(&self, SavedAccesses { stored, unstored }: SavedAccesses) {
+        let pending = &mut *self.pending_accesses.lock();
+        stored.into_iter().for_each(|access| self.insert_access(pending, access, false));
+        unstored.into_iter().for_each(|access| self.insert_access(pending, access, true));
+    }
+
+    pub fn has_unreported_access(&self, shard: ShardId) -> bool {
+        self.pending_accesses.lock().has_unreported_access(shard)
     }
 
     /// Call it before an open.
@@ -165,8 +204,8 @@ impl AccessTimes {
     }
 
     fn queue_due_accesses(&self, time: Instant) {
-        let PendingAccesses { by_inode, unstored, unannounced_ids, sessions, .. } =
-            &mut *self.pending_accesses.lock();
+        let pending = &mut *self.pending_accesses.lock();
+        let PendingAccesses { by_inode, unstored, unannounced_ids, .. } = pending;
         // These are slow to commit, and must not make opens wait.
         let free_count = (MAX_PENDING_ACCESS_COUNT / 2).saturating_sub(by_inode.len());
         let due = unstored.extract_if(.., |_, (due_time, _)| *due_time <= time).take(free_count);
@@ -176,12 +215,11 @@ impl AccessTimes {
                 by_inode.entry(id).or_insert(access);
             }
         }
+        let mut sessions = std::mem::take(&mut pending.sessions);
         sessions.retain(|shard, session| {
-            let range = build_id_range(*shard);
-            !session.is_expired()
-                && (by_inode.range(range.clone()).next().is_some()
-                    || unannounced_ids.range(range).next().is_some())
+            !session.is_expired() && pending.has_unreported_access(*shard)
         });
+        pending.sessions = sessions;
     }
 
     /// Call it before a program sets the atime. If that restores the previous one, an access in flight

@@ -22,6 +22,7 @@ use stripefold_rpc::ClusterClient;
 use stripefold_stripes::ImageReader;
 
 use self::access_times::AccessTimes;
+pub(crate) use self::access_times::SavedAccesses;
 use self::kernel_pins::KernelPins;
 pub(crate) use self::reads::PartitionPage;
 use self::walks::Walks;

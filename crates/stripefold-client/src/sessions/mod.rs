@@ -279,7 +279,7 @@ impl Sessions {
     }
 
     /// Stops the client and closes its sessions, so that no other client waits for its leases.
-    pub async fn close_sessions(&self) {
+    pub async fn close_sessions(&self, has_lost_reads: &impl Fn(ShardId) -> bool) {
         /// A session that cannot be closed in this time is left to expire.
         const CLOSE_TIMEOUT: Tunable = Tunable::from_secs(3);
         // A change can continue in its shard, so its locks have to last until their session expires.
@@ -302,7 +302,7 @@ impl Sessions {
             let session = self.end_session(shard, |_, _| true)?;
             self.close_session(
                 session,
-                has_sent_change && has_lock,
+                has_sent_change && has_lock || has_lost_reads(shard),
                 self.context.get_runtime().now() + CLOSE_TIMEOUT.get_value(),
             )
             .await;
@@ -311,7 +311,8 @@ impl Sessions {
         join_all(closures.collect::<Vec<_>>()).await;
     }
 
-    /// With `needs_barriers`, a change under the locks of `session` can still be on its way to a shard.
+    /// With `needs_barriers`, a change under the locks of `session` can still be on its way to a shard,
+    /// or reads are unreported. The shard then treats the session as expired.
     async fn close_session(&self, session: SessionHandle, needs_barriers: bool, deadline: Instant) {
         let cluster = &self.context.cluster;
         let result = match needs_barriers && cluster.get_map().supports(Feature::ChangeBarriers) {

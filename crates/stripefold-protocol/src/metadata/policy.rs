@@ -185,12 +185,12 @@ pub struct MarkExpiringFiles {
 }
 define_request!(7101, MarkExpiringFiles => (), Role::NODE);
 
-/// Returns the time up to which `shard` can lack uses of its files.
+/// Returns the times up to which `shard` can lack uses of any file, and of files without a mark.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct GetUseGap {
     pub shard: ShardId,
 }
-define_request!(7102, GetUseGap => Timestamp, Role::NODE);
+define_request!(7102, GetUseGap => (Timestamp, Timestamp), Role::NODE);
 
 /// Returns some directories whose policy has suspended rules, each with the reason.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -231,6 +231,11 @@ impl FileTimes {
     pub fn with_use(self, time: Timestamp) -> Self {
         let (use_time, max_use_time) = (self.use_time.max(time), self.max_use_time.max(time));
         Self { use_time, max_use_time, ..self }
+    }
+
+    /// Adds reads up to `time` that may not have happened, and so leave the order of eviction.
+    pub fn with_lost_reads(self, time: Timestamp) -> Self {
+        Self { max_use_time: self.max_use_time.max(time), ..self }
     }
 
     /// Adds a read that can hide later ones.

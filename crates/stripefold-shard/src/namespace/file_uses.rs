@@ -17,6 +17,9 @@ use crate::records::reader::Reader;
 
 /// An older mark ends with the next pin of its file. That only postpones a removal.
 const MARK_LIFETIME: Duration = Duration::from_secs(60);
+/// The mark of a file whose record of use covers the reads that were lost before the mark. A later
+/// read pins the file, and so cannot be lost.
+const SETTLED_MARK: u32 = 1;
 
 /// A shard has one once the cluster supports [`stripefold_protocol::Feature::FileUses`].
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
@@ -25,6 +28,8 @@ pub struct UseTracking {
     pub gap_time: Timestamp,
     /// Each session has seen the marks up to this log index, and has pinned what it had open.
     pub pinned_index: u64,
+    /// A session has expired at this time, and can have read any file without a mark before.
+    pub loss_time: Timestamp,
 }
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
@@ -77,6 +82,12 @@ impl Reader<'_> {
             && self.find_use_record(inode.id)?.is_none_or(|record| record.times.max_use_time < end))
     }
 
+    /// The time up to which reads of `inode` can be missing from its times.
+    pub(crate) fn find_loss_time(&self, inode: &Inode) -> Option<Timestamp> {
+        let tracking = self.state.policies.find_use_tracking();
+        tracking.filter(|_| inode.device != SETTLED_MARK).map(|tracking| tracking.loss_time)
+    }
+
     /// False if a session can have `inode` open, or can open it, without a pin.
     pub(crate) fn is_mark_confirmed(&self, inode: &Inode) -> Result<bool> {
         let Some(tracking) = self.state.policies.find_use_tracking() else { return Ok(true) };
@@ -87,11 +98,18 @@ impl Reader<'_> {
     }
 }
 
-/// `add_use` is [`FileTimes::with_use`] or [`FileTimes::with_read`].
+/// Call it when a session ends whose client can have reads that it has not committed.
+pub(crate) fn record_lost_reads(applier: &mut Applier) {
+    if let Some(tracking) = applier.state.policies.find_use_tracking() {
+        let tracking = UseTracking { loss_time: applier.time, ..tracking };
+        applier.state.policies.set_use_tracking(applier.store, tracking);
+    }
+}
+
 pub(crate) fn record_use(
     applier: &mut Applier,
     inode: InodeId,
-    add_use: fn(FileTimes, Timestamp) -> FileTimes,
+    add_use: impl FnOnce(FileTimes, Timestamp) -> FileTimes,
 ) -> Result<()> {
     if applier.state.policies.find_use_tracking().is_some() {
         let (mtime, use_time, max_use_time) = Default::default();
@@ -139,7 +157,7 @@ pub(crate) fn record_unpin(applier: &mut Applier, mut record: InodeRecord) -> Re
 
 /// The value of [`Inode::device`] for a mark from `time`.
 fn encode_mark(time: Timestamp) -> u32 {
-    (time.0 / 1_000_000_000).clamp(1, u32::MAX.into()) as u32
+    (time.0 / 1_000_000_000).clamp((SETTLED_MARK + 1).into(), u32::MAX.into()) as u32
 }
 
 pub(crate) fn change_uses(applier: &mut Applier, change: UseChange) -> Result<()> {
@@ -149,7 +167,7 @@ pub(crate) fn change_uses(applier: &mut Applier, change: UseChange) -> Result<()
             // A new shard has at most the root directory.
             let has_files = applier.state.header.inode_count > 1;
             let gap_time = if has_files { time } else { Timestamp::default() };
-            let tracking = tracking.unwrap_or(UseTracking { gap_time, pinned_index: 0 });
+            let tracking = tracking.unwrap_or(UseTracking { gap_time, ..Default::default() });
             applier.state.policies.set_use_tracking(applier.store, tracking);
         }
         UseChange::RecordGap(gap_time) => {
@@ -191,11 +209,15 @@ fn mark_file(applier: &mut Applier, id: InodeId) -> Result<()> {
         return Ok(());
     };
     write_leases::check_no_other_writer(applier, &record.inode)?;
-    if !record.inode.is_expiring() {
+    let Some(loss_time) = applier.get_reader().find_loss_time(&record.inode) else { return Ok(()) };
+    let is_confirmed = applier.get_reader().is_mark_confirmed(&record.inode)?;
+    if is_confirmed {
+        record_use(applier, id, |times, time| times.with_lost_reads(loss_time.min(time)))?;
+    } else if !record.inode.is_expiring() {
         inodes::revoke_inode_lease(applier, &record.inode);
         record.inode.version = applier.index;
     }
-    record.inode.device = encode_mark(applier.time);
+    record.inode.device = if is_confirmed { SETTLED_MARK } else { encode_mark(applier.time) };
     applier.store.put(build_inode_key(id), encode(&record));
     Ok(())
 }

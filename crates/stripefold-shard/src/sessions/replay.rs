@@ -11,6 +11,7 @@ use stripefold_protocol::{ClientId, Errno, Error, InodeId, Result, SessionId, Ti
 
 use crate::applier::Applier;
 use crate::command::Reply;
+use crate::namespace::file_uses;
 use crate::namespace::leases::write_leases;
 use crate::operations::operation_logs;
 use crate::operations::operation_logs::{LogState, list_existing_inodes};
@@ -85,6 +86,9 @@ pub(crate) fn expire_session(
         logs.remove(applier.store, oldest);
         deferred_splits::resume_splits(applier, oldest);
         sessions::barriers::remove_unused_barrier(applier, oldest);
+    }
+    if applier.state.sessions.contains(id) {
+        file_uses::record_lost_reads(applier);
     }
     sessions::close_session(applier, id, true)
 }

@@ -177,7 +177,7 @@ impl ExpiryBatch {
 
 impl Execution<'_, '_> {
     /// Returns the outcome of each file: `Stale` or `NotFound` if it is no longer due, `Busy` if it is
-    /// open, and `Conflict` if a later attempt can succeed.
+    /// open, `WouldBlock` if a lost read can have used it, and `Conflict` if a later attempt can succeed.
     pub(crate) fn expire_files(&mut self, batch: &ExpiryBatch) -> WorkflowResult<Vec<Result<()>>> {
         let mut finishes = BTreeMap::<ShardId, ExpiryFinish>::new();
         let directories = self.lock_directories(batch)?;
@@ -395,6 +395,10 @@ fn check_expired_file(
     }
     let rules = checks.directories.get(&file.directory).ok_or(Errno::Stale)?;
     checks.user.check_removal(rules, inode.uid)?;
+    let loss_time = applier.get_reader().find_loss_time(&inode);
+    if loss_time.is_some_and(|time| !checks.cutoffs.is_due(&times.with_lost_reads(time))) {
+        return Err(Errno::WouldBlock.into());
+    }
     // The holder of a write lease can have logged new times.
     write_leases::check_no_other_writer(applier, &inode)?;
     Ok((inode.link_count > 1).then_some(times))

@@ -3,7 +3,9 @@
 use std::collections::BTreeSet;
 
 use stripefold_client::OpenOptions;
-use stripefold_protocol::metadata::{AttributeChanges, PolicyRule, RenameMode, TimeChange};
+use stripefold_protocol::metadata::{
+    AttributeChanges, ListSuspendedPolicies, PolicyRule, RenameMode, TimeChange,
+};
 use stripefold_protocol::{Errno, NodeKind, Scope, Timestamp};
 
 use crate::expiry::{RULES, USER, YEAR_MILLISECONDS, create_old_files, list_files, set_mtime};
@@ -63,13 +65,20 @@ fn file_is_in_use_until_its_reader_closes_it_or_dies() {
             b.client.record_access(reader.handle).unwrap();
             scenario.sleep(3 * LEASE_TERM).await;
             set_mtime(a, file, TimeChange::Now).await.unwrap();
+            scenario.sleep(LEASE_TERM).await;
+            write_file(a, root, "newer").await;
             scenario.sleep(2 * AGE).await;
             b.read_to_end(&reader).await.unwrap();
-            match has_crash {
-                true => b.machine.cut_power(),
-                false => reader.close().await.unwrap(),
-            }
-            assert_eq!(run_pass(a, root, PolicyRule::ExpireUnused(AGE)).await, [file].into());
+            let rule = if has_crash {
+                b.machine.cut_power();
+                scenario.sleep(AGE).await;
+                // The crash delays the removal of all files by their age, but keeps their order.
+                PolicyRule::MaxBytes(FILE_BYTES)
+            } else {
+                reader.close().await.unwrap();
+                PolicyRule::ExpireUnused(AGE)
+            };
+            assert_eq!(run_pass(a, root, rule).await, [file].into());
         });
     }
 }
@@ -130,14 +139,96 @@ fn files_of_a_new_clone_count_as_unused_from_its_creation_after_its_root_is_purg
 }
 
 #[test]
-#[should_panic(expected = "the file that was read is removed")]
-fn known_issue_read_just_before_the_death_of_its_mount_counts_as_a_use() {
+fn read_just_before_the_death_of_its_mount_counts_as_a_use() {
     run_default_scenario(async |scenario @ Scenario { a, b, .. }| {
         let (root, file) = create_unused_files(scenario).await;
         b.read_file(file).await.unwrap();
         b.machine.cut_power();
         let files = run_pass(a, root, PolicyRule::ExpireUnused(AGE)).await;
         assert!(files.contains(&file), "the file that was read is removed");
+        let request = ListSuspendedPolicies { shard: root.get_shard() };
+        let reasons = scenario.cluster.call_leader(request.shard, &request).await.unwrap();
+        assert!(reasons[0].1.contains("without reporting its last reads"), "{reasons:?}");
+        scenario.sleep(2 * AGE).await;
+        assert_eq!(list_files(a, root).await, [].into());
+    });
+}
+
+#[test]
+#[should_panic(expected = "the file that was read is evicted")]
+fn known_issue_size_limit_keeps_a_file_that_was_read_just_before_the_death_of_its_mount() {
+    run_default_scenario(async |scenario @ Scenario { a, b, .. }| {
+        let (root, file) = create_unused_files(scenario).await;
+        write_file(a, root, "newer").await;
+        scenario.sleep(AGE).await;
+        b.read_file(file).await.unwrap();
+        b.machine.cut_power();
+        let files = run_pass(a, root, PolicyRule::MaxBytes(FILE_BYTES)).await;
+        assert!(files.contains(&file), "the file that was read is evicted");
+    });
+}
+
+#[test]
+fn repeated_deaths_of_mounts_only_delay_expiry_and_hide_no_read_of_a_delayed_file() {
+    run_default_scenario(async |scenario @ Scenario { a, cluster, .. }| {
+        let (root, file) = create_unused_files(scenario).await;
+        let rules = [PolicyRule::ExpireUnused(2 * AGE)];
+        for index in 0..16 {
+            let reader = cluster.add_mount(&format!("reader-{index}")).await;
+            reader.lookup(&create_location(root, "used")).await.unwrap();
+            if index % 4 == 0 {
+                reader.read_file(file).await.unwrap();
+            }
+            reader.machine.cut_power();
+            if index == 0 {
+                a.client.get_trees().change_policy(root, USER, &rules).await.unwrap();
+            }
+            scenario.sleep(AGE / 3).await;
+        }
+        assert_eq!(list_files(a, root).await, [file].into());
+    });
+}
+
+#[test]
+fn size_limit_holds_while_lost_reads_delay_an_age() {
+    run_default_scenario(async |scenario @ Scenario { a, b, .. }| {
+        let (root, file) = create_unused_files(scenario).await;
+        b.read_file(file).await.unwrap();
+        b.machine.cut_power();
+        let trees = a.client.get_trees();
+        let rules = [PolicyRule::ExpireUnused(AGE), PolicyRule::MaxBytes(FILE_BYTES)];
+        trees.change_policy(root, USER, &rules).await.unwrap();
+        trees.run_policy(root, None, |_| {}).await.unwrap();
+        assert_eq!(list_files(a, root).await.len(), 1);
+    });
+}
+
+#[test]
+fn read_counts_although_its_mount_stops_in_an_outage() {
+    run_default_scenario(async |scenario @ Scenario { a, b, cluster }| {
+        let (root, file) = create_unused_files(scenario).await;
+        b.read_file(file).await.unwrap();
+        let nodes = cluster.get_nodes(NodeKind::Metadata);
+        nodes.iter().for_each(|node| node.machine.pause());
+        let end_outage = async {
+            scenario.sleep(Duration::from_secs(3)).await;
+            // A resumed node would still receive the accesses.
+            nodes.iter().for_each(|node| node.start());
+        };
+        futures::join!(b.client.shut_down(), end_outage).0.unwrap();
+        assert!(run_pass(a, root, PolicyRule::ExpireUnused(AGE)).await.contains(&file));
+    });
+}
+
+#[test]
+fn next_process_of_a_mount_reports_the_reads_of_the_previous_one() {
+    run_default_scenario(async |scenario @ Scenario { a, b, cluster }| {
+        let (root, file) = create_unused_files(scenario).await;
+        b.read_file(file).await.unwrap();
+        let state = b.client.save_state(false);
+        let successor = cluster.start_mount(&b.machine).await.unwrap();
+        successor.client.restore_state(state);
+        assert_eq!(run_pass(a, root, PolicyRule::ExpireUnused(AGE)).await, [file].into());
     });
 }
 

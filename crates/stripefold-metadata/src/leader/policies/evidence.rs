@@ -53,10 +53,10 @@ impl Leader {
         Ok(())
     }
 
-    pub async fn get_use_gap(self: &Arc<Self>) -> Result<Timestamp> {
+    pub async fn get_use_gap(self: &Arc<Self>) -> Result<(Timestamp, Timestamp)> {
         self.update_use_gap().await?;
         let tracking = self.query(|reader| Ok(reader.state.policies.find_use_tracking())).await?;
-        Ok(tracking.value.ok_or(Error::Busy)?.gap_time)
+        tracking.value.map(|tracking| (tracking.gap_time, tracking.loss_time)).ok_or(Error::Busy)
     }
 
     pub async fn mark_expiring_files(self: &Arc<Self>, inodes: Vec<InodeId>) -> Result<()> {

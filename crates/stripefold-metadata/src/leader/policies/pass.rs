@@ -107,13 +107,14 @@ impl Pass<'_> {
         (0..self.leader.cluster.get_map().shard_count).map(ShardId).collect()
     }
 
-    /// The time up to which `shards` can lack uses.
-    pub async fn fetch_use_gap(&self, shards: Vec<ShardId>) -> Result<Option<Timestamp>> {
+    /// The times up to which `shards` can lack uses of any file, and of files without a mark.
+    pub async fn fetch_use_gap(&self, shards: Vec<ShardId>) -> Result<[Option<Timestamp>; 2]> {
         if !self.leader.cluster.get_map().supports(Feature::FileUses) {
-            return Ok(Some(Timestamp(i128::MAX)));
+            return Ok([Some(Timestamp(i128::MAX)); 2]);
         }
         let get_gap = |shard| self.leader.call_policy_shard(shard, GetUseGap { shard });
-        Ok(try_join_all(Vec::from_iter(shards.into_iter().map(get_gap))).await?.into_iter().max())
+        let gaps = try_join_all(Vec::from_iter(shards.into_iter().map(get_gap))).await?;
+        Ok([gaps.iter().map(|gap| gap.0).max(), gaps.iter().map(|gap| gap.1).max()])
     }
 
     /// The result lags by up to `MAX_USAGE_DELAY`.
@@ -157,8 +158,8 @@ impl Pass<'_> {
         }
         let mut cutoffs = if self.clock_lag.is_zero() { *cutoffs } else { Default::default() };
         if cutoffs.max_use_time.is_some() {
-            let gap_time = self.fetch_use_gap(self.list_shards()).await?;
-            cutoffs.max_use_time.take_if(|cutoff| gap_time >= Some(*cutoff));
+            let [gap_time, loss_time] = self.fetch_use_gap(self.list_shards()).await?;
+            cutoffs.max_use_time.take_if(|cutoff| gap_time.max(loss_time) >= Some(*cutoff));
         }
         let (mut histogram, mut total_bytes, mut due_bytes) = (UseHistogram::default(), 0u64, 0u64);
         let mut walk = Walk::start_walk(self.leader, self.root, &self.policy.setter).await?;
@@ -244,6 +245,9 @@ impl Pass<'_> {
                 report.denied_count += 1
             }
             Err(_) => report.busy_count += 1,
+        }
+        if *outcome == Err(Errno::WouldBlock.into()) {
+            self.leader.record_expiry_delay(self.root);
         }
     }
 }

@@ -99,7 +99,8 @@ impl<'a> Rounds<'a> {
             return Ok(());
         }
         let now = self.pass.leader.read_cluster_time();
-        let gap_time = self.pass.fetch_use_gap(self.group_inodes().into_keys().collect()).await?;
+        let [gap_time, _] =
+            self.pass.fetch_use_gap(self.group_inodes().into_keys().collect()).await?;
         let reason = match gap_time >= Some(now) {
             true => {
                 "--expire-unused and --max-bytes are suspended until all nodes, mounts and \

@@ -39,6 +39,8 @@ pub struct PolicyState {
     update_time: Instant,
     earliest_pass_time: Instant,
     last_pass: Option<(Timestamp, Result<ExpiryReport>)>,
+    /// When a pass last kept a file because of lost reads.
+    delay_time: Option<Instant>,
     /// Two concurrent passes would each remove the excess over `MaxBytes`.
     pass_lock: Arc<tokio::sync::Mutex<()>>,
 }
@@ -88,6 +90,7 @@ impl Leader {
             update_time: now,
             earliest_pass_time: now,
             last_pass: None,
+            delay_time: None,
             pass_lock,
         };
         let state = states.entry(directory).or_insert_with(|| create_state(Arc::default()));
@@ -113,6 +116,21 @@ impl Leader {
         self.read(|reader| reader.state.policies.get_records().iter().map(copy_record).collect())
     }
 
+    pub(super) fn record_expiry_delay(&self, directory: InodeId) {
+        if let Some(state) = self.policies.states.lock().get_mut(&directory) {
+            state.delay_time = Some(self.runtime.now());
+        }
+    }
+
+    fn describe_expiry_delay(&self, directory: InodeId, policy: &Policy) -> Option<String> {
+        let elapsed =
+            self.runtime.now() - self.policies.states.lock().get(&directory)?.delay_time?;
+        let is_delayed = |rule: &_| matches!(rule, PolicyRule::ExpireUnused(age) if elapsed < *age);
+        let reason = "--expire-unused keeps some files for up to twice its age, because a mount or \
+                      gateway has ended without reporting its last reads";
+        policy.rules.iter().any(is_delayed).then(|| reason.into())
+    }
+
     pub fn list_suspended_policies(&self) -> Vec<(InodeId, String)> {
         let find_reason = |(directory, record): (InodeId, PolicyRecord)| {
             let PolicyStatus { policy, clock_lag, last_pass } =
@@ -122,7 +140,8 @@ impl Leader {
             });
             let reason = match last_pass {
                 Some((_, Err(Error::Unavailable(reason)))) => reason,
-                _ => describe_clock_lag(clock_lag).filter(|_| has_age)?,
+                _ => (describe_clock_lag(clock_lag).filter(|_| has_age))
+                    .or_else(|| self.describe_expiry_delay(directory, &policy))?,
             };
             Some((directory, reason))
         };

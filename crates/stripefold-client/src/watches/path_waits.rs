@@ -31,9 +31,9 @@ impl Watches {
         path: &[u8],
         user: &UserCredentials,
     ) -> Result<PathWaitResult> {
-        let mut backoff = OUTAGE_BACKOFF;
+        let (queue, mut backoff) = (Arc::default(), OUTAGE_BACKOFF);
         loop {
-            let (queue, mut subscriptions) = (Arc::default(), Vec::new());
+            let mut subscriptions = Vec::new();
             match self.resolve_committed_path(start, path, user, &queue, &mut subscriptions).await {
                 Ok(Some(result)) => return Ok(result),
                 Ok(None) => queue.wait_for_change().await,

@@ -30,6 +30,8 @@ const POLL_SPACING_PER_KEY: Duration = Duration::from_micros(10);
 pub(crate) struct ChangeQueue {
     tags: Mutex<BTreeSet<u64>>,
     changed: Notify,
+    /// Those of the ended subscriptions, which other users must not take before the watcher subscribes again.
+    spare_permits: Mutex<Vec<UserPermit>>,
 }
 
 impl ChangeQueue {
@@ -39,6 +41,7 @@ impl ChangeQueue {
 
     /// Can return without a change.
     pub async fn wait_for_change(&self) {
+        self.spare_permits.lock().clear();
         self.changed.notified().await;
     }
 }
@@ -71,15 +74,21 @@ struct Record {
     cursor: WatchCursor,
     queue: Arc<ChangeQueue>,
     tag: u64,
-    _permit: UserPermit,
 }
 
 /// Ends when it is dropped, or with its first notification.
-pub(crate) struct Subscription(Arc<Subscriptions>, ShardId, u64);
+pub(crate) struct Subscription(
+    Arc<Subscriptions>,
+    ShardId,
+    u64,
+    Arc<ChangeQueue>,
+    Option<UserPermit>,
+);
 
 impl Drop for Subscription {
     fn drop(&mut self) {
         let _record = self.0.access_shard(self.1, |shard| shard.records.remove(&self.2));
+        self.3.spare_permits.lock().extend(self.4.take());
     }
 }
 
@@ -105,20 +114,19 @@ impl Subscriptions {
         tag: u64,
         uid: u32,
     ) -> Result<Subscription> {
-        let permit = self.shares.try_acquire_permit(uid).ok_or(Errno::NoSpace)?;
+        let spare_permit = queue.spare_permits.lock().pop();
+        let permit =
+            spare_permit.or_else(|| self.shares.try_acquire_permit(uid)).ok_or(Errno::NoSpace)?;
         let State { last_id, shards } = &mut *self.state.lock();
         *last_id += 1;
         let ShardSubscriptions { records, cursor, is_polling, added, .. } =
             shards.entry(shard).or_default();
-        records.insert(
-            *last_id,
-            Record { key, cursor: *cursor, queue: queue.clone(), tag, _permit: permit },
-        );
+        records.insert(*last_id, Record { key, cursor: *cursor, queue: queue.clone(), tag });
         added.notify_one();
         if !std::mem::replace(is_polling, true) {
             self.context.spawn_background(self.clone().poll_shard(shard, added.clone()));
         }
-        Ok(Subscription(self.clone(), shard, *last_id))
+        Ok(Subscription(self.clone(), shard, *last_id, queue.clone(), Some(permit)))
     }
 
     /// A new subscription needs a new poll. That ends the previous one, whose reply still counts.

@@ -135,3 +135,40 @@ fn reported_name_exists_while_an_own_rename_waits_for_a_silent_mount() {
         b.machine.resume();
     });
 }
+
+#[test]
+fn running_watchers_continue_after_other_users_have_taken_all_subscriptions() {
+    run_default_scenario(async |scenario @ Scenario { a, b, .. }| {
+        let empty_directory = a.make_directory(ROOT, "empty").await.unwrap();
+        let mut directories = vec![a.make_directory(ROOT, "tree").await.unwrap()];
+        for index in 0..8 {
+            directories.push(a.make_directory(directories[index], "d").await.unwrap());
+        }
+        let (watches, runtime) = (b.client.get_watches(), b.client.get_runtime());
+        let mut watcher = watches.watch_tree(directories[0]).unwrap();
+        while !watcher.read_batch(USER).await.unwrap().is_complete {}
+        let mut waiter = Box::pin(watches.wait_for_path(directories[7], b"d/file-0", USER));
+        runtime.run_with_timeout(PROPAGATION_DELAY, &mut waiter).await.unwrap_err();
+        let mut other_watchers = Vec::new();
+        for uid in 1..=8 {
+            let user = UserCredentials { uid, ..USER.clone() };
+            loop {
+                let mut others =
+                    Vec::from_iter((0..1024).map(|_| watches.watch_tree(empty_directory).unwrap()));
+                let results =
+                    join_all(others.iter_mut().map(|other| other.read_batch(&user))).await;
+                other_watchers.extend(others);
+                if results.iter().any(Result::is_err) {
+                    break;
+                }
+            }
+        }
+        let mut late_watcher = watches.watch_tree(empty_directory).unwrap();
+        assert_eq!(late_watcher.read_batch(USER).await.unwrap_err(), Errno::NoSpace.into());
+        create_files(a, directories[8], "file", 1).await;
+        scenario.sleep(LEASE_TERM).await;
+        let listings = watcher.read_batch(USER).await.expect("the watch has ended").listings;
+        assert!(listings.iter().any(|(path, entries)| path.len() == 8 && entries.len() == 1));
+        assert_eq!(waiter.await, Ok(PathWaitResult::Exists));
+    });
+}

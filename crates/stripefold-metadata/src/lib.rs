@@ -17,5 +17,5 @@ mod space;
 mod stripe_states;
 
 pub use node::{MetadataNode, start_metadata_node};
-pub use requests::PushUsage;
+pub use requests::{PushUsage, RaiseChangeBarriers};
 pub use stripefold_shard::UsageBatch;

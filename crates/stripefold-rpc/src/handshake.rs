@@ -78,7 +78,7 @@ pub(crate) async fn exchange_greetings(
     } else if is_revoked {
         return Err(io::Error::other(OwnCertificateRevoked));
     } else {
-        connection.peer.is_previous_release = versions.newest < Feature::VERSION;
+        connection.peer.is_previous_release |= versions.newest < Feature::VERSION;
         return Ok(versions.newest);
     };
     Err(create_protocol_error(reason))

@@ -78,6 +78,10 @@ impl Machine {
     }
 
     pub fn start_with_scope(&self, role: Role, scope: Scope) -> NodePlatform {
+        self.start_with_identity(Peer::new(role, self.0.certificate_id, scope))
+    }
+
+    pub fn start_with_identity(&self, identity: Peer) -> NodePlatform {
         self.kill();
         let state = &self.0;
         let process = Arc::new(Process {
@@ -85,7 +89,7 @@ impl Machine {
             machine: Arc::downgrade(state),
             machine_name: state.name.clone(),
             clock: state.clock.clone(),
-            identity: Peer::new(role, state.certificate_id, scope),
+            identity,
             alive: true.into(),
             paused: false.into(),
         });

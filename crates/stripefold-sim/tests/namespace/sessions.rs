@@ -4,7 +4,12 @@ use std::time::Duration;
 
 use futures::FutureExt;
 use stripefold_client::OpenOptions;
-use stripefold_protocol::{Errno, NodeKind};
+use stripefold_metadata::RaiseChangeBarriers;
+use stripefold_protocol::metadata::{
+    LiftChangeBarrier, OpenSession, RenewSessions, RenewalRequest,
+};
+use stripefold_protocol::{Errno, NodeKind, Peer, Role, Scope};
+use stripefold_rpc::ClusterClient;
 
 use crate::*;
 
@@ -203,5 +208,37 @@ fn file_that_is_unlinked_during_a_delayed_create_stays_usable() {
         let write = scenario.measure_duration(a.write_file(&location, b"content"));
         let ((result, duration), ()) = futures::join!(write, unlink);
         assert!(result.is_ok() && duration > LEASE_TERM / 2, "{result:?} after {duration:?}");
+    });
+}
+
+#[test]
+fn renewal_lifts_a_barrier_only_for_the_previous_release() {
+    run_default_scenario(async |scenario @ Scenario { cluster, .. }| {
+        let (shard, machine) = (ShardId(0), cluster.add_machine("mount"));
+        let start_process = |role, is_previous_release| {
+            let peer = Peer::new(role, machine.get_certificate_id(), Scope::UNRESTRICTED);
+            let platform = machine.start_with_identity(Peer { is_previous_release, ..peer });
+            let config = cluster.get_admin().get_config().clone();
+            let deadline = platform.runtime.now() + LEASE_TERM;
+            (ClusterClient::new(platform.runtime, platform.network, config), deadline)
+        };
+        let (node, deadline) = start_process(Role::Node, false);
+        let request = OpenSession { shard, client: Default::default() };
+        let session = node.call_leader(shard, &request, deadline).await.unwrap().session;
+        let request = RaiseChangeBarriers { shard, clients: vec![request.client.id] };
+        node.call_leader(shard, &request, deadline).await.unwrap();
+        for is_previous_release in [false, true] {
+            let (client, deadline) = start_process(Role::Client, is_previous_release);
+            let sessions = vec![RenewalRequest { session, pin_request: 0, needs_term: true }];
+            let request = RenewSessions { sessions, traffic: Default::default() };
+            let leader = cluster.find_node_id(&cluster.find_leader(shard).unwrap()).unwrap();
+            client.wait_for_map_version(1).await;
+            let replies = client.call_node(leader, &request, LEASE_TERM).await.unwrap();
+            assert!(replies[0].is_ok(), "{replies:?}");
+            scenario.sleep(PROPAGATION_DELAY).await;
+            let request = LiftChangeBarrier { session, index: None };
+            let status = client.call_leader(shard, &request, deadline).await.unwrap();
+            assert_eq!(status.index.is_none(), is_previous_release);
+        }
     });
 }

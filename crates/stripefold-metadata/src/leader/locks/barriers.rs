@@ -83,7 +83,17 @@ impl Leader {
     }
 
     /// Call it for a request with which `peer` has opened or renewed the session `id`.
-    pub fn record_session_release(&self, id: SessionId, peer: Peer) {
+    pub fn record_session_release(self: &Arc<Self>, id: SessionId, peer: Peer) {
+        let owner = peer.certificate_id;
+        // A leader that did not know the release has raised it.
+        if peer.is_previous_release
+            && let Ok(BarrierStatus { index: index @ Some(_), .. }) =
+                self.read(|reader| reader.get_barrier_status(id, owner))
+        {
+            let leader = self.clone();
+            // The next renewal repeats it after a failure.
+            self.spawn(async move { drop(leader.lift_barrier(id, owner, index).await) });
+        }
         let live_count = self.read(|reader| reader.state.sessions.get_count());
         let sessions = &mut self.locks.queues.lock().barriers.exempt_sessions;
         if !peer.is_previous_release {

@@ -31,6 +31,8 @@ const PAUSE_TIMEOUT: Duration = Duration::from_secs(60);
 /// A running request can depend on a paused one. The gates then open, and the timeout doubles.
 const MIN_DRAIN_TIMEOUT: Duration = Duration::from_millis(100);
 const MAX_DRAIN_TIMEOUT: Duration = Duration::from_millis(800);
+/// The time between two drains doubles too, since each stops all calls while one waits for the cluster.
+const MAX_DRAIN_INTERVAL: Duration = Duration::from_secs(8);
 
 /// The result of INIT, which the kernel sends only once.
 #[derive(Clone, Copy, Serialize, Deserialize)]
@@ -115,9 +117,11 @@ impl Handover {
         let runtime = client.get_runtime();
         client.flush_accesses().await;
         let (deadline, mut drain_timeout) = (runtime.now() + PAUSE_TIMEOUT, MIN_DRAIN_TIMEOUT);
+        let mut drain_interval = MIN_DRAIN_TIMEOUT;
         client.flush_disk_cache().await;
         loop {
             let mut obstacle = "another command on the mount is still running";
+            let mut delay = drain_timeout;
             if commands.is_only_restarting() {
                 client.commit_changes().await.context("cannot commit the open files")?;
                 let suspension = LeaseSuspension(client.clone());
@@ -128,12 +132,16 @@ impl Handover {
                         return Ok((client.pause_mutations().await?, gates, suspension));
                     }
                     Ok(_) => {}
-                    Err(_) => obstacle = "requests are still waiting for the cluster",
+                    Err(_) => {
+                        obstacle = "requests are still waiting for the cluster";
+                        (delay, drain_interval) =
+                            (drain_interval, MAX_DRAIN_INTERVAL.min(2 * drain_interval));
+                    }
                 }
             }
             ensure!(runtime.now() < deadline, "after {PAUSE_TIMEOUT:?}, {obstacle}");
             tracing::info!(obstacle, "delaying the restart");
-            runtime.sleep(drain_timeout).await;
+            runtime.sleep_until(deadline.min(runtime.now() + delay)).await;
             drain_timeout = MAX_DRAIN_TIMEOUT.min(2 * drain_timeout);
         }
     }

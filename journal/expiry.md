@@ -56,7 +56,7 @@ each new name maintains. The rejected options were judged from the code, and not
 | The ctime after the expiry of one hard link | Ignored, by a record with the inode's version | Counting it: a file with 100 names would need 100 ages to go |
 | Reads that must keep the atime | A record beside the inode, sent as an access whose previous atime matches none. That reuses the grouping and forwarding of accesses | Changing the atime on read-only mounts, against POSIX. A field in the inode, which changes two formats |
 | A read that has not reached the cluster | The client commits its accesses before it fulfils an urgent pin request | Committing before the read returns: a log entry for each first read of a build. Only that would survive the death of the mount |
-| The reads of a dead mount | Lost, except for its pinned files | Distrusting all uses before an expired session: among 2,000 mounts one dies daily, so no age would ever pass |
+| The reads of a dead mount | [Assumed for each file without a mark](#lost-reads) | Distrusting all uses before an expired session: among 2,000 mounts one dies daily, so no age would ever pass |
 | A read of a file that is only in an image | Counts for the whole clone, until a pass has stored the file | Storing the file: one busy cache policy would make the shards store all that any workspace reads |
 | An open between the pin request and the removal | A mark in the inode, which makes the open pin first | Locking the names during the request: a dead mount would block listings for 30 s. A shorter interval between requests only narrows the race |
 | Clients of 0.5.0 | The rules that need reads are suspended | Trusting them: their read-only mounts record nothing, and those read the most popular files |
@@ -64,3 +64,22 @@ each new name maintains. The rejected options were judged from the code, and not
 | The groups of a setter | Stay those of the time of `set` | The cluster has no database of users. Passes without supplementary groups could not clean shared directories |
 
 **Cost.** A removal writes its inode twice, and a round waits for all sessions instead of asking them beside the batches. A purge reads one more key.
+
+## Lost reads
+
+**Problem.** A mount's death, its stop during an outage and its restart each dropped the reads of its last seconds, and a pass removed those files.
+The cluster cannot know which files a dead mount has read, but it knows which it has not: those with a confirmed mark, whose opens are pinned.
+
+| Option | Result |
+|---|---|
+| Suspend the rule for its age after each expired session | Right, but with one death per age no file ever goes |
+| Assume reads only below the leases of the dead session | Not built. An open needs no logged lease, and each mount of a farm leases the whole cache |
+| Commit each first read before it returns | Not built. It adds a commit to each first read of a build |
+| Retry the last flush for longer | Not built. It only moves the limit, and does nothing for a death |
+| Assume the reads once per file, when its mark is confirmed | Chosen. A file stays for up to twice the age, and nothing changes while no session expires |
+
+The assumed read raises only the time that `--expire-unused` compares. As a use, it would rank the oldest files as the newest for `--max-bytes`.
+That rule cannot wait, since the tree would grow meanwhile, so it still misses lost reads. A pass that keeps such files succeeds, because on a farm nearly each pass does.
+
+The first test, with a death every 20 s, removed nothing for another reason. The request for pins timed out after 20 s, and its retry also waited for the mounts that had died since.
+It now waits for as long as its caller.

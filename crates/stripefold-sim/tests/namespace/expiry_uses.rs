@@ -173,7 +173,7 @@ fn repeated_deaths_of_mounts_only_delay_expiry_and_hide_no_read_of_a_delayed_fil
     run_default_scenario(async |scenario @ Scenario { a, cluster, .. }| {
         let (root, file) = create_unused_files(scenario).await;
         let rules = [PolicyRule::ExpireUnused(2 * AGE)];
-        for index in 0..16 {
+        for index in 0..24 {
             let reader = cluster.add_mount(&format!("reader-{index}")).await;
             reader.lookup(&create_location(root, "used")).await.unwrap();
             if index % 4 == 0 {

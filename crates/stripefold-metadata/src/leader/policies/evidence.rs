@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::SeqCst;
 use std::time::Duration;
 
-use stripefold_platform::Backoff;
+use stripefold_platform::{Backoff, Instant};
 use stripefold_protocol::{Error, Feature, InodeId, Peer, Result, Timestamp};
 use stripefold_shard::{Command, UseChange, UseTracking};
 
@@ -77,11 +77,18 @@ impl Leader {
         }
     }
 
+    /// The session of a dead mount has to expire first, for the open request and for the next one.
+    pub(super) fn compute_pin_deadline(&self) -> Instant {
+        let settings = self.cluster.get_settings();
+        self.runtime.now() + settings.get_mutation_timeout() + 2 * settings.session_timeout
+    }
+
     /// See [`stripefold_protocol::metadata::PinOpenFiles`].
     pub async fn pin_open_files(self: &Arc<Self>) -> Result<()> {
         // An open adds no log entry, so only a new index proves that the evidence is new.
         let index = self.propose(Command::ForgetRevocations(Vec::new())).await?.index;
-        let deadline = self.runtime.now() + self.cluster.get_settings().get_mutation_timeout();
+        // A retry needs a new index, and would also wait for the mounts that have died since.
+        let deadline = self.compute_pin_deadline();
         while self.update_pinned_index() < index {
             self.request_pins(index, true);
             self.check_change_deadline(deadline)?;

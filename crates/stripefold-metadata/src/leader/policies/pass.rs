@@ -93,10 +93,7 @@ impl Pass<'_> {
     }
 
     pub async fn pin_open_files(&self, shards: Vec<ShardId>) -> Result<()> {
-        let (cluster, settings) = (&self.leader.cluster, self.leader.cluster.get_settings());
-        // The session of a dead mount has to expire first.
-        let timeout = settings.get_mutation_timeout() + 2 * settings.session_timeout;
-        let deadline = self.leader.runtime.now() + timeout;
+        let (cluster, deadline) = (&self.leader.cluster, self.leader.compute_pin_deadline());
         let pin_files = |shard| async move {
             cluster.call_leader(shard, &PinOpenFiles { shard }, deadline).await
         };

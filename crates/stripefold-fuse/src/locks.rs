@@ -2,7 +2,6 @@
 
 use std::future::ready;
 use std::sync::{Arc, Weak};
-use std::time::Duration;
 
 use stripefold_client::{FileHandle, KernelFiles};
 use stripefold_platform::BoxFuture;
@@ -54,8 +53,7 @@ impl Adapter {
     /// without a request.
     async fn refresh_other_files(self: &Arc<Self>, locked_inode: InodeId) -> Result<()> {
         let open_files = self.client.get_open_files();
-        let mut inodes = open_files.list_open_files(Duration::ZERO);
-        inodes.retain(|id| !open_files.has_verified_pages(*id) || self.is_size_outdated(*id));
+        let mut inodes = open_files.list_unverified_files(|id| self.is_size_outdated(id));
         // The lock has revalidated its own file, which can only lack a lease.
         inodes.retain(|id| {
             *id != locked_inode

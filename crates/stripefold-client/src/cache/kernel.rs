@@ -5,7 +5,7 @@ use std::sync::atomic::Ordering;
 
 use stripefold_platform::Instant;
 use stripefold_protocol::metadata::LeaseKey;
-use stripefold_protocol::{Entry, Name};
+use stripefold_protocol::{Entry, InodeId, Name};
 
 use super::{Partition, ShardCache};
 use crate::kernel::KernelLease;
@@ -49,6 +49,13 @@ impl ShardCache {
             _ => LeaseKey::Contents(partition.directory),
         };
         self.create_validity(key)
+    }
+
+    /// Lets the kernel keep the pages of `id`, if the lease of its data is valid and has `grant_index`.
+    pub fn allow_kernel_data(&mut self, id: InodeId, grant_index: u64) -> Option<Validity> {
+        let key = LeaseKey::Contents(id);
+        let (scope, _) = self.find_leased_scope(key)?;
+        (scope.grant?.index == grant_index).then(|| self.create_validity(key))
     }
 
     pub(super) fn revoke_kernel_lease(&mut self, key: LeaseKey) {

@@ -83,11 +83,17 @@ impl OpenInodes {
     }
 
     pub fn list_all(&self) -> Vec<Arc<OpenInode>> {
-        let mut all = Vec::new();
+        self.list_selected(|_| true)
+    }
+
+    /// `is_selected` runs under a lock of the table.
+    pub fn list_selected(&self, is_selected: impl Fn(&OpenInode) -> bool) -> Vec<Arc<OpenInode>> {
+        let mut selected = Vec::new();
         for inodes in self.0.lock_each() {
-            all.extend(inodes.values().map(|(_, inode)| inode.clone()));
+            let inodes = inodes.values().map(|(_, inode)| inode);
+            selected.extend(inodes.filter(|inode| is_selected(inode)).cloned());
         }
-        all
+        selected
     }
 
     pub fn add_handle(&self, inode: &Inode, metadata: &Arc<Metadata>) -> Arc<OpenInode> {

@@ -16,8 +16,8 @@ use stripefold_protocol::timing::Tunable;
 use stripefold_protocol::{Inode, InodeId, Result, Timestamp};
 
 use super::{OpenFiles, OpenInode};
-use crate::FileHandle;
 use crate::data::OpenFile;
+use crate::{FileHandle, Validity};
 
 /// About as many queries take as long as the two log entries that grant and release a lease.
 const MIN_UNCHANGED_QUERY_COUNT: u32 = 8;
@@ -85,6 +85,8 @@ pub(crate) struct Revalidation {
     reload_lock: tokio::sync::Mutex<u64>,
     /// The mtime in the last reply.
     pub kernel_mtime: Mutex<Timestamp>,
+    /// While it lasts, the kernel's pages and size lack no commit of another client.
+    verification: Mutex<Validity>,
 }
 
 impl Revalidation {
@@ -94,6 +96,7 @@ impl Revalidation {
             lease: lease.into(),
             reload_lock: Default::default(),
             kernel_mtime: inode.mtime.into(),
+            verification: Mutex::default(),
         }
     }
 
@@ -354,11 +357,37 @@ impl OpenFiles {
         inodes.iter().filter(is_selected).map(|open| open.id).collect()
     }
 
-    /// True if a lease proves that the kernel's pages of `id` are current.
-    pub fn has_verified_pages(&self, id: InodeId) -> bool {
-        let metadata = &self.0.metadata;
-        (metadata.cache.find_inode(id))
-            .is_some_and(|inode| metadata.page_cache.has_current_pages(id, inode.data_version))
+    /// The open regular files of which no lease proves that the kernel has the pages and the size. A file is examined
+    /// again only after the end of that lease or its term, since each lock calls this.
+    pub fn list_unverified_files(
+        &self,
+        is_size_outdated: impl Fn(InodeId) -> bool,
+    ) -> Vec<InodeId> {
+        let now = self.get_runtime().now();
+        let is_verified =
+            |open: &OpenInode| !open.revalidation.verification.lock().get_timeout(now).is_zero();
+        let mut inodes = self.0.open_inodes.list_selected(|open| !is_verified(open));
+        inodes.retain(|open| {
+            let Some(file) = self.0.files.reopen(open.id) else { return false };
+            let proof = self.find_leased_version(open, &file).filter(|(data_version, _)| {
+                self.0.metadata.page_cache.has_current_pages(open.id, *data_version)
+                    && !is_size_outdated(open.id)
+            });
+            proof.map(|(_, validity)| *open.revalidation.verification.lock() = validity).is_none()
+        });
+        inodes.iter().map(|open| open.id).collect()
+    }
+
+    /// A data version that no commit of another client exceeds, if a lease proves that, and how long it does.
+    fn find_leased_version(&self, open: &OpenInode, file: &OpenFile) -> Option<(u64, Validity)> {
+        let confirmed_grant = open.revalidation.lease.lock().confirmed_grant;
+        let file_version = file.get_data_version();
+        self.0.metadata.cache.access_shard(open.id.get_shard(), |cache| {
+            match cache.find_inode(open.id) {
+                Some(inode) => Some((inode.data_version, cache.allow_kernel_inode(&inode))),
+                None => Some((file_version, cache.allow_kernel_data(open.id, confirmed_grant?)?)),
+            }
+        })
     }
 
     /// A request through `handle` proves that the kernel has dropped the pages that its open outdated.

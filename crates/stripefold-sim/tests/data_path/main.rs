@@ -11,6 +11,7 @@ mod failures;
 mod file_size;
 mod fixture;
 mod latency;
+mod lock_refreshes;
 mod lost_writes;
 mod mapped_pages;
 mod mount_restarts;

@@ -148,6 +148,17 @@ impl KernelSize {
         }
     }
 
+    pub fn with_max_ctime(self, max_ctime: Option<Timestamp>) -> Self {
+        Self { max_ctime, ..self }
+    }
+
+    /// The arguments from which [`Self::new`] and [`Self::with_max_ctime`] create an equal value.
+    pub fn find_unchanged_state(&self) -> Option<(u64, Option<Timestamp>)> {
+        let Self { min_size, padding_start, max_size, max_ctime, ref changes } = *self;
+        ([padding_start, max_size] == [min_size; 2] && changes.0.is_none())
+            .then_some((min_size, max_ctime))
+    }
+
     pub fn has_size(&self, size: u64) -> bool {
         (self.padding_start, self.max_size) == (size, size)
     }
@@ -308,8 +319,7 @@ impl Adapter {
         inode: InodeId,
         access: impl FnOnce(&mut KernelSize) -> T,
     ) -> T {
-        let mut records = self.kernel_permissions.0.lock();
-        records.get_mut(&inode.into()).map(|record| access(&mut record.size)).unwrap_or_default()
+        self.kernel_permissions.access_record(inode.into(), |record| access(&mut record.size))
     }
 
     /// Like [`Self::access_size`], and wakes the tasks that wait for a change.

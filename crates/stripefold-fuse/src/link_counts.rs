@@ -39,6 +39,12 @@ impl KernelLinkCount {
     pub fn new(min_count: u32) -> Self {
         Self { min_count, ..Self::default() }
     }
+
+    /// The argument from which [`Self::new`] creates an equal value.
+    pub fn find_idle_count(&self) -> Option<u32> {
+        let Self { min_count, removal, refresh_lock } = self;
+        (removal.is_none() && refresh_lock.strong_count() == 0).then_some(*min_count)
+    }
 }
 
 impl Adapter {
@@ -48,9 +54,7 @@ impl Adapter {
         inode: InodeId,
         access: impl FnOnce(&mut KernelLinkCount) -> T,
     ) -> T {
-        let mut records = self.kernel_permissions.0.lock();
-        let record = records.get_mut(&inode.into());
-        record.map(|record| access(&mut record.link_count)).unwrap_or_default()
+        self.kernel_permissions.access_record(inode.into(), |record| access(&mut record.link_count))
     }
 
     /// Call before the reply to `request`, which has removed a name and left `inode`.

@@ -165,7 +165,7 @@ impl KernelFiles for MountFiles {
     fn has_inode(&self, inode: InodeId) -> bool {
         self.0.upgrade().is_some_and(|adapter| {
             let id = adapter.coherence.get_kernel_id(inode);
-            adapter.kernel_permissions.0.lock().contains_key(&id)
+            adapter.kernel_permissions.0.lock().has_record(id)
         })
     }
 

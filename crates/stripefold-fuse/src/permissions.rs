@@ -4,19 +4,19 @@
 //! checks against its old attributes. So a GETATTR with new permissions is answered only after a helper
 //! has seen them in the kernel's inode.
 
+mod table;
+
 use parking_lot::Mutex;
-use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 use stripefold_client::{AttributeReply, Permissions, get_permissions};
 use stripefold_coherence::KernelId;
 use stripefold_protocol::{Inode, Result, Timestamp};
 
+pub use self::table::PermissionRecords;
 use crate::adapter::Adapter;
 use crate::dispatch::Caller;
 use crate::kernel_size::KernelSize;
 use crate::link_counts::KernelLinkCount;
-
-const MAX_UNUSED_CAPACITY: usize = 1 << 16;
 
 #[derive(Clone, Serialize, Deserialize)]
 pub struct PermissionRecord {
@@ -40,9 +40,6 @@ pub struct PermissionRecord {
     pub link_count: KernelLinkCount,
 }
 
-/// Boxed, since a table has up to three slots per record while it grows.
-pub type PermissionRecords = FxHashMap<KernelId, Box<PermissionRecord>>;
-
 /// The permissions, size and link count of each inode that the kernel holds.
 #[derive(Default)]
 pub struct KernelPermissions(pub Mutex<PermissionRecords>);
@@ -51,7 +48,7 @@ impl KernelPermissions {
     /// Call it for each reply with `inode`. The kernel always applies the first.
     pub fn record_reply(&self, id: KernelId, inode: &Inode, lookup_count: u64) {
         let (mut records, sent) = (self.0.lock(), get_permissions(inode));
-        let record = records.entry(id).or_insert_with(|| {
+        let record = records.ensure_record(id, || {
             // Only a lookup creates an inode. Any other reply is for one from before a restart.
             let size =
                 if lookup_count > 0 { KernelSize::new(inode.size) } else { KernelSize::default() };
@@ -84,59 +81,58 @@ impl KernelPermissions {
         if let Some(version) = self.find_unapplied_version(id, inode) {
             self.confirm_version(id, version);
         }
-        self.0.lock().entry(id).and_modify(|record| record.has_remote_chown = false);
+        self.access_record(id, |record| record.has_remote_chown = false);
     }
 
     /// The version of `inode`, if a check under the inode lock can have used other owners.
     pub fn find_unconfirmed_owners(&self, id: KernelId, inode: &Inode) -> Option<u64> {
         self.record_reply(id, inode, 0);
-        self.0.lock().get(&id).filter(|record| record.has_remote_chown).map(|record| record.version)
+        self.access_record(id, |record| record.has_remote_chown.then_some(record.version))
     }
 
     /// The kernel has applied `version`, and each check that precedes that has released the inode lock.
     pub fn confirm_owners(&self, id: KernelId, version: u64) {
         self.confirm_version(id, version);
-        self.0
-            .lock()
-            .entry(id)
-            .and_modify(|record| record.has_remote_chown &= record.version != version);
+        self.access_record(id, |record| record.has_remote_chown &= record.version != version);
     }
 
     /// If true, an entry with `id` gets no attribute timeout, so that a GETATTR confirms the owners.
     pub fn has_unapplied_owners(&self, id: KernelId) -> bool {
-        let records = self.0.lock();
-        records.get(&id).is_some_and(|record| {
+        self.access_record(id, |record| {
             record.has_remote_chown && record.applied_version < record.version
         })
     }
 
     pub fn forget_inode(&self, id: KernelId, lookup_count: u64) {
         let mut records = self.0.lock();
-        match records.get_mut(&id) {
+        match records.find_record(id) {
             Some(record) if record.lookup_count > lookup_count => {
                 record.lookup_count -= lookup_count
             }
-            _ => drop(records.remove(&id)),
+            _ => records.remove_record(id),
         }
-        if records.capacity() > MAX_UNUSED_CAPACITY + 8 * records.len() {
-            records.shrink_to_fit();
-        }
+    }
+
+    /// Returns the default if the kernel does not hold `id`.
+    pub fn access_record<T: Default>(
+        &self,
+        id: KernelId,
+        access: impl FnOnce(&mut PermissionRecord) -> T,
+    ) -> T {
+        self.0.lock().find_record(id).map(access).unwrap_or_default()
     }
 
     fn find_unapplied_version(&self, id: KernelId, inode: &Inode) -> Option<u64> {
         self.record_reply(id, inode, 0);
-        let records = self.0.lock();
-        records
-            .get(&id)
-            .filter(|record| record.applied_version < record.version)
-            .map(|record| record.version)
+        self.access_record(id, |record| {
+            (record.applied_version < record.version).then_some(record.version)
+        })
     }
 
     fn confirm_version(&self, id: KernelId, version: u64) {
-        self.0
-            .lock()
-            .entry(id)
-            .and_modify(|record| record.applied_version = record.applied_version.max(version));
+        self.access_record(id, |record| {
+            record.applied_version = record.applied_version.max(version)
+        });
     }
 }
 

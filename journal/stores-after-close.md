@@ -13,9 +13,9 @@ an unknown outcome is safe. Plain writes are not, and their descriptor reports t
 |---|---|
 | Keep the batches in the write buffer and repeat their commit | Chosen. Calls that wait for them still fail after `request_timeout` |
 | Drop what exceeds the buffer | Loses data silently, for the largest files |
-| Block the write-back beyond the buffer | Chosen. The kernel's wait for it is uninterruptible, which is an exception to promise 4 |
+| Block the write-back beyond the buffer | The last resort. The kernel's wait for it is uninterruptible, which is an exception to promise 4 |
 | Fail the WRITE | The kernel marks the page clean, so that is the same loss |
-| Spill to a temporary file | Only moves the limit, and a mount has no directory of its own. Not built |
+| Spill to a temporary file | [Chosen](#spill-files). It only moves the limit, but by a factor of up to 256 |
 
 Delayed stores return their share of the session's grant, and a plain write stops waiting for the buffer. Otherwise the first would get a false `ENOSPC`,
 and the second would hang. A lock can protect any file, so none passes on while stores are delayed.
@@ -74,10 +74,37 @@ finished job's output. They now save the stores of the files below their directo
 At first `SIGTERM` dropped the delayed stores, so that an outage could not block a shutdown. But the sender of that signal has its own limit, such as systemd's 90 s before
 `SIGKILL`, and a storage node often returns within it. So the first signal now waits like an unmount, and only a second one drops them.
 
+## Spill files
+
+The wait beyond the buffer began at 32 MiB per file, and [blocked the reads of all files](bugs/delayed-stores-blocked-reads.md). A delayed batch is now written to an unnamed local file,
+and its buffers are replaced by a mapping of that file. So reads, merges and uploads need no second path.
+
+- A spilled batch keeps 512 bytes per write-back of the write buffer, and at least 16 KiB. That bounds the memory, the number of mappings, and the scans of a file's changes.
+- While a file is delayed, its stores request no space and start no upload. Each request took up to `request_timeout` to fail, and each upload kept its bytes in memory.
+- The file is synced first, since a page whose write-back has failed would later read as zeros.
+
+| Rejected | Reason |
+|---|---|
+| Raise `max_background` | Each waiting WRITE has a copy in the mount, and `munmap` would still wait |
+| Read without `FUSE_ASYNC_READ` | It ends parallel readahead for all files, and RELEASE would still queue |
+
+## Locks beside delayed stores
+
+No lock passes on while any store of its mount is delayed, which on a full cluster can take days. No rule on the mount alone can narrow that:
+
+| Rejected | Reason |
+|---|---|
+| Wait only for the stores made while the lock was held | A program can store first, and then announce that under the lock |
+| Exempt shared locks | Writers can share a lock that a collector takes exclusively |
+| Wait only for the holder's user or process | Descriptors and mappings are inherited, as in `flock FILE COMMAND` |
+
+What is left to try is a record in the file's shard that makes other sessions' reads of that file wait, as a write lease does, until the stores are saved or the session ends.
+It must revoke their leases, admit `unlink` and listings, and be logged on full metadata disks. It was not built. The test is `known_issue_lock_of_another_file_passes_on_beside_delayed_stores`.
+
 ## The uninterruptible wait remains
 
 The kernel waits for a write-back in `folio_wait_writeback`, which no signal ends, and sends no INTERRUPT for it. So the mount can only answer the WRITE, after which
 the page is clean and can be freed. Before that it must have the bytes, and it cannot bound them: a cached page becomes dirty again without a request, so refusing page
-faults does not help. With bounded space, a FUSE server therefore either waits or loses stores that no call can report. It waits, and the operator can choose the loss with two signals. The test is `known_issue_write_back_beyond_the_buffer_ends_in_an_outage`.
+faults does not help. With bounded space, a FUSE server therefore either waits or loses stores that no call can report. At the limits of its spill files it waits, and the operator can choose the loss with two signals. The test is `known_issue_write_back_beyond_the_buffer_ends_in_an_outage`.
 
 **Tests.** Those in `delayed_stores.rs`, `stores_after_the_last_close_outlast_an_outage`, `unmount_and_one_signal_…`, `job_fails_if_a_full_cluster_…` and `stores_after_the_last_close_are_saved_or_refused_needs_root`.

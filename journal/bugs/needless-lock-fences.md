@@ -14,6 +14,9 @@
 that it had used since its last save. It was not landed: an earlier mount of protocol version 4 checks only its held locks against a reclaimed
 grant, so it would save changes from a range that it has unlocked and lost. That attempt needs a new protocol version.
 
+A design for version 6 was not built either. The rest of a dead client's grant would stay for good, and no grant is widened over an expired one. So after each
+crash of a SQLite user, each range of that file would cost a request. Letting a widening delete the rest keeps the fence whenever the successor takes two locks. The rest needs an age limit, counted in log entries.
+
 A return also waits for every buffered write of its mount, even one that waits for a dead owner. The mount cannot tell which files a lock protects.
 
 **Cost.** `flock -n` and `F_SETLK` can take 160 s.

@@ -135,7 +135,7 @@ pub fn list_accesses(request: &impl Request) -> Option<Vec<Access>> {
         CloseSession  | PollRevocations | AcknowledgeRevocations | ReleaseLeases
         | ReserveInodeNumbers | RenewSpaceGrant | RequestStagingCredit | RenewSessions
         | PollLockRecalls | AcknowledgeLockRecall | ListAccessTimes => vec![],
-        LiftChangeBarrier | AbandonSession => vec![],
+        LiftChangeBarrier | AbandonSession | WaitForTransactions => vec![],
         // Their handlers authorize each directory, so that one refusal does not fail the batch.
         AcquireLeases | ReadTree => vec![],
         // Its handler ignores a session that has no revoked lease of the file.

@@ -16,8 +16,10 @@ use parking_lot::Mutex;
 use rustc_hash::FxHashSet;
 use stripefold_platform::{Backoff, Instant};
 use stripefold_protocol::metadata::OwnershipChange::{Own, Release, TakeOver};
-use stripefold_protocol::metadata::{Effects, FileChange, Mutate, Operation, list_changed_names};
-use stripefold_protocol::{CacheId, Errno, Error, ExtentData, InodeId, Result, ShardId};
+use stripefold_protocol::metadata::{
+    Effects, FileChange, Mutate, Operation, WaitForTransactions, list_changed_names,
+};
+use stripefold_protocol::{CacheId, Errno, Error, ExtentData, Feature, InodeId, Result, ShardId};
 
 use self::contention::ContendedDirectories;
 use self::effects::find_changed_inode;
@@ -145,7 +147,7 @@ impl Mutations {
     }
 
     async fn run_mutation(
-        &self,
+        self: &Arc<Self>,
         session: &Arc<Session>,
         operation: &Operation,
         mut deadline: Instant,
@@ -227,7 +229,7 @@ impl Mutations {
     }
 
     async fn retry_mutation(
-        &self,
+        self: &Arc<Self>,
         session: &Arc<Session>,
         operation: &Operation,
         mut deadline: Instant,
@@ -278,7 +280,7 @@ impl Mutations {
 
     /// Sends `operation` under one sequence number.
     async fn send_mutation(
-        &self,
+        self: &Arc<Self>,
         session: &Arc<Session>,
         operation: &Operation,
         deadline: &mut Instant,
@@ -324,7 +326,7 @@ impl Mutations {
                 if error == Error::SessionExpired {
                     self.sessions.record_session_expiry(handle);
                 }
-                Err(self.abandon_mutation(handle.shard, operation, &error))
+                Err(self.abandon_mutation(session, operation, &error))
             }
             Err(error) => {
                 self.apply_refusal(handle.shard, operation, &error);
@@ -333,7 +335,13 @@ impl Mutations {
         }
     }
 
-    fn abandon_mutation(&self, shard: ShardId, operation: &Operation, error: &Error) -> Error {
+    fn abandon_mutation(
+        self: &Arc<Self>,
+        session: &Arc<Session>,
+        operation: &Operation,
+        error: &Error,
+    ) -> Error {
+        let shard = session.get_handle().shard;
         let is_cache_affected = !matches!(
             operation,
             Operation::ChangeOwnership { change: Own | Release | TakeOver, .. }
@@ -352,16 +360,44 @@ impl Mutations {
         if can_take_effect_late(shard, operation) {
             // It can wait in its leader, for the other shard, and in that shard's leader.
             let delay = 3 * self.context.cluster.get_settings().get_max_mutation_delay();
-            let (change, runtime) =
-                (self.sessions.begin_abandoned_change(None), self.context.get_runtime().clone());
+            let change = self.sessions.begin_abandoned_change(None);
+            let (mutations, session) = (self.clone(), session.clone());
             self.context.spawn_background(async move {
-                runtime.sleep(delay).await;
+                let runtime = mutations.context.get_runtime();
+                drop(
+                    runtime
+                        .run_with_timeout(
+                            delay,
+                            mutations.wait_for_abandoned_transactions(&session),
+                        )
+                        .await,
+                );
                 drop(change);
             });
         }
         Error::Unavailable(format!(
             "the outcome of a mutation in shard {shard} is unknown: {error}"
         ))
+    }
+
+    /// Returns only on evidence that no abandoned mutation of `session` can still take effect.
+    async fn wait_for_abandoned_transactions(self: &Arc<Self>, session: &Arc<Session>) {
+        let (context, mut backoff) = (&self.context, Backoff::FOREGROUND);
+        let request = WaitForTransactions { session: session.get_handle() };
+        let attempt = || async {
+            self.fence_abandoned_mutations(session).await?;
+            context
+                .cluster
+                .call_leader(request.session.shard, &request, context.create_deadline())
+                .await
+        };
+        while context.cluster.get_map().supports(Feature::ChangeBarriers) && !session.is_expired() {
+            if attempt().await.is_ok() {
+                return;
+            }
+            backoff.wait(context.get_runtime()).await;
+        }
+        std::future::pending().await
     }
 
     /// Fences abandoned mutations and stripes in the sessions that are idle since `idle_since`.

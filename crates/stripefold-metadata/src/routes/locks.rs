@@ -41,6 +41,15 @@ pub fn add_lock_routes(routes: &mut Routes<'_>) {
         },
     );
     routes.add(
+        |request: &WaitForTransactions| request.session.shard,
+        |leader, peer, WaitForTransactions { session }| async move {
+            leader.confirm_leadership().await?;
+            leader.authorize(session.id, peer.certificate_id).await?;
+            let numbers = leader.read(|reader| reader.list_session_transactions(session.id));
+            leader.wait_for_transactions(numbers).await
+        },
+    );
+    routes.add(
         |request: &ClaimMappedRange| request.session.shard,
         |leader, peer, ClaimMappedRange { session, inode, start, end }| async move {
             leader.authorize(session.id, peer.certificate_id).await?;

@@ -181,6 +181,14 @@ pub struct AbandonSession {
 }
 define_request!(7301, AbandonSession => (), Role::ANY);
 
+/// Returns once the session's running mutations no longer wait for other shards.
+/// Needs [`crate::Feature::ChangeBarriers`].
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct WaitForTransactions {
+    pub session: SessionHandle,
+}
+define_request!(7903, WaitForTransactions => (), Role::ANY);
+
 /// Reports stores through a shared mapping that the session's range locks do not protect. No other
 /// session is granted a range lock in `start..=end` until no session has one there. Fails with
 /// `Io` if another session has claimed a part of the range; the new claim is recorded even then.

@@ -25,6 +25,11 @@ impl Reader<'_> {
         })
     }
 
+    pub fn list_session_transactions(&self, id: SessionId) -> Vec<u64> {
+        let running = self.state.transactions.get_running().iter();
+        running.filter_map(|(number, item)| (item.origin?.0 == id).then_some(*number)).collect()
+    }
+
     /// The transactions of the sessions that have a barrier or have ended.
     pub fn list_stopped_transactions(&self) -> Vec<u64> {
         let mut numbers = self.state.list_orphaned_transactions();

@@ -611,6 +611,29 @@ fn failed_rename_or_copy_takes_no_effect_after_its_lock_has_passed() {
 }
 
 #[test]
+fn lock_passes_as_soon_as_a_failed_rename_has_ended() {
+    for stopped_index in 0..2 {
+        run_with_failure_domains(Duration::from_secs(120), async |scenario, domains| {
+            let Scenario { a, b, .. } = scenario;
+            let [source, target] = domains.each_ref().map(|d| create_location(d.directory, "file"));
+            let (holder, successor) = open_on_both(scenario).await;
+            set_lock(a, &holder, LockClass::Flock, LockMode::Exclusive).await.unwrap();
+            a.write_file(&source, b"").await.unwrap();
+            domains[stopped_index].kill_nodes();
+            a.rename(&source, &target, RenameMode::Replace).await.unwrap_err();
+            set_lock(a, &holder, LockClass::Flock, LockMode::Unlocked).await.unwrap();
+            domains[stopped_index].start_nodes();
+            let takeover = set_lock(b, &successor, LockClass::Flock, LockMode::Exclusive);
+            let result = b.client.get_runtime().run_with_timeout(4 * LEASE_TERM, takeover).await;
+            assert_eq!(result, Ok(Ok(())), "the lock waits although the rename has ended");
+            let entry = b.lookup(&target).await.unwrap();
+            scenario.sleep(AFTER_SESSION_TIMEOUT).await;
+            assert_eq!(b.lookup(&target).await, Ok(entry), "the rename has taken effect late");
+        });
+    }
+}
+
+#[test]
 fn commit_that_waits_for_the_disk_of_its_leader_ends_before_its_lock() {
     run_with_failure_domains(Duration::from_secs(30), async |scenario, [domain, _]| {
         let Scenario { cluster, a, b } = scenario;

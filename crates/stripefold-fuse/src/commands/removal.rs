@@ -2,7 +2,7 @@
 
 use anyhow::{Context, Result, bail};
 use serde::{Deserialize, Serialize};
-use stripefold_protocol::{Errno, Error, Name, UserCredentials};
+use stripefold_protocol::{EXECUTE_ACCESS, Errno, Error, Name, UserCredentials, WRITE_ACCESS};
 
 use super::{CommandContext, MountCommand, Refusal};
 
@@ -19,7 +19,7 @@ impl MountCommand for RemoveTree {
     }
 }
 
-/// Like [`RemoveTree`], but ignores the modes of the caller's own directories.
+/// Like [`RemoveTree`], but ignores the modes of the caller's own directories in the tree.
 #[derive(Serialize, Deserialize)]
 pub struct ForceTreeRemoval(pub Name);
 
@@ -29,6 +29,8 @@ impl MountCommand for ForceTreeRemoval {
     const IS_MUTATING: bool = true;
 
     async fn execute(self, context: &CommandContext) -> Result<()> {
+        let parent = context.check_access(context.directory, WRITE_ACCESS | EXECUTE_ACCESS).await;
+        explain_removal_error(parent.map(drop))?;
         remove_tree(context, &self.0, &context.credentials.clone().add_owner_override()).await
     }
 }

@@ -282,6 +282,8 @@ fn base_with_a_read_only_directory_is_updated_from_a_job_needs_root() {
         OWNER,
         "stripefold tree remove jobs/next 2>&1 || true; test -e jobs/next",
     );
+    let script = format!("chmod u-w jobs; {removal} 2>&1 || chmod u+w jobs; test -e jobs/next");
+    assert!(run_user_script(&farm, OWNER, &script).contains("access to its parent"));
     assert_owner_succeeds(&farm, removal, "ermission denied", symptom);
     assert!(list_names(farm.join("jobs")).is_empty());
 }

@@ -37,9 +37,21 @@ A client with locks renews once more after each session that it opens, which hap
   although nobody had taken its lock.
 - **A barrier per session suffices.** A holder with a stopped clock can open a new session.
 
-## Left
+## Reads
 
-Reads. Checking each new version of a file with a renewal would add a round trip to each file that a job reads under a lock.
+A holder with stopped clocks [read the next holder's writes](bugs/former-holder-read-later-writes.md).
 
-A tester then found that a barrier fenced a healthy mount of 0.5.0, at any time after a partition in which its return of an idle grant was lost. The sessions of such mounts are now exempt
+| Option | Result |
+|---|---|
+| A renewal after each new version of a file | Not built. It adds a round trip to each file that a job reads under a lock |
+| A renewal beside each read | Not built. The pause can fall between the two answers |
+| Compare the ctime in the reply with the mount's clock | Not built. A clock would decide |
+| The read names its session, and the leader looks for a barrier after it | Chosen. It costs about 10 bytes, and only on mounts that have used a lock |
+
+A refused read is repeated without the check, and only ends the terms of the locks. Failing it would give `SIGBUS` to the programs of a
+fenced mount, and lifting the barrier would make reads wait for the locks' shards even if no file has changed.
+
+## Mounts of 0.5.0
+
+A tester found that a barrier fenced a healthy mount of 0.5.0, at any time after a partition in which its return of an idle grant was lost. The sessions of such mounts are now exempt
 (`barrier_stops_the_sessions_of_its_client_that_are_not_exempt`). Only the leader's memory knows them, because `restart-mount` changes a session's release.

@@ -28,6 +28,18 @@ the mount's index. It cannot be verified, so it counts only between the start of
 A record file with a rename costs two syncs per update, too many for a disk that also syncs fragments. Overwriting one of two files
 without a sync outlasts a killed process at once, and a power loss after 2 s, for one sync per 2 s.
 
+## A mount that returns late
+
+A mount compared only indexes, so it noticed nothing once the restored shard had passed its index again.
+
+| Option | Verdict |
+|---|---|
+| Compare the term too | A restored group reaches the same term |
+| A random token of the term in every reply | Exact, but needs a successor of every query and mutation |
+| Attribute each reply to the process of its connection | Relays, early replies and the indexes of other shards in a reply have no such connection, so a healthy mount could be fenced |
+| Refuse an index whose leader started after the mount had seen it | Clocks would decide |
+| Checkpoints of an index and a token, from the searches for a leader and one request per 2 s | Chosen. A mismatch is a proof. It misses only a copy that is newer than all of the mount's checkpoints |
+
 ## Accepting a rollback
 
 | Option | Verdict |

@@ -16,8 +16,20 @@ The client has to, because `stat` shows the time before the commit. It then need
 | Follow the clock of each file's shard | Not built. Order between directories would depend on the skew of the nodes |
 | Let clients and nodes follow one node | Chosen. One request per machine every 5 s |
 
-If the root shard gets a leader whose clock is behind, times advance by 1 ns per change until it has caught up. Each mount's
-changes stay newer than what it has seen, but those of two mounts can then be out of order.
+## A jump back
+
+After a jump back of under 11 minutes, times [advanced by 1 ns per change](bugs/small-clock-jump-stopped-times.md).
+
+| Option | Result |
+|---|---|
+| Follow the jump, as a local file system does | Not built. An edit would be older than the object file from before it |
+| Each mount and shard continues at half speed from its latest time | Built, as the *floor*. It is not enough, because an idle mount's floor is far below that of a busy one |
+| The root shard's leader slows down, and the others follow its time | Not built. They run at full speed for 5 s, and then step back by 2.5 s |
+| That leader also announces when it slows down, 10 s ahead, and until when | Chosen. All machines agree within a round trip, with the same one request every 5 s |
+
+A new leader continues from its own copy of that announcement, and after a restart from the times of its shards. The floor covers a time
+of a large jump, which comes within 11 minutes of the corrected clocks at some point. A jump of up to 100 ms is followed at once, because a
+lead makes `make` warn of files from the future.
 
 ## One wrong clock
 

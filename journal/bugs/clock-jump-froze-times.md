@@ -11,7 +11,7 @@ that order backups.
 
 Limiting forward steps instead was rejected: a shard cannot tell a wrong jump from the correction of clocks that were behind.
 
-**Left.** After a smaller jump, times still advance by 1 ns until the clocks have caught up. A split directory keeps a future mtime until
+**Left.** A smaller jump has [its own fix](small-clock-jump-stopped-times.md). A split directory keeps a future mtime until
 each partition that changed during the jump has changed again. A maintenance that began during a jump ends late.
 
 **Tests.** `modification_times_follow_the_corrected_clocks`, `schedule_continues_after_a_corrected_clock_jump`.

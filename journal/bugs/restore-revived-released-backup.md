@@ -11,8 +11,10 @@ could then wait for a stripe of which only that node had a fragment.
 
 **Fix of the stall.** The restore abandons such a stripe, so no rebuild waits for it. That needs protocol version 4.
 
-**Open.** The released backup is listed until it is released again; the restore names it. Telling a deletion from a loss needs a record of the release outside
-the metadata disks: `known_issue_restore_on_empty_disks_releases_again_the_backups_whose_stripes_are_deleted`.
+**Fix of the listing.** A release now leaves a record on every storage node that answers, and a restore asks them wherever a shard is not intact.
+A plain set of released ids would delete a backup that was released and then restored, so a restore records an event too, and the higher log index wins.
+A lost record only lists the backup again. A release waits up to 2 s for a silent node. Tests: `restore_on_empty_disks_releases_again_…` and
+`released_backup_that_was_restored_since_stays_retained`.
 
 **The stall with two silent nodes.** An independent test, run by a model, showed that it remained for a stripe of 2+2 if two of its nodes were down
 during the restore, and one had missed the release. The restore now marks a stripe as unverified if it lacks a fragment and is unreadable. Its shard abandons

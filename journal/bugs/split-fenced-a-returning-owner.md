@@ -8,6 +8,9 @@
 Replaying through transactions would need no record, but a second implementation of each logged operation.
 
 A deferral has no timeout, since that would decide whether the owner is fenced. So the directories that a dead owner was changing stay in one shard until `admin evict-client`, their
-removal, or 16,384 later expiries. An idle lease is released after 5 s, so those are few. A split after `tree take-over` still fences the former owner.
+removal, or 16,384 later expiries. An idle lease is released after 5 s, so those are few.
 
-**Test.** `log_is_replayed_after_other_mounts_have_filled_its_directory_…`.
+`tree take-over` ends the leases before the session, and so a split still fenced the former owner. It now writes the same records. An owner that acknowledges the recall has sent its
+log and will never replay, so the end of a recall deletes the record unless the owner's term has lapsed.
+
+**Tests.** `log_is_replayed_after_other_mounts_have_filled_its_directory_…`, `log_is_replayed_after_a_takeover_…` and `takeover_from_an_owner_that_answers_…`.

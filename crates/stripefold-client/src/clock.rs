@@ -36,12 +36,15 @@ impl ChangeClock {
         let now = self.read_cluster_time();
         if time > self.get_latest_time() && !is_beyond_clock_skew(time, now) {
             self.latest_time.fetch_max(to_nanoseconds(time), Relaxed);
+            if time > now {
+                self.cluster_clock.raise_floor(time);
+            }
         }
     }
 
     /// The cluster's time, or just after the latest time if that is later.
     pub fn choose_time(&self) -> Timestamp {
-        let now = to_nanoseconds(self.read_cluster_time());
+        let now = to_nanoseconds(self.cluster_clock.apply_floor(self.read_cluster_time()));
         let advance = |latest: i64| now.max(latest.saturating_add(1));
         let (Ok(previous) | Err(previous)) =
             self.latest_time.fetch_update(Relaxed, Relaxed, |latest| Some(advance(latest)));

@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use parking_lot::RwLock;
 use stripefold_platform::{Instant, Runtime};
+use stripefold_protocol::metadata::SlewedTime;
 use stripefold_protocol::timing::{MAX_CLOCK_SKEW, is_beyond_clock_skew};
 use stripefold_protocol::{NodeId, Timestamp};
 use stripefold_rpc::ClusterClock;
@@ -75,6 +76,7 @@ impl NodeClock {
     }
 
     pub fn record_shard_time(&self, time: Timestamp) {
+        self.cluster_clock.raise_floor(time);
         let offset = time.0.saturating_sub(self.read_uptime());
         let peers = &mut *self.peers.write();
         peers.reference_offset = peers.reference_offset.max(offset);
@@ -101,18 +103,28 @@ impl NodeClock {
         Timestamp(if is_own_time_valid { own_time } else { median })
     }
 
+    /// Only for the root shard's leader, which all other processes follow.
+    pub fn define_cluster_time(&self) -> SlewedTime {
+        self.cluster_clock.follow_median(self.read_median_time())
+    }
+
     /// The cluster's time, or just after `observed_time` if that is later and not from a jump.
     pub fn choose_time_after(&self, observed_time: Timestamp) -> Timestamp {
         // Until its first synchronization, `cluster_clock` shows this node's wall clock.
         let is_synchronized = self.cluster_clock.is_synchronized();
         let (median, cluster_time) = (self.read_median_time(), self.cluster_clock.read_time());
-        let is_plausible =
-            is_synchronized && median.0.abs_diff(cluster_time.0) <= MAX_CLOCK_SKEW.as_nanos();
+        let is_plausible = is_synchronized
+            && cluster_time >= median.saturating_sub(MAX_CLOCK_SKEW)
+            && !is_beyond_clock_skew(cluster_time, median);
         let time = if is_plausible { cluster_time } else { median };
-        let earliest_time = match is_beyond_clock_skew(observed_time, median) {
-            true => time,
-            false => Timestamp(observed_time.0.saturating_add(1)),
-        };
-        time.max(earliest_time).min(median.saturating_add(MAX_CLOCK_SKEW))
+        let floor = self.cluster_clock.apply_floor(median);
+        let time = if floor > median { time.max(floor) } else { time };
+        if observed_time < time || is_beyond_clock_skew(observed_time, median) {
+            return time;
+        }
+        let latest_time = median.saturating_add(MAX_CLOCK_SKEW).max(time);
+        let time = Timestamp(observed_time.0 + 1).min(latest_time);
+        self.cluster_clock.raise_floor(time);
+        time
     }
 }

@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::clients::ReportFence;
 use crate::controller::{GetCapacity, GetClusterMap, GetClusterStatus, GetCompactClusterMap};
-use crate::history::{DescribeReplicas, FindLeader};
+use crate::history::{DescribeReplicas, FindLeader, FindTermTokens};
 use crate::image::{AttachOptions, FindImageTree, FindLazyDirectory, ImageTree};
 use crate::metadata::*;
 use crate::space::{GetStorageSpace, RenewSpaceGrant, RequestStagingCredit};
@@ -129,6 +129,7 @@ pub fn list_accesses(request: &impl Request) -> Option<Vec<Access>> {
         GetClusterMap | GetClusterStatus | DescribeReplicas | FindLeader 
         | ReadClock | GetShardStatistics | GetStorageSpace | ProbeStorage | OpenSession => vec![],
         ReportFence | PollLeaders | GetCompactClusterMap | GetCapacity => vec![],
+        ReadSlewedClock | FindTermTokens => vec![],
         // It only advances work that is due.
         DeleteRemovedTree => vec![],
         // These affect only a session, which belongs to one certificate.
@@ -142,6 +143,10 @@ pub fn list_accesses(request: &impl Request) -> Option<Vec<Access>> {
         ReportBlockedRevocation => vec![],
         Lookup => vec![Inode(request.directory, Search)],
         LookupAndLease | GetInodesAndLease | GetStoredInodes | ReadCommittedDirectory => list_accesses(&request.0)?,
+        BarrierChecked<Lookup> | BarrierChecked<LookupAndLease> | BarrierChecked<GetInodes>
+        | BarrierChecked<GetInodesAndLease> | BarrierChecked<GetExtents>
+        | BarrierChecked<ListChangedRanges> | BarrierChecked<ReadDirectory>
+        | BarrierChecked<GetStoredInodes> | BarrierChecked<ReadTree> => list_accesses(&request.request)?,
         ReadDirectory | FindLazyDirectory | FindImageTree => vec![Inode(request.directory, Read)],
         FindSnapshot => vec![Inode(InodeId::ROOT, Search)],
         FindSnapshotTree => vec![Inode(request.0.root, Search)],

@@ -20,7 +20,7 @@ impl<R: Request> Request for Unconfirmed<R> {
 impl<R: Request> Unconfirmed<R> {
     /// True for the methods whose handlers rely on the term only for their own reply.
     pub const IS_SUPPORTED: bool = matches!(
-        R::METHOD,
+        R::METHOD & !BARRIER_CHECK_METHOD_BIT,
         Lookup::METHOD
             | LookupAndLease::METHOD
             | GetInodes::METHOD

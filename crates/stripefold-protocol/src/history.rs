@@ -77,6 +77,22 @@ pub struct FindLeader {
 }
 define_request!(140, FindLeader => Versioned<()>, Role::ANY);
 
+/// Like [`FindLeader`]. Needs [`crate::Feature::TermTokens`].
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct FindTermTokens {
+    pub search: FindLeader,
+    pub past_index: u64,
+}
+define_request!(8301, FindTermTokens => Versioned<TermTokens>, Role::ANY, <FindLeader as crate::Request>::NAME);
+
+/// Two histories of a shard that differ up to an index have different tokens at that index.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct TermTokens {
+    pub past_token: Option<u64>,
+    /// At the index of the reply.
+    pub current_token: Option<u64>,
+}
+
 /// Answered by any metadata node, without a leader and even if its disk is damaged.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct DescribeReplicas;
@@ -140,6 +156,40 @@ define_request!(661, AdoptMap => (), Role::ADMIN);
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct GetWitnessedMap;
 define_request!(662, GetWitnessedMap => (ClusterMap, Progress), Role::ADMIN);
+
+/// The last release or restore of a backup.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct BackupEvent {
+    /// A log index of shard 0, which orders the events of one backup.
+    pub index: u64,
+    pub is_release: bool,
+}
+
+/// The events by backup id.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct BackupEvents(pub BTreeMap<u64, BackupEvent>);
+
+impl BackupEvents {
+    const MAX_LENGTH: usize = 4096;
+
+    /// Keeps the later event of each backup, and forgets the backups with the oldest ones.
+    pub fn merge(&mut self, other: Self) {
+        for (id, event) in other.0 {
+            self.0.entry(id).and_modify(|known| *known = event.max(*known)).or_insert(event);
+        }
+        let mut events = Vec::from_iter(self.0.iter().map(|(id, event)| (*event, *id)));
+        events.sort();
+        for (_, id) in &events[..events.len().saturating_sub(Self::MAX_LENGTH)] {
+            self.0.remove(id);
+        }
+    }
+}
+
+/// Returns all events that a storage node has stored, once these are durable too. Events need
+/// [`crate::Feature::BackupEvents`].
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ExchangeBackupEvents(pub BackupEvents);
+define_request!(8302, ExchangeBackupEvents => BackupEvents, Role::ADMIN);
 
 /// From a storage node that reaches no controller, to each metadata node.
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -44,6 +44,12 @@ pub enum Feature {
     MoveRecords,
     /// `ListOuterQuotas` and `RequestOuterCredit`.
     OuterQuotas,
+    /// `ReadSlewedClock`.
+    ClockSlew,
+    /// The random token of each leader's term, and `FindTermTokens`.
+    TermTokens,
+    /// The releases and restores of backups that storage nodes record.
+    BackupEvents,
 }
 
 impl Feature {

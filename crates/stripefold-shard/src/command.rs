@@ -174,6 +174,10 @@ pub enum Command {
     RaiseChangeBarriers(Vec<stripefold_protocol::ClientId>, std::collections::BTreeSet<SessionId>),
     /// With the log index of the barrier.
     LiftChangeBarrier(SessionId, u64),
+    /// Needs [`stripefold_protocol::Feature::TermTokens`].
+    RecordTermToken(u64),
+    /// Like `ForgetRevocations`, for a write lease whose holder can still replay its log.
+    ForgetUnacknowledgedRevocations(Vec<(SessionId, Revocation)>),
     ReserveRename(stripefold_protocol::metadata::ReserveRename),
 }
 

@@ -33,6 +33,7 @@ pub(crate) fn dispatch_command(applier: &mut Applier, command: Command) -> Resul
             barriers::raise_barriers(applier, clients, &exempt_sessions)
         }
         Command::LiftChangeBarrier(id, index) => barriers::lift_barrier(applier, id, index),
+        Command::RecordTermToken(token) => sessions::term_tokens::record_term_token(applier, token),
         Command::CloseSession { session } => sessions::close_session(applier, session, false)?,
         Command::ExpireSession { session, should_defer_splits } => {
             replay::expire_session(applier, session, should_defer_splits)?
@@ -51,6 +52,10 @@ pub(crate) fn dispatch_command(applier: &mut Applier, command: Command) -> Resul
             read_leases::release_leases(applier, session, leases)
         }
         Command::ForgetRevocations(revocations) => {
+            sessions::deferred_splits::finish_recalls(applier, &revocations);
+            read_leases::forget_revocations(applier, revocations)
+        }
+        Command::ForgetUnacknowledgedRevocations(revocations) => {
             read_leases::forget_revocations(applier, revocations)
         }
         Command::Mutate { owner, is_disk_full, request } => {

@@ -2,6 +2,7 @@
 //!
 //! docs/design/storage.md describes the protocols and the on-disk format.
 
+mod backup_events;
 mod decompressed_reads;
 mod heartbeat;
 mod hot_fragments;
@@ -21,6 +22,7 @@ use stripefold_platform::{NodePlatform, Runtime, Task};
 use stripefold_protocol::{ClusterConfig, Error, NodeConfig, NodeId, Result};
 use stripefold_rpc::{ClusterClient, Server};
 
+use crate::backup_events::BackupEventFile;
 use crate::node::Node;
 use crate::repair::DamageQueue;
 use crate::store::{Store, TICK_INTERVAL};
@@ -74,6 +76,7 @@ struct Launcher {
 struct Instance {
     node: Arc<Node>,
     witness: Arc<Witness>,
+    backup_events: BackupEventFile,
     /// `None` while the disk hangs, so that clients and nodes treat this node like a dead one.
     server: Option<Server>,
     _tasks: Vec<Task>,
@@ -109,7 +112,8 @@ impl Launcher {
         if unverified_start.is_some() {
             node.suspect_disk();
         }
-        let server = Some(self.start_server(&node, &witness).await?);
+        let (backup_events, serve_events) = BackupEventFile::open(self.platform.disk.clone());
+        let server = Some(self.start_server(&node, &witness, &backup_events).await?);
         let disk_tasks = futures::future::join5(
             maintenance::cluster_slots(node.clone(), self.platform.clone()),
             maintenance::reclaim_space(node.clone()),
@@ -122,7 +126,8 @@ impl Launcher {
             spawn_scoped_thread(
                 &runtime,
                 "storage-witness",
-                futures::future::join(
+                futures::future::join3(
+                    serve_events,
                     witness.clone().persist_progress(self.platform.clone()),
                     Witness::persist_maps(node.clone(), self.platform.clone()),
                 )
@@ -143,11 +148,17 @@ impl Launcher {
             runtime.spawn_scoped(maintenance::release_slots(node.clone())),
             spawn_scoped_thread(&runtime, "storage-compact", disk_tasks.map(drop)),
         ];
-        Ok(Instance { node, witness, server, _tasks: tasks })
+        Ok(Instance { node, witness, backup_events, server, _tasks: tasks })
     }
 
-    async fn start_server(&self, node: &Arc<Node>, witness: &Arc<Witness>) -> Result<Server> {
+    async fn start_server(
+        &self,
+        node: &Arc<Node>,
+        witness: &Arc<Witness>,
+        backup_events: &BackupEventFile,
+    ) -> Result<Server> {
         let mut router = service::create_router(node);
+        backup_events.add_route(&mut router);
         witness.add_routes(self.cluster.clone(), &mut router);
         let (network, address) = (&*self.platform.network, &self.config.listen_address);
         // Only a map says which certificates are revoked.
@@ -156,7 +167,7 @@ impl Launcher {
 
     /// Serves requests while the disk completes work. Returns if the server cannot start again.
     async fn watch_disk(&self, instance: &mut Instance) -> Error {
-        let Instance { node, witness, server, .. } = instance;
+        let Instance { node, witness, backup_events, server, .. } = instance;
         loop {
             node.runtime.sleep(TICK_INTERVAL).await;
             if node.store.watchdog.advance_tick() {
@@ -170,7 +181,7 @@ impl Launcher {
                 }
             } else if server.is_none() {
                 tracing::info!("the disk works again");
-                match self.start_server(node, witness).await {
+                match self.start_server(node, witness, backup_events).await {
                     Ok(new_server) => *server = Some(new_server),
                     Err(error) => return error,
                 }

@@ -90,6 +90,7 @@ impl InodeLocks {
         is_open: impl Fn() -> bool,
     ) -> Result<()> {
         let arrival_time = self.locks.metadata.get_runtime().now();
+        self.locks.metadata.sessions.enable_barrier_checks();
         let can_wait = kind == LockRequestKind::Wait;
         let attempt = async || {
             let stage_changed = Arc::<Notify>::default();

@@ -94,6 +94,7 @@ impl Metadata {
             }
         });
         context.spawn_background(metadata.clone().run_maintenance());
+        context.spawn_background(metadata.sessions.clone().maintain_checkpoints());
         context.spawn_background(context.cluster.clone().report_latencies());
         context.spawn_background(context.cluster.clone().connect_to_preferred_leaders());
         context.spawn_background(context.clock.cluster_clock.clone().maintain_time());

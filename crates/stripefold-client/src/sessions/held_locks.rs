@@ -5,6 +5,7 @@ use std::collections::BTreeMap;
 use std::ops::RangeBounds;
 use std::pin::pin;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::task::Poll;
 use std::time::Duration;
 
@@ -13,8 +14,10 @@ use futures::channel::oneshot;
 use futures::future::{Shared, join_all};
 use parking_lot::{Mutex, MutexGuard, RwLock};
 use stripefold_platform::Instant;
-use stripefold_protocol::metadata::{BarrierStatus, LiftChangeBarrier, SessionHandle};
-use stripefold_protocol::{Error, Feature, Result, ShardId};
+use stripefold_protocol::metadata::{
+    BarrierChecked, BarrierStatus, LiftChangeBarrier, SessionHandle, Versioned,
+};
+use stripefold_protocol::{Error, Feature, Request, Result, ShardId};
 use tokio::sync::Notify;
 
 use super::{Session, Sessions};
@@ -31,6 +34,8 @@ pub(super) struct LockSessions {
     abandoned_changes: Mutex<Vec<ChangeRecord>>,
     /// Each running mutation that can wait for another shard has a clone.
     pub transaction_token: Arc<()>,
+    /// Never reset, because a read can fill the cache before a cached grant is used again.
+    has_used_locks: AtomicBool,
 }
 
 #[derive(Clone)]
@@ -67,7 +72,13 @@ impl Drop for LockDependency {
 }
 
 impl Sessions {
+    /// Call it before the request for a lock.
+    pub fn enable_barrier_checks(&self) {
+        self.lock_sessions.has_used_locks.store(true, Ordering::SeqCst);
+    }
+
     pub fn add_lock_dependency(self: &Arc<Self>, session: Arc<Session>) -> LockDependency {
+        self.enable_barrier_checks();
         let LockSessions { sessions, changed, .. } = &self.lock_sessions;
         sessions.write().entry(session.get_handle()).or_insert_with(|| (session.clone(), 0)).1 += 1;
         if session.is_expired() {
@@ -163,6 +174,45 @@ impl Sessions {
                 result = self.context.get_runtime().run_until(deadline, verification) => result??,
             }
         }
+    }
+
+    /// Like `query_leader`. If the reply can show a write of the next holder of one of this client's
+    /// locks, their terms have ended when it returns, even if the clocks have missed a pause.
+    pub(super) async fn query_with_barrier_check<R, T>(
+        &self,
+        shard: ShardId,
+        request: &R,
+        deadline: Instant,
+    ) -> Result<Versioned<T>>
+    where
+        R: Request<Response = Versioned<T>> + Clone,
+    {
+        let cluster = &self.context.cluster;
+        let needs_check = || {
+            BarrierChecked::<R>::IS_SUPPORTED
+                && self.lock_sessions.has_used_locks.load(Ordering::SeqCst)
+                && cluster.get_map().supports(Feature::ChangeBarriers)
+        };
+        let session = needs_check().then(|| self.find_shard_session(shard)).flatten();
+        if let Some(session) = &session {
+            let checked = Box::new(BarrierChecked {
+                request: request.clone(),
+                session: session.get_handle().id,
+                known_index: session.known_barrier_index.load(Ordering::SeqCst),
+            });
+            match cluster.query_leader(shard, &*checked, deadline).await {
+                Err(Error::SessionExpired) => {}
+                result => return result,
+            }
+        }
+        let reply = cluster.query_leader(shard, request, deadline).await?;
+        if needs_check() {
+            self.end_lock_terms();
+            if let Some(session) = session {
+                session.known_barrier_index.fetch_max(reply.index, Ordering::SeqCst);
+            }
+        }
+        Ok(reply)
     }
 
     /// Runs `send`, whose request must be idempotent and is a change or a replay of `session`.

@@ -61,6 +61,7 @@ pub(crate) struct Sessions {
     renewal_plan: Mutex<renewal::RenewalPlan>,
     fence: OnceLock<FenceReason>,
     lock_sessions: LockSessions,
+    latest_checkpoint: Mutex<history::LatestCheckpoint>,
     session_expired: Notify,
     pins_outdated: Notify,
     /// Held for writing during a restart. Other clients would wait for the leases of an unsaved session.
@@ -71,6 +72,7 @@ pub(crate) struct Sessions {
 struct SessionSlot {
     current: Mutex<Option<Arc<Session>>>,
     opening: tokio::sync::Mutex<()>,
+    checkpoint: Mutex<history::Checkpoint>,
 }
 
 impl SessionSlot {
@@ -96,6 +98,7 @@ impl Sessions {
             renewal_plan: Mutex::default(),
             fence: OnceLock::new(),
             lock_sessions: LockSessions::default(),
+            latest_checkpoint: Mutex::default(),
             session_expired: Notify::new(),
             pins_outdated: Notify::new(),
             opening_lock: Arc::default(),
@@ -153,6 +156,7 @@ impl Sessions {
             return Err(Error::Unavailable("the client is shut down".into()));
         }
         self.check_not_fenced()?;
+        self.verify_history(shard, deadline).await?;
         let (request_time, seen_index) =
             (self.context.get_runtime().now(), self.cache.get_seen_index(shard));
         let request = OpenSession { shard, client: self.identity.lock().clone() };
@@ -248,6 +252,7 @@ impl Sessions {
         if self.end_session(handle.shard, |session, _| session.get_handle() == handle).is_some() {
             tracing::warn!(shard = %handle.shard, session = %handle.id, "session expired");
             self.end_lock_terms();
+            self.require_history_verification(handle.shard);
             self.session_expired.notify_one();
             metrics::counter!("stripefold_client_expired_sessions_total").increment(1);
         }

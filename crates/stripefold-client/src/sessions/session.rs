@@ -33,6 +33,8 @@ pub(crate) struct Session {
     /// The shard's latest `access_index`, and the index up to which the cache has the access times.
     pub(super) access_index: AtomicU64,
     pub(super) fetched_access_index: AtomicU64,
+    /// The terms of the client's locks have been ended after each barrier up to this index.
+    pub(super) known_barrier_index: AtomicU64,
     /// Each inode that is or may be pinned, and whether that is certain.
     pub pinned_inodes: Mutex<BTreeMap<InodeId, bool>>,
     is_expired: AtomicBool,
@@ -134,6 +136,7 @@ impl Session {
             pin_requests: Mutex::default(),
             access_index: 0.into(),
             fetched_access_index: 0.into(),
+            known_barrier_index: 0.into(),
             pinned_inodes: Mutex::default(),
             is_expired: false.into(),
             term_extended: Notify::new(),

@@ -129,6 +129,7 @@ impl Leader {
         leader.runtime.spawn(leader.clone().detect_term_end());
         leader.start_file_lease_handover();
         leader.spawn(leader.propose(Command::SkipInodeNumbers).map(drop));
+        leader.spawn(leader.clone().record_term_token());
         leader.spawn(leader.clone().observe_timeline());
         leader.spawn(leader.clone().run_maintenance());
         leader.spawn(leader.clone().push_summaries());
@@ -146,6 +147,12 @@ impl Leader {
             leader.start_snapshot_schedules(context);
         }
         leader
+    }
+
+    async fn record_term_token(self: Arc<Self>) {
+        self.cluster.wait_for_map(|map| map.supports(Feature::TermTokens)).await;
+        // Without it, the previous token also covers this term.
+        drop(self.propose(Command::RecordTermToken(self.runtime.generate_u64())).await);
     }
 
     pub fn is_current(&self) -> bool {

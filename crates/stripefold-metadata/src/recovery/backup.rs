@@ -1,11 +1,12 @@
 //! Takes, lists and releases backups.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::io::Write;
 use std::time::Duration;
 
 use futures::future::{join_all, try_join_all};
-use stripefold_protocol::{Address, Error, Result, ShardId};
+use stripefold_protocol::history::{BackupEvent, BackupEvents, ExchangeBackupEvents};
+use stripefold_protocol::{Address, Error, Feature, Membership, NodeKind, Result, ShardId};
 use stripefold_rpc::ClusterClient;
 use stripefold_shard::{BackupChange, BackupStatus, BackupSummary, KEY_RANGE};
 
@@ -15,6 +16,7 @@ use super::{fetch_details, list_shards, update_shards};
 
 const MAX_CAPTURE_COUNT: usize = 10;
 const CAPTURE_TIMEOUT: Duration = Duration::from_secs(1);
+const EVENT_TIMEOUT: Duration = Duration::from_secs(2);
 const RENEWAL_INTERVAL: Duration = Duration::from_secs(10);
 
 /// Writes the state of all shards at one instant to `file`, whose `flush` must make it durable. Its
@@ -167,10 +169,48 @@ pub async fn list_backups(cluster: &ClusterClient) -> Result<BTreeMap<u64, Backu
 pub async fn release_backup(cluster: &ClusterClient, id: u64) -> Result<()> {
     let (shards, change) =
         (list_shards(cluster).await?, Some(RecoveryChange::Backup(id, BackupChange::Release)));
-    while update_shards(cluster, &shards, change.clone())
-        .await?
-        .iter()
-        .any(|state| state.backups.contains_key(&id))
-    {}
+    let index = loop {
+        let states = update_shards(cluster, &shards, change.clone()).await?;
+        if states.iter().all(|state| !state.backups.contains_key(&id)) {
+            break states.first().map_or(0, |state| state.index);
+        }
+    };
+    if let Err(error) =
+        record_backup_event(cluster, id, BackupEvent { index, is_release: true }).await
+    {
+        tracing::warn!(%error, "a restore onto empty disks would list backup {id:016x} again");
+    }
     Ok(())
+}
+
+/// Fails unless a storage node has stored `event`.
+pub(super) async fn record_backup_event(
+    cluster: &ClusterClient,
+    id: u64,
+    event: BackupEvent,
+) -> Result<()> {
+    if !cluster.get_map().supports(Feature::BackupEvents) {
+        return Ok(());
+    }
+    let results = exchange_backup_events(cluster, BackupEvents([(id, event)].into())).await;
+    results.into_iter().reduce(Result::or).transpose().map(drop)
+}
+
+/// The backups whose last event, among the storage nodes that answer, is a release.
+pub(super) async fn list_recorded_releases(cluster: &ClusterClient) -> BTreeSet<u64> {
+    let mut events = BackupEvents::default();
+    let results = exchange_backup_events(cluster, BackupEvents::default()).await;
+    results.into_iter().flatten().for_each(|other| events.merge(other));
+    events.0.into_iter().filter(|(_, event)| event.is_release).map(|(id, _)| id).collect()
+}
+
+async fn exchange_backup_events(
+    cluster: &ClusterClient,
+    events: BackupEvents,
+) -> Vec<Result<BackupEvents>> {
+    let (map, request) = (cluster.get_map(), ExchangeBackupEvents(events));
+    let nodes = (map.nodes.values())
+        .filter(|node| node.kind == NodeKind::Storage && node.membership != Membership::Removed);
+    let calls = nodes.map(|node| cluster.get_rpc().call(&node.address, &request, EVENT_TIMEOUT));
+    join_all(Vec::from_iter(calls)).await
 }

@@ -7,7 +7,7 @@ use futures::future::join_all;
 use futures::{StreamExt, TryStreamExt, stream};
 use itertools::Itertools;
 use stripefold_controller::recovery::{RecoveryOptions, install_backup_map, recover_groups};
-use stripefold_protocol::history::get_timeline;
+use stripefold_protocol::history::{BackupEvent, TIMELINE_LENGTH, get_timeline};
 use stripefold_protocol::{Error, Membership, NodeKind, Result, ShardId, Stripe, StripeId};
 use stripefold_rpc::ClusterClient;
 use stripefold_scratch::{Scratch, ScratchMap};
@@ -16,6 +16,7 @@ use stripefold_shard::{
 };
 use stripefold_stripes::{FragmentState, StripeChecker, StripeHealth, StripeReport};
 
+use super::backup::{list_recorded_releases, record_backup_event};
 use super::backup_file::{BackupFile, Manifest};
 use super::requests::{RecoveryState, UpdateRecovery};
 use super::rewriter::Rewriter;
@@ -99,12 +100,22 @@ pub async fn restore_backup(
     for id in lost_ids.iterate_keys() {
         incomplete_ids.extend(backup_stripes.get(&id?)?.into_iter().flat_map(|(_, ids)| ids));
     }
+    let recorded_ids = list_recorded_releases(cluster).await;
     for (shard, BackupRecords(records)) in &backups {
         let state = states.get(usize::from(shard.0));
-        let is_released = |id: &&u64| state.is_some_and(|state| has_released(state, **id));
+        let is_released = |id: &&u64| match state.filter(|state| is_intact(state)) {
+            Some(state) => has_released(state, **id),
+            None => recorded_ids.contains(id),
+        };
         released_ids.extend(records.keys().filter(is_released));
     }
     released_ids.remove(&manifest.id);
+    let timelines = manifest.indexes.iter().map(|index| get_timeline(*index) + 1);
+    let min_timeline = timelines.fold(unused_timeline, u64::max);
+    // The backup is retained from now on, even if it was released before.
+    let event = BackupEvent { index: min_timeline * TIMELINE_LENGTH, is_release: false };
+    let result = record_backup_event(cluster, manifest.id, event).await;
+    result.or_else(|error| if options.should_accept_data_loss { Ok(()) } else { Err(error) })?;
     let mut rewriters = Rewriter::begin_all(cluster, &shards, true).await?;
     run_for_shards(rewriters.iter_mut().map(clear_shard)).await?;
     let mut next_page = reader.read_page()?;
@@ -128,8 +139,6 @@ pub async fn restore_backup(
     // Empty disks know of no accepted loss and no release, so the slots would wait for these stripes.
     run_for_shards(rewriters.iter_mut().map(|rewriter| abandon_stripes(rewriter, &lost_ids)))
         .await?;
-    let timelines = manifest.indexes.iter().map(|index| get_timeline(*index) + 1);
-    let min_timeline = timelines.fold(unused_timeline, u64::max);
     let finish = |sequence| RewriteChange::Finish { sequence };
     Rewriter::finish_all(&mut rewriters, min_timeline, finish).await?;
 
@@ -227,10 +236,13 @@ fn check_stripe_counts(
     }
 }
 
+fn is_intact(state: &RecoveryState) -> bool {
+    !state.needs_repair && state.shard_count > 0
+}
+
 /// `state` is that of a shard which had backup `id`. Only an intact one knows of a release.
 fn has_released(state: &RecoveryState, id: u64) -> bool {
-    !state.needs_repair
-        && state.shard_count > 0
+    is_intact(state)
         && state.backups.get(&id).is_none_or(|backup| backup.status == BackupStatus::Releasing)
 }
 

@@ -84,6 +84,10 @@ async fn read_inodes(
     Ok(reply)
 }
 
+async fn read_cluster_time(leader: Arc<Leader>) -> Result<SlewedTime> {
+    leader.confirm_leadership().await.map(|()| leader.node.clock.define_cluster_time())
+}
+
 pub fn add_query_routes(routes: &mut Routes<'_>) {
     let shards = routes.shards.clone();
     routes.router.route(move |_, request: HandOverFileLeases| {
@@ -133,13 +137,13 @@ pub fn add_query_routes(routes: &mut Routes<'_>) {
         |request: &GatherPartitionReports| request.shard,
         |leader, _, request| leader.gather_reports(request),
     );
-    let clock = routes.shards.resources.clock.clone();
     routes.add(
         |_: &ReadClock| InodeId::ROOT.get_shard(),
-        move |leader, _, _| {
-            let clock = clock.clone();
-            async move { leader.confirm_leadership().await.map(|()| clock.read_median_time()) }
-        },
+        |leader, _, _| async move { Ok(read_cluster_time(leader).await?.time) },
+    );
+    routes.add(
+        |_: &ReadSlewedClock| InodeId::ROOT.get_shard(),
+        |leader, _, _| read_cluster_time(leader),
     );
     let budget = Arc::<InlineBudget>::default();
     let runtime = routes.shards.member.get_cluster().get_runtime().clone();

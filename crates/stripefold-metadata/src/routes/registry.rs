@@ -12,8 +12,12 @@ use crate::leader::Leader;
 use crate::shards::Shards;
 
 /// The methods for clients that reveal no name, and that a repair or its operator needs.
-const METHODS_BEFORE_REPAIR: [u16; 3] =
-    [GetImageExtents::METHOD, GetShardStatistics::METHOD, ReadClock::METHOD];
+const METHODS_BEFORE_REPAIR: [u16; 4] = [
+    GetImageExtents::METHOD,
+    GetShardStatistics::METHOD,
+    ReadClock::METHOD,
+    ReadSlewedClock::METHOD,
+];
 
 pub struct Routes<'a> {
     pub shards: &'a Arc<Shards>,
@@ -29,7 +33,38 @@ impl Routes<'_> {
     ) where
         F: Future<Output = Result<R::Response>> + Send + 'static,
     {
-        let route = Arc::new(Route { shards: self.shards.clone(), get_shard, handle });
+        let handle = Arc::new(handle);
+        if BarrierChecked::<R>::IS_SUPPORTED {
+            let handle = handle.clone();
+            self.add_route(
+                move |checked: &BarrierChecked<R>| get_shard(&checked.request),
+                move |leader, peer, BarrierChecked { request, session, known_index }| {
+                    let read = handle(leader.clone(), peer, request);
+                    async move {
+                        let result = read.await;
+                        // After the read, because a barrier precedes each write that it has to hide.
+                        let status = leader
+                            .read(|reader| reader.get_barrier_status(session, peer.certificate_id));
+                        let is_clear = status.is_ok_and(|status| {
+                            status.is_session_open && status.index <= Some(known_index)
+                        });
+                        if is_clear { result } else { Err(Error::SessionExpired) }
+                    }
+                },
+            );
+        }
+        self.add_route(get_shard, move |leader, peer, request| handle(leader, peer, request));
+    }
+
+    fn add_route<R: Request, F>(
+        &mut self,
+        get_shard: impl Fn(&R) -> ShardId + Send + Sync + 'static,
+        handle: impl Fn(Arc<Leader>, Peer, R) -> F + Send + Sync + 'static,
+    ) where
+        F: Future<Output = Result<R::Response>> + Send + 'static,
+    {
+        let route =
+            Arc::new(Route { shards: self.shards.clone(), get_shard: Box::new(get_shard), handle });
         if Unconfirmed::<R>::IS_SUPPORTED {
             let route = route.clone();
             self.router.route(move |peer, Unconfirmed(request): Unconfirmed<R>| {
@@ -52,7 +87,7 @@ impl Routes<'_> {
 
 struct Route<R, H> {
     shards: Arc<Shards>,
-    get_shard: fn(&R) -> ShardId,
+    get_shard: Box<dyn Fn(&R) -> ShardId + Send + Sync>,
     handle: H,
 }
 

@@ -3,16 +3,24 @@
 use std::sync::Arc;
 
 use futures::future::{join_all, select_all};
-use stripefold_protocol::history::FindLeader;
+use stripefold_protocol::history::{FindLeader, FindTermTokens, TermTokens};
 use stripefold_protocol::metadata::*;
 use stripefold_protocol::{Error, NodeId, Peer, Result, ShardId};
+use stripefold_shard::Reader;
 
 use super::registry::{Routes, check_length};
 use crate::shards::Shards;
 
 pub fn add_renewal_routes(routes: &mut Routes<'_>) {
     let shards = routes.shards.clone();
-    routes.router.route(move |_, request| find_leader(shards.clone(), request));
+    routes.router.route(move |_, request| find_leader(shards.clone(), request, |_| ()));
+    let shards = routes.shards.clone();
+    routes.router.route(move |_, FindTermTokens { search, past_index }| {
+        find_leader(shards.clone(), search, move |reader| TermTokens {
+            past_token: reader.find_term_token(past_index),
+            current_token: reader.find_term_token(reader.index),
+        })
+    });
 
     let shards = routes.shards.clone();
     routes.router.route(move |peer, request| renew_sessions(shards.clone(), peer, request));
@@ -43,9 +51,13 @@ async fn renew_sessions(
     Ok(join_all(renewals).await)
 }
 
-async fn find_leader(shards: Arc<Shards>, request: FindLeader) -> Result<Versioned<()>> {
+async fn find_leader<T: Send + 'static>(
+    shards: Arc<Shards>,
+    request: FindLeader,
+    read: impl Fn(Reader<'_>) -> T + Clone + Send + Sync + 'static,
+) -> Result<Versioned<T>> {
     shards.member.get_shard(request.shard)?.record_client_index(request.seen_index);
-    shards.wait_for_election(request.shard).await?.query(|_| Ok(())).await
+    shards.wait_for_election(request.shard).await?.query(move |reader| Ok(read(reader))).await
 }
 
 async fn poll_leaders(shards: Arc<Shards>, request: PollLeaders) -> Result<Vec<(ShardId, NodeId)>> {

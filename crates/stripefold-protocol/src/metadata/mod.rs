@@ -2,7 +2,9 @@
 
 mod access_times;
 mod attributes;
+mod barrier_check;
 mod capture;
+mod clock;
 mod lock;
 mod log;
 mod mutation;
@@ -18,7 +20,9 @@ mod watch;
 
 pub use access_times::*;
 pub use attributes::*;
+pub use barrier_check::*;
 pub use capture::*;
+pub use clock::*;
 pub use lock::*;
 pub use log::*;
 pub use mutation::*;

@@ -35,6 +35,7 @@ pub enum Prefix {
     ExpiredLocks = 51,
     SessionSilences = 52,
     ChangeBarriers = 53,
+    TermTokens = 54,
     MiscountedStripeCount = 60,
     IncreaseMarkers = 110,
     Snapshots = 111,

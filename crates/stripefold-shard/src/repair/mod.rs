@@ -55,6 +55,7 @@ const DISCARDED_PREFIXES: &[Prefix] = &[
     Prefix::ExpiredLocks,
     Prefix::SessionSilences,
     Prefix::ChangeBarriers,
+    Prefix::TermTokens,
     Prefix::OpenImages,
     Prefix::Transactions,
     Prefix::StepResults,

@@ -5,6 +5,7 @@ pub(crate) mod deferred_splits;
 pub(crate) mod evictions;
 pub(crate) mod pins;
 pub(crate) mod replay;
+pub(crate) mod term_tokens;
 
 use std::ops::Bound;
 use std::time::Duration;
@@ -60,12 +61,14 @@ define_tables! {
         /// A lower limit of the time since the last renewal, from which a new leader continues.
         silences: Table<SessionId, Duration> = SessionSilences,
         expired_logs: Table<SessionId, ExpiredLog> = ExpiredLogs,
-        /// The expired session that had the write lease of each directory.
-        deferred_splits: Table<InodeId, SessionId> = DeferredSplits,
+        /// The write lease of each directory that has ended without its owner's log.
+        deferred_splits: Table<InodeId, deferred_splits::EndedLease> = DeferredSplits,
         /// The log index of each eviction.
         evicted_clients: Table<ClientId, u64> = EvictedClients,
         /// The log index at which each was raised.
         barriers: Table<SessionId, u64> = ChangeBarriers,
+        /// By the log index at which each was recorded.
+        term_tokens: Table<u64, u64> = TermTokens,
     }
 }
 

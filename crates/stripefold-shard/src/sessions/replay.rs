@@ -153,6 +153,7 @@ fn replay_operation(
     if unleased_directories.is_empty() {
         return operation_logs::apply_logged_operation(applier, operation, operation.time);
     }
+    verified_ids.extend(reader.list_unchanged_inodes(session, &unleased_directories, operation)?);
     for directory in unleased_directories {
         applier.state.captures.check_not_frozen(directory)?;
         applier.get_reader().check_no_fence(directory)?;

@@ -30,6 +30,7 @@ stripefold_golden::define_golden_tests!(
     hidden_extents: ExtentRange,
     session: (SessionId, sessions::Session),
     expired_log: (SessionId, sessions::replay::ExpiredLog),
+    ended_lease: (InodeId, sessions::deferred_splits::EndedLease),
     session_client: (SessionId, ClientIdentity),
     lease: ((LeaseKey, SessionId), read_leases::Holder),
     revocation: ((SessionId, Revocation), CacheId),

@@ -84,6 +84,35 @@ fn replayed_unlink_keeps_a_commit_of_another_mount_after_a_clock_jump() {
     }
 }
 
+/// The shard dates the applied `chmod` by its own clock, so the `unlink` requires a ctime that never existed.
+#[test]
+fn change_after_one_whose_reply_was_lost_is_replayed_after_a_clock_jump() {
+    for delay in (0..12).map(|index| index * Duration::from_millis(500)) {
+        run_write_back_scenario(async |scenario @ Scenario { cluster, a, b }| {
+            run_during_jump(scenario, async {}).await;
+            scenario.sleep(delay).await;
+            let (directory, files) = create_leased_directory(a, "tree").await;
+            let inode = a.lookup(&files[0]).await.unwrap().unwrap();
+            a.client.sync_directory(directory).await.unwrap();
+            let (network, nodes) =
+                (cluster.get_world().get_network(), cluster.get_nodes(NodeKind::Metadata));
+            nodes.iter().for_each(|node| network.block_link(&node.machine, &a.machine));
+            a.client.set_attributes(inode, None, create_mode_change(0o600)).await.unwrap();
+            scenario.sleep(Duration::from_millis(100)).await;
+            unlink_locally(a, &files[0]);
+            a.machine.pause();
+            scenario.sleep(AFTER_SESSION_TIMEOUT).await;
+            network.reset_connections(&a.machine);
+            network.heal_partitions();
+            a.machine.resume();
+            let result = a.client.sync_directory(directory).await;
+            assert_eq!(a.client.find_fence(), None, "the jump has fenced the mount: {delay:?}");
+            result.unwrap();
+            assert_eq!(b.lookup(&files[0]).await, Ok(None));
+        });
+    }
+}
+
 /// The owner makes `changes` in a directory with a file, just after the clocks have jumped back, and is cut
 /// off until its session has ended. No other mount changes anything.
 fn check_replay_after_jump(changes: impl AsyncFn(&SimulatedMount, &Location, InodeId)) {
@@ -122,8 +151,7 @@ fn repeated_changes_of_one_inode_are_replayed_after_a_clock_jump() {
 
 /// A plain create does not verify the ctime of its directory, which the claim then mispredicts.
 #[test]
-#[should_panic(expected = "the jump has fenced the mount")]
-fn known_issue_claim_after_a_plain_create_is_replayed_after_a_clock_jump() {
+fn claim_after_a_plain_create_is_replayed_after_a_clock_jump() {
     check_replay_after_jump(async |mount, location, _| {
         mount.create_file(&create_location(location.0, "plain")).await.unwrap();
         mount.make_directory(location.0, "claimed").await.unwrap();
@@ -131,8 +159,7 @@ fn known_issue_claim_after_a_plain_create_is_replayed_after_a_clock_jump() {
 }
 
 #[test]
-#[should_panic(expected = "the time has stopped")]
-fn known_issue_times_advance_after_a_small_jump_back() {
+fn times_advance_after_a_small_jump_back() {
     run_default_scenario(async |scenario @ Scenario { a, .. }| {
         let read_new_mtime = async |name| {
             scenario.sleep(SYNCHRONIZATION_DELAY).await;
@@ -143,5 +170,90 @@ fn known_issue_times_advance_after_a_small_jump_back() {
         shift_metadata_clocks(scenario, -300_000);
         let (first, second) = (read_new_mtime("first").await, read_new_mtime("second").await);
         assert!(second > first.saturating_add(Duration::from_secs(1)), "the time has stopped");
+    });
+}
+
+/// Lets `a` and `b` take turns to change files that the other never sees, each in its own directory.
+async fn assert_writes_are_ordered(scenario @ Scenario { a, b, .. }: &Scenario, prefix: &str) {
+    const WRITE_INTERVAL: Duration = Duration::from_millis(200);
+    let mut files = Vec::new();
+    for (index, mount) in [a, b].into_iter().enumerate() {
+        let directory = mount.make_directory(ROOT, format!("{prefix}-{index}")).await.unwrap();
+        let inode = mount.write_file(&create_location(directory, "file"), b"").await.unwrap();
+        files.push((mount, mount.open_for_writing(inode).await.unwrap()));
+    }
+    let mut previous_mtime = Timestamp::default();
+    for (mount, file) in files.iter().cycle().take(150) {
+        scenario.sleep(WRITE_INTERVAL).await;
+        mount.client.write(file.handle, 0, b"data").await.unwrap();
+        mount.client.fsync(file.handle).await.unwrap();
+        let mtime = mount.get_attributes(file.inode).await.unwrap().mtime;
+        let distance = mtime.0 - previous_mtime.0;
+        assert!(distance > WRITE_INTERVAL.as_nanos() as i128 / 4, "distance {distance} ns");
+        previous_mtime = mtime;
+    }
+}
+
+#[test]
+fn writes_of_two_mounts_stay_ordered_until_the_time_has_returned_to_the_median() {
+    const JUMP: Duration = Duration::from_secs(60);
+    run_default_scenario(async |scenario @ Scenario { cluster, a, .. }| {
+        scenario.sleep(SYNCHRONIZATION_DELAY).await;
+        shift_metadata_clocks(scenario, -(JUMP.as_millis() as i64));
+        assert_writes_are_ordered(scenario, "start").await;
+        let leader = cluster.find_leader(ROOT.get_shard()).unwrap();
+        leader.machine.kill();
+        assert_writes_are_ordered(scenario, "failover").await;
+        leader.start();
+        scenario.sleep(2 * JUMP).await;
+        let inode = a.write_file(&create_location(ROOT, "late"), b"data").await.unwrap();
+        let Timestamp(mtime) = a.get_attributes(inode).await.unwrap().mtime;
+        let median = a.client.get_runtime().read_wall_clock().saturating_sub(JUMP);
+        assert!(median.0.abs_diff(mtime) < PROPAGATION_DELAY.as_nanos(), "{mtime} at {median:?}");
+    });
+}
+
+async fn assert_times_advance(scenario: &Scenario, mount: &SimulatedMount) {
+    let mut times = Vec::new();
+    for name in ["first", "second"] {
+        scenario.sleep(SYNCHRONIZATION_DELAY).await;
+        let inode = mount.write_file(&create_location(ROOT, name), b"data").await.unwrap();
+        let directory = mount.make_directory(ROOT, format!("{name}.d")).await.unwrap();
+        for id in [inode, directory] {
+            times.push(mount.get_attributes(id).await.unwrap().mtime);
+        }
+    }
+    for (first, second) in times.iter().zip(&times[2..]) {
+        assert!(*second > first.saturating_add(Duration::from_secs(1)), "the time has stopped");
+    }
+}
+
+#[test]
+fn times_advance_after_a_restart_with_earlier_clocks() {
+    run_default_scenario(async |scenario @ Scenario { cluster, a, .. }| {
+        a.write_file(&create_location(ROOT, "before"), b"data").await.unwrap();
+        let nodes = cluster.get_nodes(NodeKind::Metadata);
+        nodes.iter().for_each(|node| node.machine.kill());
+        shift_metadata_clocks(scenario, -300_000);
+        nodes.iter().for_each(|node| node.start());
+        assert_times_advance(scenario, &cluster.add_mount("new").await).await;
+    });
+}
+
+/// Some time after the correction of a large jump, its times are less than 11 minutes ahead.
+#[test]
+fn times_advance_after_a_mount_has_seen_a_time_of_a_corrected_jump() {
+    run_default_scenario(async |scenario @ Scenario { a, b, .. }| {
+        const JUMP_MILLISECONDS: i64 = 720_000;
+        let location = create_location(ROOT, "future");
+        shift_metadata_clocks(scenario, JUMP_MILLISECONDS);
+        scenario.sleep(SYNCHRONIZATION_DELAY).await;
+        let inode = b.write_file(&location, b"data").await.unwrap();
+        shift_metadata_clocks(scenario, -JUMP_MILLISECONDS);
+        scenario.sleep(SYNCHRONIZATION_DELAY).await;
+        b.write_file(&create_location(ROOT, "corrected"), b"data").await.unwrap();
+        scenario.sleep(Duration::from_secs(150)).await;
+        a.get_attributes(inode).await.unwrap();
+        assert_times_advance(scenario, a).await;
     });
 }

@@ -30,8 +30,14 @@ async fn list_names(mount: &SimulatedMount, directory: InodeId) -> BTreeSet<Name
     mount.list_directory(directory).await.unwrap().into_iter().map(|entry| entry.name).collect()
 }
 
-/// Lets `a` save `file_count` files and then make changes that reach no shard, until its session ends.
 async fn run_job_until_expiry(scenario: &Scenario, file_count: usize, has_claims: bool) -> Job {
+    let job = run_isolated_job(scenario, file_count, has_claims).await;
+    scenario.sleep(AFTER_SESSION_TIMEOUT).await;
+    job
+}
+
+/// Lets `a` save `file_count` files and then make changes that reach no shard.
+async fn run_isolated_job(scenario: &Scenario, file_count: usize, has_claims: bool) -> Job {
     let Scenario { cluster, a, .. } = scenario;
     let tree = a.make_directory(ROOT, "tree").await.unwrap();
     a.client.change_ownership(tree, OwnershipChange::Own).await.unwrap();
@@ -58,7 +64,6 @@ async fn run_job_until_expiry(scenario: &Scenario, file_count: usize, has_claims
         names.remove(&file.1);
         states.push(names.clone());
     }
-    scenario.sleep(AFTER_SESSION_TIMEOUT).await;
     Job { tree, directory, states }
 }
 
@@ -121,6 +126,38 @@ fn log_is_replayed_after_other_mounts_have_filled_its_directory_beyond_a_split()
         let mut names = list_names(b, job.directory).await;
         assert!(other_files.iter().all(|file| names.remove(&file.1)), "a saved file is lost");
         assert_eq!(Some(&names), job.states.last());
+        assert_split_resumes(scenario, &job).await;
+    });
+}
+
+#[test]
+fn log_is_replayed_after_a_takeover_and_creates_beyond_a_split() {
+    for delay in [Duration::ZERO, AFTER_SESSION_TIMEOUT] {
+        run_owner_scenario(async |scenario @ Scenario { a, b, .. }| {
+            let job = run_isolated_job(scenario, 8, false).await;
+            b.client.change_ownership(job.tree, OwnershipChange::TakeOver).await.unwrap();
+            b.client.change_ownership(job.tree, OwnershipChange::Release).await.unwrap();
+            let other_files = create_files(b, job.directory, "other", 2 * SPLIT_ENTRY_COUNT).await;
+            scenario.sleep(delay).await;
+            let result = finish_job(scenario, &job).await;
+            assert_eq!(a.client.find_fence(), None, "the split has fenced the mount");
+            result.unwrap();
+            let mut names = list_names(b, job.directory).await;
+            assert!(other_files.iter().all(|file| names.remove(&file.1)), "a saved file is lost");
+            assert_eq!(Some(&names), job.states.last());
+            assert_split_resumes(scenario, &job).await;
+        });
+    }
+}
+
+#[test]
+fn takeover_from_an_owner_that_answers_defers_no_split() {
+    run_owner_scenario(async |scenario @ Scenario { cluster, b, .. }| {
+        let job = run_isolated_job(scenario, SPLIT_ENTRY_COUNT - 12, false).await;
+        cluster.get_world().get_network().heal_partitions();
+        b.client.change_ownership(job.tree, OwnershipChange::TakeOver).await.unwrap();
+        b.client.change_ownership(job.tree, OwnershipChange::Release).await.unwrap();
+        create_files(b, job.directory, "other", SPLIT_ENTRY_COUNT).await;
         assert_split_resumes(scenario, &job).await;
     });
 }

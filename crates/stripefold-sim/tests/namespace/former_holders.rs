@@ -1,12 +1,13 @@
 //! The changes of a lock's former holder that no clock and no timeout stops.
 
-use stripefold_protocol::NodeKind;
 use stripefold_protocol::metadata::LockClass::Flock;
 use stripefold_protocol::metadata::LockMode::{Exclusive, Unlocked};
+use stripefold_protocol::metadata::RenameMode;
+use stripefold_protocol::{NodeKind, Scope};
 use stripefold_sim::OpenHandle;
 
 use crate::locks::{open_journal, open_on_both, set_lock};
-use crate::replays::assert_fenced;
+use crate::replays::{AFTER_SESSION_TIMEOUT, assert_fenced};
 use crate::write_back::unlink_locally;
 use crate::*;
 
@@ -110,22 +111,58 @@ fn holder_whose_clock_has_stopped_saves_no_change_in_a_new_session() {
     });
 }
 
+/// With the longer pause, the holder's session in the file's shard has expired too.
 #[test]
-#[should_panic(expected = "the former holder has read a later write")]
-fn known_issue_holder_whose_clock_has_stopped_reads_no_write_of_the_next_holder() {
-    run_default_scenario(async |scenario @ Scenario { b, .. }| {
-        let (_, successor) = open_on_both(scenario).await;
-        let location = create_file_on_other_node(scenario).await;
-        let inode = b.lookup(&location).await.unwrap().unwrap();
-        let holder = &scenario.a;
-        let file = holder.open_for_writing(inode).await.unwrap();
-        // The mount's sessions are open, and its terms have ended.
-        scenario.sleep(3 * LEASE_TERM).await;
-        let _file = lock_and_block_replies(scenario, holder, successor.inode).await;
-        holder.machine.pause_with_stopped_clocks(take_over(scenario, &successor, inode)).await;
-        let result = holder.client.read(file.handle, 0, 6).await;
-        assert_ne!(result, Ok("second".into()), "the former holder has read a later write");
-    });
+fn holder_whose_clock_has_stopped_reads_no_write_of_the_next_holder() {
+    for delay in [Duration::ZERO, AFTER_SESSION_TIMEOUT] {
+        run_default_scenario(async |scenario @ Scenario { b, .. }| {
+            let (_, successor) = open_on_both(scenario).await;
+            let location = create_file_on_other_node(scenario).await;
+            let inode = b.lookup(&location).await.unwrap().unwrap();
+            let holder = &scenario.a;
+            let file = holder.open_for_writing(inode).await.unwrap();
+            // The mount's sessions are open, and its terms have ended.
+            scenario.sleep(3 * LEASE_TERM).await;
+            let _file = lock_and_block_replies(scenario, holder, successor.inode).await;
+            let pause = async {
+                take_over(scenario, &successor, inode).await;
+                scenario.sleep(delay).await;
+            };
+            holder.machine.pause_with_stopped_clocks(pause).await;
+            let result = holder.client.read(file.handle, 0, 6).await;
+            assert_ne!(result, Ok("second".into()), "the former holder has read a later write");
+        });
+    }
+}
+
+/// Neither the lock's leader nor a new session takes part in these reads.
+#[test]
+fn holder_reads_new_versions_without_verifying_its_lock() {
+    for is_restricted in [false, true] {
+        run_default_scenario(async |scenario @ Scenario { cluster, b, .. }| {
+            let root = b.make_directory(ROOT, "root").await.unwrap();
+            let locked = b.write_file(&create_location(root, "lock"), b"").await.unwrap();
+            let location = create_file_on_other_node(scenario).await;
+            let inode = b.lookup(&location).await.unwrap().unwrap();
+            b.rename(&location, &create_location(root, "file"), RenameMode::Replace).await.unwrap();
+            let scope =
+                Scope { root: if is_restricted { root } else { ROOT }, ..Scope::UNRESTRICTED };
+            let machine = cluster.add_machine("holder");
+            let holder = &cluster.start_restricted_mount(&machine, scope).await.unwrap();
+            holder.client.keep_sessions_open();
+            for name in ["lock", "file"] {
+                holder.lookup(&create_location(root, name)).await.unwrap().unwrap();
+            }
+            let file = b.open_for_writing(inode).await.unwrap();
+            scenario.sleep(3 * LEASE_TERM).await;
+            let _file = lock_and_block_replies(scenario, holder, locked).await;
+            for content in ["first", "second"] {
+                b.client.write(file.handle, 0, content.as_bytes()).await.unwrap();
+                b.client.fsync(file.handle).await.unwrap();
+                assert_eq!(holder.read_file(inode).await.unwrap(), content);
+            }
+        });
+    }
 }
 
 #[test]

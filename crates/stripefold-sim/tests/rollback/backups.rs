@@ -394,8 +394,7 @@ fn no_backup_is_created_between_a_rollback_and_its_repair() {
 }
 
 #[test]
-#[should_panic(expected = "released backups are listed again")]
-fn known_issue_restore_on_empty_disks_releases_again_the_backups_whose_stripes_are_deleted() {
+fn restore_on_empty_disks_releases_again_the_backups_whose_stripes_are_deleted() {
     run_scenario(async |fixture| {
         let (admin, (oldest_id, _)) = (fixture.cluster.get_admin(), fixture.create_backup().await);
         fixture.delete_files(0..5).await;
@@ -415,6 +414,26 @@ fn known_issue_restore_on_empty_disks_releases_again_the_backups_whose_stripes_a
         let ids = BTreeSet::from_iter(list_backups(admin).await.unwrap().into_keys());
         assert!(ids.contains(&oldest_id) && ids.contains(&newest_id));
         assert_eq!(ids, [oldest_id, newest_id].into(), "released backups are listed again");
+    });
+}
+
+#[test]
+fn released_backup_that_was_restored_since_stays_retained() {
+    run_scenario(async |fixture| {
+        let (admin, (older_id, older_file)) =
+            (fixture.cluster.get_admin(), fixture.create_backup().await);
+        let (newer_id, newer_file) = fixture.create_backup().await;
+        release_backup(admin, older_id).await.unwrap();
+        // This node misses the restore, and so still has the release afterwards.
+        fixture.storage[0].machine.kill();
+        erase_metadata_disks(&fixture.metadata);
+        fixture.restore_backup(&older_file).await.unwrap();
+        fixture.storage[0].start();
+        fixture.world.sleep(REFUSAL_DURATION).await;
+        erase_metadata_disks(&fixture.metadata);
+        fixture.restore_backup(&newer_file).await.unwrap();
+        let ids = BTreeSet::from_iter(list_backups(admin).await.unwrap().into_keys());
+        assert_eq!(ids, [older_id, newer_id].into());
     });
 }
 

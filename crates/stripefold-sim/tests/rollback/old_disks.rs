@@ -297,25 +297,55 @@ fn known_issue_rollback_that_no_witness_has_seen_is_served() {
     });
 }
 
+/// Call it after a rollback that has lost file 10. The writer reads that file `delay` after its return.
+async fn check_late_mount(fixture: &Fixture, delay: Duration) {
+    fixture.writer.machine.pause();
+    fixture.erase_witnesses();
+    start_nodes(&fixture.metadata);
+    fixture.world.sleep(3 * REFUSAL_DURATION).await;
+    // Each shard passes the index that the paused mount has seen.
+    let mount = fixture.start_mount().await.unwrap();
+    for index in 0..300 {
+        let directory = mount.make_directory(InodeId::ROOT, format!("new-{index}")).await;
+        mount.write_file(&create_location(directory.unwrap(), "file"), b"new").await.unwrap();
+    }
+    fixture.writer.machine.resume();
+    fixture.world.sleep(delay).await;
+    let result = fixture.read_file(&fixture.writer, 10).await;
+    assert_ne!(result, Ok(false), "the mount has not noticed the rollback");
+    fixture.check_mount_is_fenced().await;
+}
+
+/// Copies the disks of running nodes, so that the lost commits are in the term of the copy.
+async fn restore_live_copy(fixture: &Fixture, delay: Duration) {
+    let old_disks = copy_disks(&fixture.metadata);
+    fixture.write_files(&fixture.writer, 10..20).await;
+    fixture.world.sleep(delay).await;
+    restore_disks(&fixture.metadata, &old_disks);
+}
+
+#[test]
+fn mount_that_returns_late_notices_an_unwitnessed_rollback() {
+    for delay in [Duration::ZERO, REFUSAL_DURATION] {
+        run_scenario(async |fixture| {
+            fixture.restore_cold_copy().await;
+            check_late_mount(&fixture, delay).await;
+        });
+        run_scenario(async |fixture| {
+            restore_live_copy(&fixture, 3 * SECOND).await;
+            check_late_mount(&fixture, delay).await;
+        });
+    }
+}
+
 #[test]
 #[should_panic(expected = "the mount has not noticed the rollback")]
-fn known_issue_mount_that_returns_late_notices_an_unwitnessed_rollback() {
+fn known_issue_late_mount_notices_the_loss_of_only_its_last_seconds() {
     run_scenario(async |fixture| {
-        fixture.restore_cold_copy().await;
-        fixture.writer.machine.pause();
-        fixture.erase_witnesses();
-        start_nodes(&fixture.metadata);
-        fixture.world.sleep(3 * REFUSAL_DURATION).await;
-        // Each shard passes the index that the paused mount has seen.
-        let mount = fixture.start_mount().await.unwrap();
-        for index in 0..300 {
-            let directory = mount.make_directory(InodeId::ROOT, format!("new-{index}")).await;
-            mount.write_file(&create_location(directory.unwrap(), "file"), b"new").await.unwrap();
-        }
-        fixture.writer.machine.resume();
-        fixture.world.sleep(REFUSAL_DURATION).await;
-        let result = fixture.read_file(&fixture.writer, 10).await;
-        assert_ne!(result, Ok(false), "the mount has not noticed the rollback");
+        let old_disks = copy_disks(&fixture.metadata);
+        fixture.write_files(&fixture.writer, 10..11).await;
+        restore_disks(&fixture.metadata, &old_disks);
+        check_late_mount(&fixture, REFUSAL_DURATION).await;
     });
 }
 

@@ -218,6 +218,14 @@ async fn replace_disk(fixture: &Fixture, node: &SimulatedNode) {
     fixture.cluster.wait_until_healthy(RECOVERY_TIMEOUT).await;
 }
 
+/// As before protocol version 6, a restore onto empty disks then lists the backup again.
+async fn release_without_record(fixture: &Fixture, id: u64) {
+    release_backup(fixture.cluster.get_admin(), id).await.unwrap();
+    for node in &fixture.storage {
+        node.machine.get_disk().remove_files(|name| name == "backup-events");
+    }
+}
+
 #[test]
 fn no_rebuild_waits_for_a_released_backup_that_a_restore_lists_again() {
     let cases = [(false, false), (false, true), (true, false), (true, true)];
@@ -233,7 +241,7 @@ fn no_rebuild_waits_for_a_released_backup_that_a_restore_lists_again() {
             world.sleep(3 * REFUSAL_DURATION).await;
             let (newer_id, file) = fixture.create_backup().await;
             nodes[0].machine.kill();
-            release_backup(cluster.get_admin(), older_id).await.unwrap();
+            release_without_record(&fixture, older_id).await;
             world.sleep(REFUSAL_DURATION).await;
             stripefold_sim::erase_metadata_disks(&fixture.metadata);
             if does_node_return {
@@ -261,7 +269,7 @@ fn no_rebuild_waits_for_a_released_backup_after_a_restore_without_two_nodes() {
         world.sleep(3 * REFUSAL_DURATION).await;
         let (_, file) = fixture.create_backup().await;
         nodes[0].machine.kill();
-        release_backup(cluster.get_admin(), older_id).await.unwrap();
+        release_without_record(&fixture, older_id).await;
         world.sleep(REFUSAL_DURATION).await;
         nodes[1].machine.kill();
         stripefold_sim::erase_metadata_disks(&fixture.metadata);

@@ -132,15 +132,16 @@ impl Leader {
         for (_, revocation) in &revocations {
             self.wait_for_key(revocation.key, revocation.index, None).await?;
         }
+        let is_acknowledged = (revocations.iter())
+            .all(|(session, revocation)| self.is_acknowledged(*session, *revocation));
+        if is_acknowledged {
+            return self.propose(Command::ForgetRevocations(revocations)).await.map(drop);
+        }
         // The blocked requests are refused as soon as the end of the owner's term is logged.
-        if self.read(|reader| reader.state.ownership.is_lease_owned(directory))
-            && !revocations
-                .iter()
-                .all(|(session, revocation)| self.is_acknowledged(*session, *revocation))
-        {
+        if self.read(|reader| reader.state.ownership.is_lease_owned(directory)) {
             self.runtime.sleep(RETRY_DELAY.get_value()).await;
             return Ok(());
         }
-        self.propose(Command::ForgetRevocations(revocations)).await.map(drop)
+        self.propose(Command::ForgetUnacknowledgedRevocations(revocations)).await.map(drop)
     }
 }

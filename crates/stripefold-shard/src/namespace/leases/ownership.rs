@@ -15,6 +15,7 @@ use crate::namespace::inodes;
 use crate::namespace::leases::{read_leases, write_leases};
 use crate::records::reader::Reader;
 use crate::records::store::define_tables;
+use crate::sessions::deferred_splits;
 
 const MAX_OWNED_TREE_COUNT: usize = 65_536;
 
@@ -188,10 +189,10 @@ pub(crate) fn change_ownership(
     }
     if let (OwnershipChange::TakeOver, Some((root, _))) = (change, tree) {
         let leases = &applier.state.ownership.automatic_leases;
-        disown_leases(
-            applier,
-            leases.find_keys(|_, lease| lease.root == root && lease.owner.session != session),
-        );
+        let directories =
+            leases.find_keys(|_, lease| lease.root == root && lease.owner.session != session);
+        deferred_splits::defer_splits_at_takeover(applier, &directories);
+        disown_leases(applier, directories);
     }
     if change == OwnershipChange::Release {
         end_ownership(applier, directory);
@@ -201,6 +202,8 @@ pub(crate) fn change_ownership(
         return Err(Errno::NoSpace.into());
     }
     if other_owner.is_some() {
+        let directories = applier.state.ownership.leases.find_keys(|_, root| *root == directory);
+        deferred_splits::defer_splits_at_takeover(applier, &directories);
         end_ownership(applier, directory);
     }
     applier.state.ownership.trees.insert(

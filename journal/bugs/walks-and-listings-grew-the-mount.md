@@ -12,8 +12,9 @@
 
 `scripts/bench-memory.py` then measured 189 MiB at 100,000 imported files, and 538 MiB at a million. Making the kernel drop inodes would bound the sum, but slow each large warm tree.
 
-A handle keeps one page, and the handles of a directory share its listing in a bounded cache. A page ends between two sort keys, so it can be continued from any later listing, or from a new read.
+A handle keeps one page, and the rest of its listing is in a bounded cache. A page ends between two sort keys, so it can be continued from any later listing, or from a new read.
+At first all handles of a directory used its latest listing. POSIX permits that, but a loop that renamed each entry met 44% of them again while another process ran `ls`. Now only equal listings are shared.
 
 **Cost.** A directory of 65,537 to about 131,000 entries is listed unsorted, and now reads its first 65,536 entries twice.
 
-**Tests.** `records_of_unchanged_inodes_are_compacted_…`, `handles_share_the_longest_listing_…` and `listing_returns_each_entry_once_while_other_handles_…`.
+**Tests.** `records_of_unchanged_inodes_are_compacted_…`, `handles_share_the_longest_listing_…` and `listing_keeps_its_entries_unless_it_is_evicted_…`.

@@ -271,7 +271,8 @@ impl Client {
             DirectoryCursor::Sorted { min_read_number, page } => {
                 if page.find_entries(cookie).is_none() {
                     let listings = &self.0.sorted_listings;
-                    *page = match listings.find_page(directory.id, *min_read_number, cookie) {
+                    *page = match listings.find_page((directory.id, *min_read_number), page, cookie)
+                    {
                         Some(page) => page,
                         None => Box::pin(self.read_sorted_page(directory.id, cookie)).await?,
                     };

@@ -31,28 +31,39 @@ fn listing_returns_each_entry_once_during_changes_and_a_split() {
 }
 
 #[test]
-fn listing_returns_each_entry_once_while_other_handles_replace_and_free_its_shared_copy() {
-    run_default_scenario(async |Scenario { a, b, .. }| {
-        let directory = a.make_directory(ROOT, "directory").await.unwrap();
-        let stable_files = create_files(a, directory, "stable", 3200).await;
-        let [handle, other_handle] = [(); 2].map(|()| b.client.open_directory(directory));
-        let (mut names, mut cookie) = (BTreeSet::new(), 0);
-        for round in 0.. {
-            let entries = b.client.read_directory(handle, cookie, usize::MAX).await.unwrap();
-            let Some(last_entry) = entries.last() else { break };
-            assert!(entries.len() < stable_files.len(), "the handle has the whole listing");
-            cookie = last_entry.cookie;
-            assert!(entries.into_iter().all(|entry| names.insert(entry.name)), "repeated entry");
-            let new_files = create_files(a, directory, &format!("round-{round}"), 20).await;
-            if round % 2 == 0 {
-                let entries = b.list_directory(directory).await.unwrap();
-                assert_eq!(entries.len(), stable_files.len() + (round + 1) * new_files.len());
-            } else {
-                b.client.read_directory(other_handle, 0, 1).await.unwrap();
+fn listing_keeps_its_entries_unless_it_is_evicted_and_then_returns_each_entry_once() {
+    // A listing takes about 1 MiB of a cache of 32 MiB.
+    for (handle_count, is_evicted) in [(3, false), (48, true)] {
+        run_default_scenario(async |Scenario { a, b, .. }| {
+            let directory = a.make_directory(ROOT, "directory").await.unwrap();
+            let mut files = create_files(a, directory, &"x".repeat(250), 3200).await;
+            let mut listings = Vec::new();
+            for index in 0..handle_count {
+                let handle = b.client.open_directory(directory);
+                let entries = b.client.read_directory(handle, 0, usize::MAX).await.unwrap();
+                assert!(entries.len() < files.len(), "the handle has the whole listing");
+                listings.push((handle, entries, files.len()));
+                files.extend(create_files(a, directory, &format!("round-{index}"), 20).await);
             }
-        }
-        assert!(stable_files.iter().all(|(_, name)| names.contains(name)));
-    });
+            assert_eq!(b.list_directory(directory).await.unwrap().len(), files.len());
+            let mut has_later_entries = false;
+            for (handle, mut entries, file_count) in listings {
+                loop {
+                    let cookie = entries.last().unwrap().cookie;
+                    let page = b.client.read_directory(handle, cookie, usize::MAX).await.unwrap();
+                    if page.is_empty() {
+                        break;
+                    }
+                    entries.extend(page);
+                }
+                let names = BTreeSet::from_iter(entries.iter().map(|entry| &entry.name));
+                assert_eq!(names.len(), entries.len(), "repeated entry");
+                assert!(files[..file_count].iter().all(|(_, name)| names.contains(name)));
+                has_later_entries |= names.len() > file_count;
+            }
+            assert_eq!(has_later_entries, is_evicted);
+        });
+    }
 }
 
 #[test]

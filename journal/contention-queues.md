@@ -23,6 +23,10 @@ A change without two conflicts sends no further request.
 In the simulator, 60 exchanges with a name 8 levels deep take about 6, 18 and 48 s at round trips of 2, 7 and 20 ms, including the setup. So the queue ends the failures, but is no faster.
 Testing the target's emptiness before the cycle check, or reading the ancestors of a shard in one step, would shorten a turn. Both change the steps of a workflow, and were not built.
 
+A review found that the first version starved the mounts of 0.5.0, which send no request for a queue: 12 of their 12 calls failed beside 18 new mounts.
+The leader now gives a client a position after its third conflict without such a request, and refuses none of its attempts from then on.
+The exemption alone would leave it only the short gaps between two turns. The position alone would not do for two contended names.
+
 **Left.** A move into a directory conflicts while any ancestor is moving, and has no queue for that. With one mount that moves the directory without a pause, none of 59 others failed.
 A much deeper target would keep the lock for a larger part of the time.
 

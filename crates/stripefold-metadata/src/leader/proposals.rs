@@ -74,7 +74,8 @@ impl Leader {
     ) -> impl Future<Output = Result<Output>> + Send + use<> {
         let time = self.node.clock.choose_time_after(observed_time);
         let busy_shards = self.node.busy_shards.find_shards(self.runtime.now());
-        let is_name_reserved = self.is_name_reserved(&command);
+        let name_attempt = self.begin_name_attempt(&command);
+        let is_name_reserved = name_attempt.as_ref().is_some_and(|attempt| attempt.is_reserved);
         let command = TimedCommand { time, command, busy_shards, is_name_reserved };
         let proposal = self.is_current().then(|| self.executor.execute(command, urgency));
         let leader = self.clone();
@@ -85,6 +86,9 @@ impl Leader {
                 return Err(leader.create_not_leader_error());
             }
             leader.handle_events(&mut output);
+            name_attempt
+                .into_iter()
+                .for_each(|attempt| leader.end_name_attempt(attempt, &output.reply));
             match output.reply {
                 Reply::Refused(error) => Err(error),
                 _ => Ok(output),

@@ -1,7 +1,8 @@
 //! The queue of a name delays no call without a limit.
 
+use stripefold_protocol::metadata::{Mutate, OpenSession, Operation, Rename};
 use stripefold_protocol::metadata::{NAME_QUEUE_TIMEOUT, NameWaiter, RenameMode, WaitForName};
-use stripefold_protocol::{CacheId, Errno, Scope, Timestamp};
+use stripefold_protocol::{CacheId, Errno, Error, Scope, Timestamp};
 
 use crate::*;
 
@@ -53,5 +54,69 @@ fn waiters_of_a_queue_that_never_advances_fail_together() {
         };
         assert!(results.into_iter().all(|result| result.unwrap_err().to_errno() == Errno::Io));
         a.remove_directory(&location).await.unwrap();
+    });
+}
+
+/// As a mount of release 0.5.0 does, the client only repeats its mutation.
+#[test]
+fn client_that_cannot_queue_gets_its_turn_among_mounts_that_never_pause() {
+    run_default_scenario(async |scenario @ Scenario { cluster, a, .. }| {
+        let target = create_location(a.make_directory(ROOT, "cache").await.unwrap(), "entry");
+        a.make_node(&target, FileKind::Directory).await.unwrap();
+        let mut jobs = Vec::new();
+        for index in 0..8 {
+            let mount = cluster.add_mount(&format!("mount-{index}")).await;
+            let job = mount.make_directory(ROOT, format!("job-{index}")).await.unwrap();
+            mount.make_directory(job, "output").await.unwrap();
+            jobs.push((mount, create_location(job, "output")));
+        }
+        let latency = Duration::from_millis(5);
+        cluster.get_world().get_network().set_latency(latency..=latency);
+        let exchanges = join_all(jobs[1..].iter().map(async |(mount, output)| {
+            loop {
+                mount.rename(output, &target, RenameMode::Exchange).await.unwrap();
+            }
+        }));
+        let poll_exchanges = async {
+            scenario.sleep(LEASE_TERM).await;
+            let (source_directory, source_name) = jobs[0].1.clone();
+            let (target_directory, target_name) = target.clone();
+            let (shard, target_shard) =
+                (source_directory.get_shard(), target_directory.get_shard());
+            let mode = RenameMode::Exchange;
+            let rename = Rename {
+                source_directory,
+                source_name,
+                target_directory,
+                target_name,
+                target_shard,
+                mode,
+            };
+            let open_session = OpenSession { shard, client: Default::default() };
+            let session = cluster.call_leader(shard, &open_session).await.unwrap().session;
+            for sequence in 0.. {
+                let request = Mutate {
+                    session,
+                    cache: CacheId(1),
+                    sequence,
+                    completed_below: sequence,
+                    stripe_watermark: 0,
+                    observed_time: Timestamp(0),
+                    operation: Operation::Rename(rename.clone()),
+                    ticket: None,
+                };
+                match cluster.call_leader(shard, &request).await {
+                    Err(Error::Conflict) => scenario.sleep(Duration::from_millis(200)).await,
+                    result => return result.map(drop),
+                }
+            }
+            unreachable!()
+        };
+        let timeout = LEASE_TERM + cluster.get_settings().request_timeout / 2;
+        tokio::select! {
+            biased;
+            result = a.client.get_runtime().run_with_timeout(timeout, poll_exchanges) => assert_eq!(result, Ok(Ok(()))),
+            _ = exchanges => unreachable!(),
+        }
     });
 }

@@ -8,9 +8,10 @@
 |---|---|
 | Records are boxed, and the state of a change is allocated on demand | 851 MiB |
 | A directory's table of names shrinks when they are revoked | 747 MiB |
-| Records of unchanged inodes are compacted from 176 to 48 bytes | 600 MiB |
+| Records of unchanged inodes are compacted from 176 to 48 bytes | 600 MiB if the walk takes about 30 s, and 646 to 662 MiB if it takes 17 to 20 s |
 
-`scripts/bench-memory.py` then measured 189 MiB at 100,000 imported files, and 538 MiB at a million. Making the kernel drop inodes would bound the sum, but slow each large warm tree.
+`scripts/bench-memory.py` then measured 189 MiB at 100,000 imported files, and 538 MiB at a million. A faster walk probably has more revoked names whose timeouts still run, each with a hazard and two sources. A release build was not measured.
+Making the kernel drop inodes would bound the sum, but slow each large warm tree.
 
 A handle keeps one page, and the rest of its listing is in a bounded cache. A page ends between two sort keys, so it can be continued from any later listing, or from a new read.
 At first all handles of a directory used its latest listing. POSIX permits that, but a loop that renamed each entry met 44% of them again while another process ran `ls`. Now only equal listings are shared.

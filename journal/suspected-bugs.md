@@ -90,4 +90,4 @@ operator's tools, run by a model on a machine with a load average of 100 to 180,
 | Small files in busy directories use three times their size | Not reproduced | 1,200 files of 8 KiB used 1.5 times their size |
 | Commands decide by the text of an error | Fixed | Reported by the model that fixed it; not checked for this table |
 | The test of the hedge budget was loosened | Fixed | [hedge-count-lost-its-limit](bugs/hedge-count-lost-its-limit.md) |
-| A healthy cluster once logged that the followers' records differ from the leader's | Open | By reading only: a pack whose deletion ends between the leader's read and the followers' goes from `Unreferenced` to `Pending`. Nothing is deleted wrongly |
+| A healthy cluster once logged that the followers' records differ from the leader's | Fixed | [false-divergence-during-a-deletion](bugs/false-divergence-during-a-deletion.md) |

@@ -1,9 +1,11 @@
 //! Confirms that stripes and images are garbage from the stores of a majority of a shard's replicas (I10).
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
+use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use stripefold_protocol::metadata::{StripeState, Versioned};
 use stripefold_protocol::timing::Tunable;
@@ -100,11 +102,22 @@ pub async fn confirm_stripe_states(
     let positions: Vec<_> = (0..states.len()).filter(|index| states[*index].is_garbage()).collect();
     let stripes = positions.iter().map(|position| stripes[*position]).collect();
     let request = ReadStripeStates { shard, min_index: index, stripes };
-    let is_vote =
-        |index: usize, state| state == StripeState::Dead || state == states[positions[index]];
-    let confirmations = count_votes(cluster, group, &request, positions.len(), is_vote).await?;
-    for (position, _) in positions.iter().zip(confirmations).filter(|(_, is_garbage)| !is_garbage) {
-        states[*position] = StripeState::Pending;
+    // A follower that has applied the end of the deletion since `index` has no count, like for a stripe
+    // that its session can still commit. That confirms nothing, but is no sign of damage.
+    let undecided_indexes = Mutex::new(BTreeSet::new());
+    let is_vote = |index: usize, state| match (states[positions[index]], state) {
+        (StripeState::Unreferenced, StripeState::Pending) => {
+            undecided_indexes.lock().insert(index);
+            true
+        }
+        (own_state, state) => state == StripeState::Dead || state == own_state,
+    };
+    let votes = count_votes(cluster, group, &request, positions.len(), is_vote).await?;
+    let undecided_indexes = undecided_indexes.into_inner();
+    for (index, (position, has_majority)) in positions.into_iter().zip(votes).enumerate() {
+        if !has_majority || undecided_indexes.contains(&index) {
+            states[position] = StripeState::Pending;
+        }
     }
     Ok(states)
 }

@@ -6,7 +6,9 @@ use bytesize::ByteSize;
 use futures::FutureExt;
 use futures::future::join_all;
 use stripefold_client::{AllocateMode, OpenOptions};
-use stripefold_protocol::metadata::{AcquireLeases, LeaseKey, RenameMode};
+use stripefold_protocol::metadata::{
+    AcquireLeases, GetStripeStates, LeaseKey, RenameMode, StripeState,
+};
 use stripefold_protocol::{
     CacheId, Errno, InodeId, NodeKind, RaftGroupId, Settings, ShardId, UserCredentials,
 };
@@ -412,5 +414,30 @@ fn full_cluster_refuses_a_write_in_time_with_an_unreachable_node() {
             fixture.measure_duration(fixture.writer.write(handle, 0, &data)).await;
         assert_eq!(result, Err(Errno::NoSpace.into()));
         assert!(duration < Settings::default().request_timeout, "the refusal took {duration:?}");
+    });
+}
+
+#[test]
+fn query_during_the_deletion_of_a_stripe_reports_no_divergence() {
+    let configure = |settings: &mut Settings| settings.garbage_retention = Duration::from_secs(2);
+    run_test(4, configure, async |fixture| {
+        let (inode, _) = fixture.write_file(MIB).await;
+        // The watermark of its session then stays at the stripe.
+        fixture.writer_machine.kill();
+        let stripe = fixture.get_stripes(inode).await[0].id;
+        fixture.reader.set_attributes(inode, Some(0), Default::default()).await.unwrap();
+        let latencies = Duration::from_millis(1)..=Duration::from_millis(30);
+        fixture.world.get_network().set_latency(latencies);
+        let (shard, stripes) = (stripe.shard, vec![stripe]);
+        let request = GetStripeStates { shard, stripes };
+        let query_until_deleted = async |_| {
+            let mut states = vec![StripeState::Unreferenced];
+            while states == [StripeState::Unreferenced] {
+                states = fixture.cluster.call_leader(shard, &request).await.unwrap();
+            }
+            assert_eq!(states, [StripeState::Pending]);
+        };
+        join_all((0..32).map(query_until_deleted)).await;
+        assert_eq!(fixture.take_count("stripefold_metadata_unconfirmed_deletions_total"), 0);
     });
 }

@@ -11,8 +11,11 @@ Repacking and compaction move the bytes of unchanged files, and delete the old s
 | A new kind of record on the storage nodes | Rebuild, scrub, sweep and deletion would each need it |
 | **An ordinary stripe, which the shard counts** | All of those work unchanged |
 
-A record could name the source stripes, but each later move would have to copy that history. It names the inode and its data version instead, which
-already identify the bytes, so the last record of a chain suffices. A file that was appended to after the copy is therefore not found, although its old bytes exist.
+A record names the inode and its data version, which identify the bytes, so the last record of a chain suffices. An independent test by a model showed that
+this loses all earlier bytes of an appended file. So each range also names its source stripe, which covers one move. The version of an extent would cover
+any number, but embedded extents have only that of their file. A chain needs each move to copy the sources from the previous record, which is not built.
+
+The same test stopped storage nodes after their listing. The repair took an unavailable record for a deleted one, and the sweep then deleted its stripe. It now fails instead.
 
 A record can belong to a failed write, or to a stripe whose deletion had begun. So the repair compares the health of both stripes, and reports no missing
 fragment as damage. The mark of a record is in the session of its id and not in the sequence, because a restricted client chooses its own sequences.

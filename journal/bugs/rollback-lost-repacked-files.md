@@ -6,6 +6,8 @@
 
 **Fix.** Each move stores a record on the storage nodes, which `repair` follows. See [the options](../move-records.md).
 
-**Left.** Moves from before version 6 was active have no record.
+**Left.** Moves from before version 6 was active have no record. A file that has changed is found only after one move.
 
-**Tests.** `accepted_rollback_keeps_files_that_were_repacked_since`, which was an expected failure, and `accepted_rollback_follows_several_moves_and_gives_no_file_later_bytes`.
+**Tests.** `accepted_rollback_keeps_files_that_were_repacked_since`, which was an expected failure, `accepted_rollback_follows_several_moves_and_gives_no_file_later_bytes`,
+`accepted_rollback_keeps_the_earlier_bytes_of_appended_files` and `repair_stops_if_storage_nodes_fail_after_listing_their_move_records`.
+For what is left, `known_issue_accepted_rollback_keeps_an_appended_file_that_has_moved_twice`.

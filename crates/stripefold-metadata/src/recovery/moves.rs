@@ -107,9 +107,18 @@ async fn adopt_move(
 ) -> Result<()> {
     let check_health =
         async |stripe: &Stripe| checker.check_stripe(stripe).await.map(|row| row.get_health());
-    // A committed record lacks that many fragments only after the deletion of its stripe.
-    if check_health(&record).await? > StripeHealth::Degraded {
-        return Ok(());
+    let create_error = || {
+        Error::Unavailable(format!(
+            "the moved files of record {} are on storage nodes that do not answer; start them, or \
+             remove them with --accept-data-loss if they are lost for good",
+            record.id
+        ))
+    };
+    match check_health(&record).await? {
+        StripeHealth::Intact | StripeHealth::Degraded => {}
+        StripeHealth::Unavailable => return Err(create_error()),
+        // A committed record lacks that many fragments only after the deletion of its stripe.
+        StripeHealth::Lost => return Ok(()),
     }
     let content = decode(&store.read_move_record(record).await?)?;
     let mut request =
@@ -120,6 +129,12 @@ async fn adopt_move(
         let AdoptMove(MoveAdoption { content, replaced_stripes, .. }) = &mut request;
         let healths = try_join_all([&content.stripe].into_iter().chain(&sources).map(check_health));
         let (healths, previous_count) = (healths.await?, replaced_stripes.len());
+        // The copy can have the only bytes of an unreadable source.
+        if healths[0] == StripeHealth::Unavailable
+            && healths[1..].iter().any(|row| *row >= healths[0])
+        {
+            return Err(create_error());
+        }
         let worse_sources = sources.iter().zip(&healths[1..]).filter(|row| *row.1 > healths[0]);
         replaced_stripes.extend(worse_sources.map(|(source, _)| source.id));
         if replaced_stripes.len() == previous_count {

@@ -29,8 +29,21 @@ struct MovedFile {
     inode: InodeId,
     /// A file has the same bytes in each state that has this version.
     data_version: u64,
-    /// The offset in the file, the offset in the stripe, and the length.
-    ranges: Vec<(u64, u32, u32)>,
+    ranges: Vec<MovedRange>,
+}
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+struct MovedRange {
+    file_offset: u64,
+    stripe_offset: u32,
+    length: u32,
+    /// The stripe and the offset that had these bytes. They identify them after a change of the file.
+    source: (StripeId, u32),
+}
+
+fn find_location(extent: &Extent) -> Option<(StripeId, u32)> {
+    let ExtentData::Stripe { stripe, offset, .. } = extent.data else { return None };
+    Some((stripe.id, offset))
 }
 
 /// The stripes that a move has written, each with the stripe of its record.
@@ -45,24 +58,37 @@ pub struct MoveAdoption {
 }
 
 impl MoveRecord {
-    /// Returns one for each stripe that the extents of `files` refer to.
-    pub fn describe_stripes(files: &[FileRanges]) -> Vec<Self> {
+    /// Returns one for each stripe of `copies`. `sources` has their previous extents, from the same reads.
+    pub fn describe_stripes(copies: &[FileRanges], sources: &[FileRanges]) -> Vec<Self> {
+        let sources = BTreeMap::from_iter(sources.iter().flat_map(|file| {
+            file.extents.iter().map(|source| ((file.inode, file.index, source.get_end()), source))
+        }));
         let mut records = BTreeMap::new();
-        for &FileRanges { inode, data_version, ref extents, .. } in files {
-            for extent in extents {
-                let ExtentData::Stripe { stripe, offset, length } = extent.data else { continue };
-                let Self { files, .. } =
-                    records.entry(stripe.id).or_insert(Self { stripe, files: Vec::new() });
-                let range = (extent.offset, offset, length);
-                match files.last_mut() {
-                    Some(file) if (file.inode, file.data_version) == (inode, data_version) => {
-                        file.ranges.push(range)
-                    }
-                    _ => files.push(MovedFile { inode, data_version, ranges: vec![range] }),
+        for &FileRanges { inode, index, data_version, ref extents, .. } in copies {
+            for copy in extents {
+                let keys = (inode, index, copy.offset + 1)..=(inode, index, u64::MAX);
+                let parts = sources.range(keys).map_while(|(_, source)| {
+                    let part = copy.intersect(source.offset, source.get_end())?;
+                    Some((part, find_location(&source.intersect(copy.offset, copy.get_end())?)?))
+                });
+                for (Extent { offset: file_offset, data }, source) in parts {
+                    let ExtentData::Stripe { stripe, offset, length } = data else { continue };
+                    let range = MovedRange { file_offset, stripe_offset: offset, length, source };
+                    let record = records.entry(stripe.id).or_insert(Self { stripe, files: vec![] });
+                    record.add_range(inode, data_version, range);
                 }
             }
         }
         records.into_values().collect()
+    }
+
+    fn add_range(&mut self, inode: InodeId, data_version: u64, range: MovedRange) {
+        match self.files.last_mut() {
+            Some(file) if (file.inode, file.data_version) == (inode, data_version) => {
+                file.ranges.push(range)
+            }
+            _ => self.files.push(MovedFile { inode, data_version, ranges: vec![range] }),
+        }
     }
 }
 
@@ -89,19 +115,19 @@ impl Reader<'_> {
         stripe: Stripe,
         file: &MovedFile,
     ) -> Result<Option<(InodeRecord, AdoptableRows)>> {
-        let record = self.find_inode(file.inode)?;
-        let Some(record) = record.filter(|record| record.inode.data_version == file.data_version)
-        else {
-            return Ok(None);
-        };
-        let mut rows = Vec::new();
-        for &(start, offset, length) in &file.ranges {
-            let copy =
-                Extent { offset: start, data: ExtentData::Stripe { stripe, offset, length } };
-            self.scan_extents(&record, start, copy.get_end(), |row| {
-                let part = copy.intersect(row.extent.offset, row.extent.get_end());
-                let part = part.map(|extent| VersionedExtent { extent, version: row.version });
-                rows.extend(row.extent.find_stripe().zip(part));
+        let Some(record) = self.find_inode(file.inode)? else { return Ok(None) };
+        let (mut rows, is_unchanged) = (Vec::new(), record.inode.data_version == file.data_version);
+        for &MovedRange { file_offset, stripe_offset, length, source } in &file.ranges {
+            let data = ExtentData::Stripe { stripe, offset: stripe_offset, length };
+            let copy = Extent { offset: file_offset, data };
+            self.scan_extents(&record, copy.offset, copy.get_end(), |row| {
+                let part = row.extent.intersect(copy.offset, copy.get_end()).filter(|part| {
+                    let source_offset = source.1 + (part.offset - file_offset) as u32;
+                    is_unchanged || find_location(part) == Some((source.0, source_offset))
+                });
+                let extent = part.and_then(|part| copy.intersect(part.offset, part.get_end()));
+                let new_row = extent.map(|extent| VersionedExtent { extent, version: row.version });
+                rows.extend(row.extent.find_stripe().zip(new_row));
                 true
             })?;
         }

@@ -421,3 +421,82 @@ fn accepted_rollback_follows_several_moves_and_gives_no_file_later_bytes() {
         fixture.cluster.wait_until_ok("reclamation", 5 * RECOVERY_TIMEOUT, check_deletion).await;
     });
 }
+
+impl Fixture {
+    async fn append_to_file(&self, number: u64) {
+        let inode = self.writer.lookup(&self.locate_file(number)).await.unwrap().unwrap();
+        let file = self.writer.open_for_writing(inode).await.unwrap();
+        self.writer.client.append(file.handle, b"line").await.unwrap();
+        file.close().await.unwrap();
+    }
+}
+
+/// `change_files` runs after the copy of the metadata disks, and `check_files` after the rollback.
+fn roll_back_repacking(change_files: impl AsyncFn(&Fixture), check_files: impl AsyncFn(&Fixture)) {
+    let mut options = ClusterOptions::default();
+    options.settings.repack_age = 10 * SECOND;
+    run_scenario_with_options(options, async |fixture| {
+        let old_disks = copy_disks(&fixture.metadata);
+        change_files(&fixture).await;
+        fixture.world.sleep(RECOVERY_TIMEOUT).await;
+        fixture.return_to_copy(&old_disks).await;
+        check_files(&fixture).await;
+    });
+}
+
+async fn run_repair(fixture: &Fixture) -> Result<()> {
+    repair_shards(fixture.cluster.get_admin(), &Default::default(), |_| Ok(())).await
+}
+
+#[test]
+fn accepted_rollback_keeps_the_earlier_bytes_of_appended_files() {
+    let append_to_files = async |fixture: &Fixture| {
+        for number in 0..10 {
+            fixture.append_to_file(number).await;
+        }
+    };
+    roll_back_repacking(append_to_files, async |fixture| {
+        run_repair(fixture).await.unwrap();
+        fixture.check_recovery(0..10).await;
+    });
+}
+
+#[test]
+#[should_panic(expected = "the earlier bytes of the file are lost")]
+fn known_issue_accepted_rollback_keeps_an_appended_file_that_has_moved_twice() {
+    let change_files = async |fixture: &Fixture| {
+        fixture.world.sleep(RECOVERY_TIMEOUT).await;
+        fixture.append_to_file(0).await;
+        for number in 1..10 {
+            fixture.writer.unlink(&fixture.locate_file(number)).await.unwrap();
+        }
+    };
+    roll_back_repacking(change_files, async |fixture| {
+        run_repair(fixture).await.unwrap();
+        let result = fixture.read_file(&fixture.start_mount().await.unwrap(), 0).await;
+        assert_eq!(result, Ok(true), "the earlier bytes of the file are lost");
+    });
+}
+
+#[test]
+fn repair_stops_if_storage_nodes_fail_after_listing_their_move_records() {
+    roll_back_repacking(
+        async |_| {},
+        async |fixture| {
+            fixture.world.sleep(REFUSAL_DURATION).await;
+            // The status waits 1 s for this node and the listing 5 s, while the others answer at once.
+            fixture.storage[0].machine.pause();
+            let kill_other_nodes = async {
+                fixture.world.sleep(3 * SECOND).await;
+                kill_nodes(&fixture.storage[1..]);
+            };
+            let error = futures::join!(run_repair(fixture), kill_other_nodes).0.unwrap_err();
+            assert!(error.to_string().contains("the moved files of record"), "{error}");
+            fixture.storage[0].machine.resume();
+            start_nodes(&fixture.storage[1..]);
+            fixture.world.sleep(REFUSAL_DURATION).await;
+            run_repair(fixture).await.unwrap();
+            fixture.check_recovery(0..10).await;
+        },
+    );
+}

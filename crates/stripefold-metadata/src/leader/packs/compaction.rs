@@ -31,7 +31,12 @@ impl Leader {
     }
 
     /// Returns the ranges that refer to `pack`, with their bytes inline, and whether a data lease excludes some.
-    async fn read_sparse_pack(self: &Arc<Self>, pack: Stripe) -> Result<(Vec<FileRanges>, bool)> {
+    /// Appends their present extents to `sources`.
+    async fn read_sparse_pack(
+        self: &Arc<Self>,
+        pack: Stripe,
+        sources: &mut Vec<FileRanges>,
+    ) -> Result<(Vec<FileRanges>, bool)> {
         let list_extents = move |reader: Reader<'_>| reader.list_pack_extents(pack.id);
         let mut files = self.read_for_packing(list_extents).await?;
         // Most of these are closed soon. Repacking moves the others.
@@ -42,6 +47,7 @@ impl Leader {
             Some(file) => self.packs.leased_files.lock().insert(pack.id, file.inode),
             None => self.packs.leased_files.lock().remove(&pack.id),
         };
+        sources.extend_from_slice(&files);
         let extents = Vec::from_iter(files.iter().flat_map(|file| &file.extents));
         let contents = self.load_extents(&extents).await;
         for (extent, content) in files.iter_mut().flat_map(|file| &mut file.extents).zip(contents) {
@@ -112,16 +118,17 @@ impl Packer {
             ([false, true].map(PackContent::new), PackContent::default());
         requeued_packs.commit.is_incomplete = true;
         let mut read_error: Option<Error> = None;
-        let mut leased_count = 0;
+        let (mut leased_count, mut sources) = (0, Vec::new());
         for item in &items {
-            match self.leader.read_sparse_pack(item.value).await {
+            match self.leader.read_sparse_pack(item.value, &mut sources).await {
                 Ok((files, has_leased_file)) => {
                     let open_pack = &mut open_packs[usize::from(item.value.is_compressed())];
                     let parts = split_files(files);
                     // The last entry cannot tell whether an earlier one has met a conflict.
                     let is_split = parts.len() > 1;
                     for part in parts {
-                        self.commit_packs(Vec::from_iter(open_pack.add_files(part))).await?;
+                        self.commit_packs(Vec::from_iter(open_pack.add_files(part)), &sources)
+                            .await?;
                     }
                     leased_count += usize::from(has_leased_file);
                     let is_incomplete = is_split || has_leased_file;
@@ -134,7 +141,8 @@ impl Packer {
                 }
             }
         }
-        self.commit_packs(open_packs.into_iter().chain([requeued_packs]).collect()).await?;
+        self.commit_packs(open_packs.into_iter().chain([requeued_packs]).collect(), &sources)
+            .await?;
         read_error.map_or(Ok(if leased_count == items.len() { 0 } else { items.len() }), Err)
     }
 }

@@ -166,19 +166,23 @@ impl Packer {
                 full_packs.extend(open_packs[usize::from(file.is_unlinked)].add_files(vec![file]));
             }
             if full_packs.len() >= MAX_CONCURRENT_PACKS {
-                self.commit_packs(std::mem::take(&mut full_packs)).await?;
+                self.commit_packs(std::mem::take(&mut full_packs), &[]).await?;
             }
         }
         full_packs.extend(open_packs);
-        self.commit_packs(full_packs).await
+        self.commit_packs(full_packs, &[]).await
     }
 
-    /// The extents of `files` refer to the stripes that this packer has written.
-    pub async fn write_move_records(&self, files: &[FileRanges]) -> Result<RecordStripes> {
+    /// The extents of `files` refer to the stripes that this packer has written from `sources`.
+    pub async fn write_move_records(
+        &self,
+        files: &[FileRanges],
+        sources: &[FileRanges],
+    ) -> Result<RecordStripes> {
         let (mut records, store) = (Vec::new(), &self.leader.packs.store);
         if self.leader.cluster.get_map().supports(Feature::MoveRecords) {
             let may_use_reserve = self.source == PackSource::SparsePacks;
-            for content in MoveRecord::describe_stripes(files) {
+            for content in MoveRecord::describe_stripes(files, sources) {
                 let (bytes, allocate_id) = (encode(&content), || self.allocate_id(false));
                 let record = store.write_move_record(&bytes, allocate_id, may_use_reserve).await?;
                 records.push((content.stripe.id, record));
@@ -187,11 +191,18 @@ impl Packer {
         Ok(records)
     }
 
-    pub async fn commit_packs(&self, packs: Vec<PackContent>) -> Result<()> {
-        join_all(packs.into_iter().map(|pack| self.commit_pack(pack))).await.into_iter().collect()
+    pub async fn commit_packs(
+        &self,
+        packs: Vec<PackContent>,
+        sources: &[FileRanges],
+    ) -> Result<()> {
+        join_all(packs.into_iter().map(|pack| self.commit_pack(pack, sources)))
+            .await
+            .into_iter()
+            .collect()
     }
 
-    async fn commit_pack(&self, content: PackContent) -> Result<()> {
+    async fn commit_pack(&self, content: PackContent, sources: &[FileRanges]) -> Result<()> {
         let PackContent { mut commit, length, should_compress, .. } = content;
         if commit.files.is_empty() && commit.sparse_packs.is_empty() {
             return Ok(());
@@ -201,7 +212,7 @@ impl Packer {
         }
         // A state from before the packing of staged data has its bytes.
         if self.source == PackSource::SparsePacks {
-            commit.records = self.write_move_records(&commit.files).await?;
+            commit.records = self.write_move_records(&commit.files, sources).await?;
         }
         let leader = &self.leader;
         let output = leader.propose_deferred(Command::CommitPack(commit)).await?;

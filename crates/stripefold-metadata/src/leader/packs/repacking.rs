@@ -304,7 +304,7 @@ impl Repacker {
             extent.data = ExtentData::Stripe { stripe, offset, length };
             offset += length;
         }
-        let records = packer.write_move_records(&copies).await?;
+        let records = packer.write_move_records(&copies, &files).await?;
         leader.propose(Command::MoveExtents(ExtentMove { stripe, files, records })).await?;
         counter!("stripefold_metadata_cold_repacked_bytes_total").increment(stripe.length.into());
         let saved_bytes = stripe.length - stripe.get_stored_stripe().length;

@@ -10,6 +10,7 @@ import subprocess
 import sys
 import tarfile
 import tempfile
+from collections.abc import Callable, Iterable
 from pathlib import Path
 
 MIB = 1 << 20
@@ -23,20 +24,22 @@ LONG_DIRECTORY_LENGTH = 60_000
 HANDLE_COUNT = 500
 
 
-def run_command(*command):
+def run_command(*command: str | Path) -> str:
     return subprocess.run(command, stdout=subprocess.PIPE, text=True, check=True).stdout
 
 
-def import_files(target, paths):
+def import_files(target: Path, paths: Iterable[str]) -> None:
     command = [arguments.executable, "tree", "import", "-", target]
-    with subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.DEVNULL) as process:
-        with tarfile.open(fileobj=process.stdin, mode="w|") as archive:
-            for path in paths:
-                archive.addfile(tarfile.TarInfo(path))
+    with (
+        subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.DEVNULL) as process,
+        tarfile.open(fileobj=process.stdin, mode="w|") as archive,
+    ):
+        for path in paths:
+            archive.addfile(tarfile.TarInfo(path))
     assert process.returncode == 0, f"cannot import {target}"
 
 
-def walk_tree(mounts, file_count):
+def walk_tree(mounts: list[Path], file_count: int) -> int:
     """Returns the permitted growth, like `open_handles`."""
     paths = (f"d{index // DIRECTORY_LENGTH}/file-{index}" for index in range(file_count))
     import_files(mounts[0] / "tree", paths)
@@ -45,7 +48,7 @@ def walk_tree(mounts, file_count):
     return inode_count * BYTES_PER_INODE
 
 
-def open_handles(mounts, handle_count):
+def open_handles(mounts: list[Path], handle_count: int) -> int:
     import_files(mounts[0] / "long", (f"{index:0100}" for index in range(LONG_DIRECTORY_LENGTH)))
     handles = [os.scandir(mounts[1] / "long") for _ in range(handle_count)]
     for handle in handles:
@@ -55,7 +58,7 @@ def open_handles(mounts, handle_count):
     return handle_count * BYTES_PER_HANDLE
 
 
-def check_peak_memory(workload, count):
+def check_peak_memory(workload: Callable[[list[Path], int], int], count: int) -> bool:
     with tempfile.TemporaryDirectory() as directory:
         run_local = lambda *command: run_command(arguments.executable, "local", *command, "--state-dir", directory)
         try:

@@ -49,8 +49,9 @@ install_crate() {
 }
 
 # Installs the given NAME==VERSION requirements below target/, unless it has the same ones.
+# PYTHON_DIRECTORY names the directory there.
 install_python_packages() {
-    local directory=$PWD/target/python requirements
+    local directory=$PWD/target/${PYTHON_DIRECTORY:-python} requirements
     export PYTHONPATH=$directory/packages
     requirements="$(python3 --version) $*"
     [[ $(cat "$directory/requirements" 2>/dev/null) == "$requirements" ]] && return

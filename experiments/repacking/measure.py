@@ -19,7 +19,7 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 STRIPEFOLD = os.environ.get("STRIPEFOLD", Path(__file__).parent / "../../target/release/stripefold")
-SMALL_FILE_COUNT = int(os.environ.get("SMALL_FILE_COUNT", 10_000))
+SMALL_FILE_COUNT = int(os.environ.get("SMALL_FILE_COUNT", "10000"))
 REPACK_AGE_SECONDS = 14
 READ_COUNT = 150
 

@@ -163,7 +163,11 @@ pub fn listen_for_signal() -> Result<impl Future<Output = ()>> {
 
 /// Announces that the process serves requests, and returns on SIGTERM or SIGINT.
 pub async fn serve_until_signal() -> Result<()> {
-    let signal = listen_for_signal()?;
+    serve_until(listen_for_signal()?).await
+}
+
+/// Like [`serve_until_signal`], for a `signal` from an earlier [`listen_for_signal`].
+pub async fn serve_until(signal: impl Future<Output = ()>) -> Result<()> {
     tracing::info!(version = env!("CARGO_PKG_VERSION"), "serving");
     sd_notify::notify(false, &[sd_notify::NotifyState::Ready]).context("cannot notify systemd")?;
     // The parent process may have closed standard output.

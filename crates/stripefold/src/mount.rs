@@ -15,9 +15,7 @@ use stripefold_platform::Backoff;
 use stripefold_protocol::{FileKind, InodeId, Name, Role};
 
 use crate::config::ClusterOptions;
-use crate::daemon::{
-    DaemonOptions, listen_for_signal, parse_busy_poll_duration, serve_until_signal,
-};
+use crate::daemon::{DaemonOptions, listen_for_signal, parse_busy_poll_duration, serve_until};
 use crate::disk_cache::open_disk_cache;
 use crate::mount_restart::{
     ACCEPTANCE_MESSAGE, InheritedMount, Invocation, RestartOptions, read_state,
@@ -179,8 +177,11 @@ impl MountArguments {
                     open_disk_cache(&client, directory, &self.mountpoint).await;
                 }
             };
+            // The handlers precede the first reply, after which a signal must save the open files.
+            let signal;
             let mut mount = if let Some((resumption, inherited)) = resumption.zip(inherited.take())
             {
+                signal = listen_for_signal()?;
                 let (device, failure) = (inherited.device.as_fd(), self.restart.failure.clone());
                 let mount = resumption.resume_mount(device, failure)?;
                 // Not earlier, because it resolves the mountpoint.
@@ -195,6 +196,7 @@ impl MountArguments {
                         )
                     })?;
                 open_cache().await;
+                signal = listen_for_signal()?;
                 let mount = stripefold_fuse::mount(client.clone(), &self.mountpoint, &options)
                     .with_context(describe_failure)?;
                 if self.should_start_session {
@@ -212,7 +214,7 @@ impl MountArguments {
             let result = tokio::select! {
                 never = restarts => match never {},
                 result = end_session => result,
-                result = serve_until_signal() => result.and(stop_mount(&client, &mut mount).await),
+                result = serve_until(signal) => result.and(stop_mount(&client, &mut mount).await),
             };
             // A loss comes first: the other steps also fail if an `umount` has just preceded the signal.
             client.shut_down().await.context("cannot save the open files").and(result)

@@ -344,7 +344,7 @@ fn barrier_stops_the_sessions_of_its_client_that_are_not_exempt() {
 #[test]
 fn marked_file_that_a_user_removes_has_not_expired() {
     let (mut cluster, inode) = create_file();
-    cluster.apply(SHARD, Command::ChangeUses(crate::UseChange::StartTracking));
+    cluster.apply(SHARD, Command::ChangeUses(crate::UseChange::StartTracking(Timestamp(0))));
     cluster.apply(SHARD, Command::ChangeUses(crate::UseChange::MarkFiles(vec![inode])));
     assert!(cluster.get_inode(inode).unwrap().is_expiring());
     unlink_file(&mut cluster);

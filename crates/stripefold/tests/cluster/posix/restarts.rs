@@ -9,6 +9,7 @@ use std::thread;
 use std::time::Duration;
 
 use rustix::fs::{FlockOperation, OFlags, fcntl_lock};
+use rustix::process::{Pid, Signal, kill_process};
 
 use super::conformance::run_fsx;
 use super::shared_mapping::SharedMapping;
@@ -31,6 +32,17 @@ fn read_bytes(file: &File, length: usize) -> Vec<u8> {
     let mut bytes = vec![0; length];
     file.read_exact_at(&mut bytes, 0).unwrap();
     bytes
+}
+
+#[test]
+fn signal_directly_after_a_restart_stops_the_mount_in_order() {
+    let cluster = TestCluster::start();
+    let process_id = cluster.get_process("mount-0").pid.and_then(Pid::from_raw).unwrap();
+    restart_mount(&cluster.get_mountpoint(0));
+    kill_process(process_id, Signal::TERM).unwrap();
+    wait_until("the mount saves its files", || {
+        cluster.read_log("mount-0").contains("saving the open files")
+    });
 }
 
 #[test]

@@ -11,6 +11,9 @@ A deferral has no timeout, since that would decide whether the owner is fenced. 
 removal, or 16,384 later expiries. An idle lease is released after 5 s, so those are few.
 
 `tree take-over` ends the leases before the session, and so a split still fenced the former owner. It now writes the same records. An owner that acknowledges the recall has sent its
-log and will never replay, so the end of a recall deletes the record unless the owner's term has lapsed.
+log and will never replay, so the end of a recall deletes the record if it was acknowledged.
+
+An independent test by a model then showed that an owner which returns with an empty log keeps the record, so its directory grew beyond the size at which it can split.
+A live session now defers only up to 16,384 entries. Ending the deferral at its renewal was rejected, because a split could then still precede the replay. The client should report an empty log.
 
 **Tests.** `log_is_replayed_after_other_mounts_have_filled_its_directory_…`, `log_is_replayed_after_a_takeover_…` and `takeover_from_an_owner_that_answers_…`.

@@ -21,11 +21,14 @@ pub struct EndedLease {
 }
 
 impl Reader<'_> {
-    pub(crate) fn is_split_deferred(&self, directory: InodeId) -> bool {
+    /// A live session with an empty log never replays, so it defers no split that `is_urgent`.
+    pub(crate) fn is_split_deferred(&self, directory: InodeId, is_urgent: bool) -> bool {
         let sessions = &self.state.sessions;
         let client = sessions.deferred_splits.get(&directory).and_then(|lease| {
             let live_client = sessions.clients.get(&lease.session).map(|client| client.id);
-            live_client.or_else(|| Some(sessions.expired_logs.get(&lease.session)?.client))
+            live_client
+                .filter(|_| !is_urgent)
+                .or_else(|| Some(sessions.expired_logs.get(&lease.session)?.client))
         });
         client.is_some_and(|client| !sessions.evicted_clients.contains_key(&client))
     }

@@ -161,3 +161,35 @@ fn takeover_from_an_owner_that_answers_defers_no_split() {
         assert_split_resumes(scenario, &job).await;
     });
 }
+
+/// Takes a tree over from `a`, which returns without unsaved changes, and adds `file_count` files.
+async fn check_split_after_return(scenario @ Scenario { a, b, .. }: &Scenario, file_count: usize) {
+    let tree = a.make_directory(ROOT, "tree").await.unwrap();
+    a.client.change_ownership(tree, OwnershipChange::Own).await.unwrap();
+    let directory = a.make_directory(tree, "directory").await.unwrap();
+    create_files(a, directory, "saved", 8).await;
+    a.client.sync_all().await.unwrap();
+    a.machine.pause();
+    b.client.change_ownership(tree, OwnershipChange::TakeOver).await.unwrap();
+    b.client.change_ownership(tree, OwnershipChange::Release).await.unwrap();
+    create_files(b, directory, "first", 1).await;
+    a.machine.resume();
+    scenario.sleep(LEASE_TERM).await;
+    create_files(b, directory, "other", file_count).await;
+    scenario.sleep(LEASE_TERM).await;
+    let partitions = &b.get_attributes(directory).await.unwrap().partitions;
+    assert!(!partitions.is_empty(), "the directory has not split");
+}
+
+#[test]
+#[should_panic(expected = "the directory has not split")]
+fn known_issue_directory_splits_once_its_former_owner_has_returned() {
+    run_owner_scenario(async |scenario| {
+        check_split_after_return(scenario, 2 * SPLIT_ENTRY_COUNT).await
+    });
+}
+
+#[test]
+fn former_owner_that_has_returned_lets_a_large_directory_split() {
+    run_owner_scenario(async |scenario| check_split_after_return(scenario, 17_000).await);
+}

@@ -127,6 +127,12 @@ fn restore_names_a_backup_without_its_file_data() {
     names.iter().for_each(|name| cluster.destroy_disk(name));
     start_nodes(&cluster, &names);
 
+    // As after a release by 0.5.0, nothing tells the restore why the data is missing.
+    for index in 0..6 {
+        let directory = cluster.get_process(&format!("storage-{index}")).data_directory;
+        // A node that was slow during the release has no such file.
+        drop(fs::remove_file(directory.join("backup-events")));
+    }
     let restore = ["admin", "backup", "restore", newer, "--discard-later-changes"];
     let output = cluster.create_command(&restore).output().unwrap();
     let stderr = String::from_utf8_lossy(&output.stderr);

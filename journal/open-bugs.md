@@ -34,7 +34,8 @@ The [manual](../docs/known-issues.md) lists the open bugs with their tests. This
 | False `EPERM` for `unlink`, `rename` and `link` after a remote `chown` | The kernel refuses without a request. A name must not outlast the lease of its inode's attributes |
 | A former lock holder's lookups and `stat` are not checked against [the barriers](lock-barriers.md) | Only reads of data are. Known only by reading |
 | A killed hidden caller's change outlasts its lock; `flock -n` waits for the last holder's writes | Not attempted. For the second, a refusal would be a false `EAGAIN`, and a grant would hide writes |
-| `maintenance_end` is a wall time | Not attempted, and no test |
+| `maintenance_end` is a wall time; a restart of all metadata nodes during a slew misorders times | Not attempted, and no tests |
+| A former owner with an empty log [defers splits](bugs/split-fenced-a-returning-owner.md) | The client should report an empty log |
 | A mount that returns late misses the [rollback](rollback.md) of only its last seconds | Put the token of the term into each reply, and keep the checkpoints in `restart-mount` |
 | A copy of the metadata disks loses an appended file that has moved twice | [Move records](move-records.md) follow only one move of a changed file |
 | Renames that are logged under a write lease have no admission on full metadata disks; the paths of `fsck` are quadratic in the depth | Not attempted, and no tests |

@@ -71,6 +71,8 @@ fn file_is_in_use_until_its_reader_closes_it_or_dies() {
             b.read_to_end(&reader).await.unwrap();
             let rule = if has_crash {
                 b.machine.cut_power();
+                assert!(run_pass(a, root, PolicyRule::ExpireUnused(AGE)).await.contains(&file));
+                a.client.get_trees().change_policy(root, USER, &[]).await.unwrap();
                 scenario.sleep(AGE).await;
                 // The crash delays the removal of all files by their age, but keeps their order.
                 PolicyRule::MaxBytes(FILE_BYTES)

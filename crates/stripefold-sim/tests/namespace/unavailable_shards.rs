@@ -41,7 +41,12 @@ async fn count_inodes(cluster: &SimulatedCluster, shard: ShardId) -> u64 {
 
 #[test]
 fn only_the_first_mkdir_waits_for_an_unavailable_shard() {
-    run_with_single_replicas(async |scenario @ Scenario { cluster, a, b, .. }| {
+    [1, 2].into_iter().for_each(check_mkdirs_beside_an_unavailable_shard);
+}
+
+fn check_mkdirs_beside_an_unavailable_shard(seed: u64) {
+    let configure = |settings: &mut Settings| settings.metadata_replica_count = Some(1);
+    run_scenario(seed, configure, async |scenario @ Scenario { cluster, a, b, .. }| {
         let (names, lost_shard, node) = choose_lost_shard(scenario).await;
         node.machine.kill();
         let mut durations = Vec::new();
@@ -51,7 +56,8 @@ fn only_the_first_mkdir_waits_for_an_unavailable_shard() {
             b.write_file(&create_location(directory.unwrap(), "file"), b"data").await.unwrap();
             durations.push(duration);
         }
-        assert!(durations[0] < cluster.get_settings().request_timeout / 2, "{durations:?}");
+        let max_duration = cluster.get_settings().request_timeout / 2;
+        assert!(durations.iter().all(|duration| *duration < max_duration), "{durations:?}");
         // The node has one more shard.
         let slow_durations = durations.iter().filter(|duration| duration.as_secs() > 0);
         assert!(slow_durations.count() <= 2, "{durations:?}");

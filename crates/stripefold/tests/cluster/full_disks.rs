@@ -267,7 +267,7 @@ fn open_files_of_clones_leave_the_metadata_reserve_needs_root() {
             let files = entries.map(|entry| File::open(entry?.path()));
             let files = files.collect::<io::Result<Vec<_>>>()?;
             // A mount pins only the files that stay open.
-            std::thread::sleep(Duration::from_secs(10));
+            std::thread::sleep(WAIT_TIMEOUT);
             for mut file in files {
                 assert_eq!(io::copy(&mut file, &mut io::sink())?, 1000);
             }
@@ -440,7 +440,7 @@ fn repair_finishes_after_full_metadata_disks_are_enlarged_needs_root() {
 
 #[test]
 fn repair_finishes_on_full_metadata_disks_needs_root() {
-    restore_and_repair_full_disks(Duration::from_secs(45), Duration::from_secs(70), |_| {});
+    restore_and_repair_full_disks(Duration::from_secs(45), 2 * WAIT_TIMEOUT, |_| {});
 }
 
 /// The restore rewrites each inode with its link target, and the repair sends each shard to its followers.

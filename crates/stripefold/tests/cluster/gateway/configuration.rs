@@ -97,14 +97,20 @@ fn gateway_serves_tls_with_a_restricted_certificate() {
 
 #[test]
 fn gateways_with_and_without_squashed_root_share_a_root() {
-    check_shared_root([0, 1]);
-    check_shared_root([1, 0]);
+    check_shared_root([0, 1], 0o777);
+    check_shared_root([1, 0], 0o777);
+}
+
+#[test]
+#[should_panic(expected = "the gateways cannot share the root")]
+fn known_issue_squashed_gateway_shares_a_root_that_only_root_can_write() {
+    check_shared_root([0, 1], 0o755);
 }
 
 /// The gateways stage a file in the order of `indexes`. Gateway 1 has a squashed certificate.
-fn check_shared_root(indexes: [usize; 2]) {
+fn check_shared_root(indexes: [usize; 2], root_mode: u32) {
     let fixture = Fixture::start();
-    set_mode(&fixture.root, 0o777);
+    set_mode(&fixture.root, root_mode);
     let credentials = fixture.get_local_path("squashed.pem").display().to_string();
     let mut command = fixture.cluster.create_command(&["admin", "issue-certificate", "squashed"]);
     run_command(command.args(["--squash-root", "--output", &credentials]));

@@ -247,7 +247,10 @@ fn publication_replaces_only_an_output_that_its_user_can_remove_needs_root() {
         let output = run_user_script(&farm, OTHER_USER, &format!("{job} 2>&1 || echo status $?"));
         let is_refused = output.contains("latest/bin") && output.ends_with("status 125");
         assert_eq!(is_refused, expected_uid == OWNER, "mode {mode}: {output}");
-        wait_until("staging is removed", || list_names(farm.join("results")) == ["latest", "uid"]);
+        let has_only_targets = || list_names(farm.join("results")) == ["latest", "uid"];
+        // After a refusal, the mount removes the staging directory in the background.
+        assert!(is_refused || has_only_targets(), "the replaced output stays");
+        wait_until("staging is removed", has_only_targets);
         let uids = run_script(&farm, "cat results/uid results/latest/bin/uid");
         assert_eq!(
             uids,

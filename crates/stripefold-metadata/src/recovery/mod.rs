@@ -25,6 +25,7 @@ pub use self::advice::advise_recovery;
 pub use self::backup::{create_backup, list_backups, release_backup};
 pub use self::backup_file::Manifest;
 pub use self::repair::{cancel_repair, repair_shards};
+pub use self::requests::ReadKeys;
 use self::requests::{
     GetRecoveryDetails, RecoveryChange, RecoveryDetails, RecoveryState, UpdateRecovery,
 };

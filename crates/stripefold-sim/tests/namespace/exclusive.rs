@@ -66,6 +66,33 @@ fn close_fails_if_another_mount_has_created_the_name() {
     });
 }
 
+async fn check_exclusive_create_of_a_silent_mount(scenario: &Scenario, directory: InodeId) {
+    let (Scenario { cluster, a, b }, location) = (scenario, create_location(directory, "lock"));
+    let _file = a.create_exclusively(&location).await.unwrap();
+    cluster.get_world().get_network().isolate_machine(&a.machine);
+    let error = b.create_exclusively(&location).await.err().expect("the name has two creators");
+    assert_eq!(error, Errno::Exists.into());
+}
+
+#[test]
+fn exclusive_create_holds_its_name_after_the_lease_has_timed_out() {
+    run_default_scenario(async |scenario @ Scenario { a, .. }| {
+        let directory = a.make_directory(ROOT, "directory").await.unwrap();
+        create_files(a, directory, "first", 2).await;
+        let _open_file = a.create_file(&create_location(directory, "file")).await.unwrap();
+        check_exclusive_create_of_a_silent_mount(scenario, directory).await;
+    });
+}
+
+#[test]
+#[should_panic(expected = "the name has two creators")]
+fn known_issue_exclusive_create_of_an_owner_holds_its_name_after_its_session_has_ended() {
+    run_exclusive_scenario(async |scenario| {
+        let (_, (directory, _), _deferred_file) = defer_create(scenario, "directory").await;
+        check_exclusive_create_of_a_silent_mount(scenario, directory).await;
+    });
+}
+
 #[test]
 fn create_survives_a_lapsed_term_without_a_recall() {
     run_exclusive_scenario(async |scenario| {

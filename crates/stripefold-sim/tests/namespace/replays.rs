@@ -161,6 +161,18 @@ fn conflicting_change_fences_the_mount_until_a_restart() {
 }
 
 #[test]
+#[should_panic(expected = "another mount misses an unlink")]
+fn known_issue_other_mounts_see_an_unlink_of_an_owner_whose_session_has_ended() {
+    run_write_back_scenario(async |Scenario { cluster, a, b }| {
+        let (_, files) = create_leased_directory(a, "tree").await;
+        cluster.get_world().get_network().isolate_machine(&a.machine);
+        if a.remove_without_sync(&files[0], FileKind::Regular).await.is_ok() {
+            assert!(b.lookup(&files[0]).await.unwrap().is_none(), "another mount misses an unlink");
+        }
+    });
+}
+
+#[test]
 fn chmod_in_an_owned_tree_outlasts_the_failure_of_the_data_that_it_has_joined() {
     check_chmod_beside_failed_data(async |a| create_leased_directory(a, "tree").await.0);
 }

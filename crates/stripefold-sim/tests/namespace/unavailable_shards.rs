@@ -1,6 +1,7 @@
 //! Calls in a working shard while another shard has no majority.
 
-use futures::future::try_join_all;
+use futures::future::{join_all, try_join_all};
+use stripefold_metadata::recovery::ReadKeys;
 use stripefold_protocol::RaftGroupId;
 use stripefold_protocol::metadata::GetInodes;
 use stripefold_sim::SimulatedNode;
@@ -107,18 +108,43 @@ fn controller_keeps_new_trees_out_of_a_shard_whose_nodes_are_down() {
     });
 }
 
+async fn count_step_results(cluster: &SimulatedCluster, shard: ShardId) -> usize {
+    /// `Prefix::StepResults` of the disk format.
+    const KEY_PREFIX: &[u8] = &[38];
+    let (mut result_count, mut next_key) = (0, Some(KEY_PREFIX.into()));
+    while let Some(start) = next_key {
+        let page = cluster.call_leader(shard, &ReadKeys { shard, start }).await.unwrap();
+        result_count += page.pairs.iter().filter(|(key, _)| key.starts_with(KEY_PREFIX)).count();
+        next_key = page.next_key.filter(|key| key.starts_with(KEY_PREFIX));
+    }
+    result_count
+}
+
 #[test]
 fn other_shards_forget_step_results_behind_a_waiting_transaction() {
+    /// The coordinator sends its list after every 4,096 transactions, but for the first time after twice as many.
+    const MAX_RESULT_COUNT: usize = 2 * 4096;
     let counters = CounterTotals::default();
     let _recorder = metrics::set_default_local_recorder(&counters);
-    run_with_single_replicas(async |scenario @ Scenario { a, .. }| {
+    run_with_single_replicas(async |scenario @ Scenario { cluster, a, .. }| {
         let (names, _, node) = choose_lost_shard(scenario).await;
+        let live_shards = (0..cluster.get_admin().get_map().shard_count).map(ShardId);
+        let live_shards = Vec::from_iter(live_shards.filter(|shard| {
+            cluster.find_leader(*shard).unwrap().machine.get_name() != node.machine.get_name()
+        }));
         node.machine.kill();
         a.make_directory(ROOT, &names[0]).await.unwrap();
-        for batch in 0..140 {
+        let mut result_counts = Vec::new();
+        for batch in 0..280 {
             let names = (0..64).map(|index| format!("{batch}-{index}"));
             try_join_all(names.map(|name| a.make_directory(ROOT, name))).await.unwrap();
+            if batch % 10 == 9 {
+                let counts = live_shards.iter().map(|shard| count_step_results(cluster, *shard));
+                result_counts.push(join_all(counts).await.into_iter().sum::<usize>());
+            }
         }
+        let max_count = *result_counts.iter().max().unwrap();
+        assert!((1..=MAX_RESULT_COUNT).contains(&max_count), "results: {result_counts:?}");
         assert!(counters.get_total("stripefold_metadata_step_result_collections_total") > 0);
     });
 }

@@ -119,9 +119,8 @@ impl RequestHandler {
     ) -> HandlerResult {
         if name == SUSPEND_XATTR_NAME.as_bytes() && header.uid == 0 {
             return respond!(self.begin_call(Opcode::Getxattr, header), |adapter| {
-                if buffer_length > 0 {
-                    adapter.client.suspend_leases(MAX_SUSPEND_DELAY, SuspensionCause::MachinePause);
-                }
+                // `getfattr` passes no buffer for an empty value.
+                adapter.client.suspend_leases(MAX_SUSPEND_DELAY, SuspensionCause::MachinePause);
                 encode_xattr(Bytes::new(), buffer_length)
             });
         }

@@ -78,6 +78,22 @@ fn check_rename_during_starvation(lease_term: Duration) {
 
 #[test]
 fn kernel_caches_nothing_after_the_announcement_of_a_suspend_needs_root() {
+    check_suspension(|mountpoint| {
+        rustix::fs::getxattr(mountpoint, "system.stripefold.suspend", &mut [0; 1]).unwrap();
+    });
+}
+
+#[test]
+fn kernel_caches_nothing_after_the_sleep_hook_needs_root() {
+    let hook = concat!(env!("CARGO_MANIFEST_DIR"), "/../../packaging/debian/system-sleep");
+    // The function hides the mounts of other tests from the hook.
+    let list_mount = r#"findmnt() { command findmnt "$@" --mountpoint "$PWD"; }"#;
+    check_suspension(|mountpoint| {
+        run_script(mountpoint, &format!("{list_mount}; set -- pre; . '{hook}'"));
+    });
+}
+
+fn check_suspension(announce_suspend: impl FnOnce(&std::path::Path)) {
     require_root();
     let cluster = TestCluster::configure().with_mounts(1).with_setting("lease_term=2s").start();
     let mountpoint = cluster.get_mountpoint(0);
@@ -88,7 +104,7 @@ fn kernel_caches_nothing_after_the_announcement_of_a_suspend_needs_root() {
         count_requests() == request_count
     };
     wait_until("the kernel caches the absent name", is_cached);
-    rustix::fs::getxattr(&mountpoint, "system.stripefold.suspend", &mut [0; 1]).unwrap();
+    announce_suspend(&mountpoint);
     warm_caches(|| assert!(!is_cached()));
 }
 

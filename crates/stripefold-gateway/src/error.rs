@@ -78,7 +78,14 @@ impl From<Error> for S3Error {
             Errno::NameTooLong => S3ErrorCode::KeyTooLongError,
             Errno::InvalidArgument => S3ErrorCode::InvalidArgument,
             Errno::FileTooLarge => S3ErrorCode::EntityTooLarge,
-            Errno::NotDirectory | Errno::IsDirectory | Errno::Exists | Errno::NotEmpty => {
+            Errno::IsDirectory => {
+                let mut conflict = build_custom("PathConflict", hyper::StatusCode::CONFLICT);
+                conflict.set_message(
+                    "the path names a directory; if that has no files, delete its key, which ends with /",
+                );
+                return conflict;
+            }
+            Errno::NotDirectory | Errno::Exists | Errno::NotEmpty => {
                 return build_custom("PathConflict", hyper::StatusCode::CONFLICT);
             }
             Errno::NoSpace | Errno::QuotaExceeded => {

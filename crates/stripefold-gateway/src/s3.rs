@@ -4,6 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::StreamExt;
+use http_body_util::BodyExt;
 use hyper::header::{CONTENT_RANGE, CONTENT_TYPE};
 use hyper::{HeaderMap, Method, Request, Response, StatusCode};
 use s3s::config::{S3Config, StaticConfigProvider};
@@ -11,7 +12,7 @@ use s3s::dto::*;
 use s3s::service::{S3Service, S3ServiceBuilder};
 use s3s::validation::NameValidation;
 use s3s::{Body, S3, S3Error, S3ErrorCode, S3Request, S3Response, S3Result, s3_error};
-use stripefold_protocol::Errno;
+use stripefold_protocol::{Errno, InodeId, Name};
 
 use crate::checksums::{CHECKSUM_HEADER_NAMES, Hasher};
 use crate::conditions::{Conditions, Evaluation, build_precondition_error};
@@ -37,6 +38,7 @@ const MAX_XML_LENGTH: usize = 4 << 20;
 const CONCURRENT_DELETE_COUNT: usize = 32;
 /// A completion that takes longer gets status 200 and then whitespace, so that its client keeps waiting.
 const COMPLETION_STATUS_DELAY: Duration = Duration::from_secs(10);
+const XML_DECLARATION: &[u8] = br#"<?xml version="1.0" encoding="UTF-8"?>"#;
 
 struct Operations(Arc<SharedState>);
 
@@ -69,9 +71,8 @@ pub async fn call_service(service: &S3Service, request: Request<Body>) -> S3Resu
     // `s3s` reads a form before any authentication.
     let content_type = request.headers().get(CONTENT_TYPE).map(|value| value.as_bytes());
     let media_type = content_type.unwrap_or_default().to_ascii_lowercase();
-    let is_upload_form =
-        request.method() == Method::POST && media_type.starts_with(b"multipart/form-data");
-    if is_upload_form {
+    let is_post = request.method() == Method::POST;
+    if is_post && media_type.starts_with(b"multipart/form-data") {
         return Err(s3_error!(NotImplemented, "uploads from HTML forms are not supported"));
     }
     let mut response =
@@ -83,7 +84,21 @@ pub async fn call_service(service: &S3Service, request: Request<Body>) -> S3Resu
     if let Some(xml) = response.body().bytes().filter(|xml| xml.contains(&b'\r')) {
         *response.body_mut() = String::from_utf8_lossy(&xml).replace('\r', "&#13;").into();
     }
+    if is_post && response.body().bytes().is_none() {
+        response = response.map(remove_repeated_declaration);
+    }
     Ok(response)
+}
+
+/// `s3s` starts the error of a late completion with a second XML declaration, which no parser accepts.
+fn remove_repeated_declaration(body: Body) -> Body {
+    let mut has_declaration = false;
+    Body::http_body_unsync(body.map_frame(move |frame| {
+        frame.map_data(|data| match data.strip_prefix(XML_DECLARATION) {
+            Some(rest) if std::mem::replace(&mut has_declaration, true) => data.slice_ref(rest),
+            _ => data,
+        })
+    }))
 }
 
 pub async fn resolve_bucket(tree: &Tree, bucket: &str) -> S3Result<Location> {
@@ -176,18 +191,43 @@ fn to_etag(record: &Record) -> Option<ETag> {
     Some(ETag::Strong(record.get_etag().into()))
 }
 
+/// Returns the directory of `path` and its name there, which are equal for all keys of one object.
+async fn find_entry<'a>(
+    tree: &Tree,
+    path: &'a ObjectPath,
+) -> S3Result<Option<(InodeId, &'a [Name])>> {
+    let (directory_names, name) =
+        path.names.split_at(path.names.len() - usize::from(!path.is_directory));
+    let directory = allow_absent(tree.resolve_directory(directory_names).await)?;
+    Ok(directory.map(|directory| (directory.inode.id, name)))
+}
+
 async fn open_copy_source(
     tree: &Tree,
-    source: &CopySource,
+    target: &ObjectPath,
     headers: &HeaderMap,
 ) -> S3Result<download::Object> {
-    let CopySource::Bucket { bucket, key, version_id } = source else {
+    // S3 decodes `+` as a space, and `s3s` does not.
+    let source = headers.get("x-amz-copy-source").and_then(|value| value.to_str().ok());
+    let source = CopySource::parse(&source.unwrap_or_default().replace('+', "%20"));
+    let Ok(CopySource::Bucket { bucket, key, version_id }) = &source else {
         return Err(s3_error!(NotImplemented, "the source of a copy must be BUCKET/KEY"));
     };
     if version_id.as_deref().is_some_and(|id| id != "null") {
         return Err(s3_error!(NoSuchVersion, "objects have no versions"));
     }
     let object = open_object(tree, bucket, key, &Method::HEAD).await?;
+    // A client that moves the object would then delete its only name.
+    let path = ObjectPath::from_key(bucket, key)?;
+    if path.names != target.names
+        && let Some(entry) = find_entry(tree, target).await?
+        && Some(entry) == find_entry(tree, &path).await?
+    {
+        return Err(s3_error!(
+            InvalidRequest,
+            "a symlink makes the source and the target one name"
+        ));
+    }
     match object.evaluate_conditions(&Conditions::from_headers(headers, "x-amz-copy-source-")) {
         Evaluation::Passed => Ok(object),
         _ => Err(build_precondition_error().into()),
@@ -365,8 +405,8 @@ impl S3 for Operations {
 
     async fn copy_object(&self, request: S3Request<CopyObjectInput>) -> Reply<CopyObjectOutput> {
         let (tree, input) = (self.get_tree(&request)?, &request.input);
-        let source = open_copy_source(&tree, &input.copy_source, &request.headers).await?;
         let path = parse_object_path(&tree, &input.bucket, &input.key).await?;
+        let source = open_copy_source(&tree, &path, &request.headers).await?;
         let headers = match input.metadata_directive.as_ref().map(MetadataDirective::as_str) {
             Some(MetadataDirective::REPLACE) => Record::from_headers(&request.headers)?.headers,
             _ => source.record.headers,
@@ -498,7 +538,8 @@ impl S3 for Operations {
         let (tree, input) = (self.get_tree(&request)?, &request.input);
         let upload =
             self.open_upload(&request, [&input.bucket, &input.key, &input.upload_id]).await?;
-        let source = open_copy_source(&tree, &input.copy_source, &request.headers).await?;
+        let path = ObjectPath::from_key(&input.bucket, &input.key)?;
+        let source = open_copy_source(&tree, &path, &request.headers).await?;
         let size = source.get_size();
         let range = match input.copy_source_range.as_deref().map(Range::parse) {
             None => 0..size,

@@ -53,7 +53,9 @@ const COMMON_HEADERS: Names = &[
 ];
 const CHECKSUM_HEADERS: Names = &CHECKSUM_HEADER_NAMES;
 const CHUNK_HEADERS: Names = &["x-amz-decoded-content-length", "x-amz-trailer"];
-const NEW_OBJECT_HEADERS: Names = &["x-amz-acl", "x-amz-meta-*", "x-amz-storage-class"];
+/// s3fs sends the directive also without a source, where it has no effect in S3 either.
+const NEW_OBJECT_HEADERS: Names =
+    &["x-amz-acl", "x-amz-meta-*", "x-amz-metadata-directive", "x-amz-storage-class"];
 const SOURCE_HEADERS: Names = &[
     "x-amz-copy-source",
     "x-amz-copy-source-if-match",
@@ -61,8 +63,7 @@ const SOURCE_HEADERS: Names = &[
     "x-amz-copy-source-if-none-match",
     "x-amz-copy-source-if-unmodified-since",
 ];
-const DIRECTIVE_HEADERS: Names =
-    &["x-amz-metadata-directive", "x-amz-object-annotation-directive", "x-amz-tagging-directive"];
+const DIRECTIVE_HEADERS: Names = &["x-amz-object-annotation-directive", "x-amz-tagging-directive"];
 const BUCKET_ELEMENTS: Names = &["CreateBucketConfiguration", "LocationConstraint"];
 
 /// The query parameters of `operation`, and its `x-amz-*` headers besides [`COMMON_HEADERS`].

@@ -1,6 +1,7 @@
 //! `stripefold gateway` with real clients: curl, rclone and ccache.
 
 mod configuration;
+mod copies;
 mod failures;
 mod http;
 mod multipart;

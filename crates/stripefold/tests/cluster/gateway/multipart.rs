@@ -4,7 +4,7 @@ use std::fs;
 use std::time::{Duration, Instant};
 
 use super::{Fixture, Gateway, Response, set_mode};
-use crate::harness::{generate_bytes, run_command, wait_until};
+use crate::harness::{TestCluster, generate_bytes, run_command, wait_until};
 use crate::posix::support::{require_root, run_script};
 
 /// Returns the elements `PartNumber` and `ETag`. `path` has the upload's id at the end of its query.
@@ -156,4 +156,21 @@ fn completion_counts_its_bytes_once_per_quota_needs_root() {
     let path = create_upload_path(&gateway, "small/file");
     let parts = [upload_part(&gateway, &path, 1, &content)];
     complete_upload(&gateway, &path, &parts).expect_error("InsufficientStorage");
+}
+
+#[test]
+fn late_failure_of_a_completion_is_one_xml_document() {
+    let fixture = Fixture::start_with(TestCluster::configure().with_storage_nodes(6));
+    let gateways = [(); 2].map(|()| fixture.start_gateway(&[]));
+    let path = create_upload_path(&gateways[0], "file");
+    let parts = [upload_part(&gateways[0], &path, 1, &generate_bytes(1, 1 << 20))];
+    let nodes = Vec::from_iter((0..6).map(|index| format!("storage-{index}")));
+    nodes.iter().for_each(|node| fixture.cluster.pause_process(node));
+    // The checksum makes the completion read the part, which fails after `request_timeout`.
+    let request = format!("{path}\nx-amz-checksum-crc32: AAAAAA==");
+    let response = complete_upload(&gateways[1], &request, &parts).expect_status(200);
+    nodes.iter().for_each(|node| fixture.cluster.resume_process(node));
+    let text = response.get_text();
+    assert_eq!(text.rfind("<?xml"), Some(0), "{text}");
+    response.expect_error("ServiceUnavailable");
 }

@@ -357,3 +357,47 @@ fn copy_keeps_the_stored_headers_only_with_the_uploaded_bytes() {
         }
     }
 }
+
+#[test]
+#[should_panic(expected = "the directory of the deleted object refused the upload")]
+fn known_issue_file_replaces_the_directory_of_deleted_objects() {
+    let fixture = Fixture::start();
+    let gateway = fixture.start_gateway(&[]);
+    gateway.send_s3("owner", "PUT /bucket/a/b", b"").expect_status(200);
+    gateway.send_s3("owner", "DELETE /bucket/a/b", b"").expect_status(204);
+    let response = gateway.send_s3("owner", "PUT /bucket/a", b"");
+    assert_ne!(response.status, 409, "the directory of the deleted object refused the upload");
+    response.expect_status(200);
+}
+
+#[test]
+fn upload_to_a_directory_names_the_key_to_delete() {
+    let fixture = Fixture::start();
+    let gateway = fixture.start_gateway(&[]);
+    fs::create_dir_all(fixture.root.join("bucket/a/b")).unwrap();
+    let response = gateway.send_s3("owner", "PUT /bucket/a", b"").expect_status(409);
+    assert!(response.get_text().contains("ends with /"), "{}", response.get_text());
+    gateway.send_s3("owner", "DELETE /bucket/a/", b"").expect_status(204);
+    gateway.send_s3("owner", "PUT /bucket/a", b"").expect_status(200);
+}
+
+#[test]
+#[should_panic(expected = "the region was refused")]
+fn known_issue_region_can_have_capital_letters() {
+    let fixture = Fixture::start();
+    let gateway = fixture.start_gateway(&[]);
+    let output = gateway.create_rclone_command(&["--s3-region=US", "lsf", "s3:"]).output().unwrap();
+    let message = String::from_utf8_lossy(&output.stderr);
+    assert!(!message.contains("invalid region"), "the region was refused");
+    assert_eq!(output.stdout, b"bucket/\n", "{message}");
+}
+
+#[test]
+#[should_panic(expected = "the metadata was dropped")]
+fn known_issue_directory_key_keeps_its_metadata() {
+    let fixture = Fixture::start();
+    let gateway = fixture.start_gateway(&[]);
+    gateway.send_s3("owner", "PUT /bucket/a/\nx-amz-meta-job: 17", b"").expect_status(200);
+    let response = gateway.send_s3("owner", "HEAD /bucket/a/", b"").expect_status(200);
+    assert!(response.headers.contains("x-amz-meta-job: 17"), "the metadata was dropped");
+}

@@ -90,6 +90,8 @@ fn find_inputs(operation: &str) -> Option<(Names, &'static [Names])> {
                 "fetch-owner",
                 "list-type",
                 "max-keys",
+                // MinIO's client asks for more fields with it, and works without them, as on S3.
+                "metadata",
                 "prefix",
                 "start-after",
             ],

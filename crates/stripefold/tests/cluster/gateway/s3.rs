@@ -371,6 +371,15 @@ fn known_issue_file_replaces_the_directory_of_deleted_objects() {
 }
 
 #[test]
+fn listing_accepts_the_parameter_of_mc_mirror() {
+    let fixture = Fixture::start();
+    let gateway = fixture.start_gateway(&[]);
+    fs::write(fixture.root.join("bucket/file"), "").unwrap();
+    let response = gateway.send_s3("owner", "GET /bucket?list-type=2&metadata=true", b"");
+    assert_eq!(response.expect_status(200).list_elements("Key"), ["file"]);
+}
+
+#[test]
 fn upload_to_a_directory_names_the_key_to_delete() {
     let fixture = Fixture::start();
     let gateway = fixture.start_gateway(&[]);

@@ -12,13 +12,21 @@ Repacking and compaction move the bytes of unchanged files, and delete the old s
 | **An ordinary stripe, which the shard counts** | All of those work unchanged |
 
 A record names the inode and its data version, which identify the bytes, so the last record of a chain suffices. An independent test by a model showed that
-this loses all earlier bytes of an appended file. So each range also names its source stripe, which covers one move. The version of an extent would cover
-any number, but embedded extents have only that of their file. A chain needs each move to copy the sources from the previous record, which is not built.
+this loses all earlier bytes of an appended file. So each range also names its source stripe, which covers one move.
+
+| Option for several moves | Verdict |
+|---|---|
+| The version of each extent | Embedded extents have only that of their file |
+| The file's data version at the first move, as a lower bound | Constant size, but a range can be overwritten and copied back in between, so a file could get wrong bytes |
+| Keep a record while a later one descends from it | Unbounded space, and a recursive deletion |
+| **Each move copies the entries of its sources' records** | An equal location or data version proves equal bytes, and the format stays. A record is limited to one fragment, so the oldest entries are dropped beyond about 30,000 ranges |
+
+A move fails if such a record is unavailable. It goes on without a lost one, which would otherwise stop the compaction of its shard for good.
 
 The same test stopped storage nodes after their listing. The repair took an unavailable record for a deleted one, and the sweep then deleted its stripe. It now fails instead.
 
 A record can belong to a failed write, or to a stripe whose deletion had begun. So the repair compares the health of both stripes, and reports no missing
 fragment as damage. The mark of a record is in the session of its id and not in the sequence, because a restricted client chooses its own sequences.
 
-**Cost.** One more short stripe per moved stripe, with m + 1 copies, and one more key. `repair` waits until each storage node has scanned its index.
+**Cost.** One more short stripe per moved stripe, with m + 1 copies, and one more key. A later move reads that stripe. `repair` waits until each storage node has scanned its index.
 Neither was measured at scale.

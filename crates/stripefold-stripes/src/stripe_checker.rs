@@ -1,7 +1,6 @@
 //! Reads and verifies each fragment of a stripe, without a session or a cache, and has the nodes repair
 //! the damage that it finds.
 
-use std::cell::RefCell;
 use std::collections::BTreeMap;
 use std::ops::Range;
 use std::sync::Arc;
@@ -214,7 +213,7 @@ impl<'a> StripeChecker<'a> {
             self.block_permits.acquire_many(block_count.min(MAX_CONCURRENT_BLOCK_COUNT)).await;
         let map = self.cluster.get_map();
         let slots = map.get_placement_group(stripe.group).map_or(&[][..], |group| &group.slots);
-        let decoder = RefCell::new(Decoder::new(stripe, blocks.clone()));
+        let decoder = Mutex::new(Decoder::new(stripe, blocks.clone()));
         let reads = stripe.iterate_slots().zip(0..).map(async |(slot, fragment_index)| {
             let holders = slots.get(slot).ok_or_else(|| {
                 Error::Corrupt(format!("placement group {} has no slot {slot}", stripe.group))
@@ -287,11 +286,11 @@ impl<'a> StripeChecker<'a> {
         &self,
         node: NodeId,
         request: &ReadFragment,
-        decoder: &RefCell<Decoder>,
+        decoder: &Mutex<Decoder>,
     ) -> FragmentState {
         let verification = self.read_fragment(node, request).await.and_then(|fragment| {
             let verification = fragment.verify();
-            decoder.borrow_mut().add_source(fragment).and(verification)
+            decoder.lock().add_source(fragment).and(verification)
         });
         match verification {
             Ok(()) => FragmentState::Ok,

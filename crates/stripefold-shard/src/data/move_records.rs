@@ -1,10 +1,13 @@
 //! Move records, by which a shard that was rolled back finds the bytes that it had moved since. See
 //! docs/design/repacking.md.
 
+use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
-use stripefold_protocol::{Extent, ExtentData, InodeId, Result, Stripe, StripeId, encode};
+use stripefold_protocol::{
+    Extent, ExtentData, InodeId, MAX_FRAGMENT_LENGTH, Result, Stripe, StripeId, encode,
+};
 
 use crate::applier::Applier;
 use crate::data::extents::VersionedExtent;
@@ -17,10 +20,14 @@ use crate::records::keys::{Prefix, build_key};
 use crate::records::reader::Reader;
 use crate::records::store::collect_reads;
 
+/// A record is one stripe at any k, even if zstd cannot compress it.
+const MAX_FILES_LENGTH: usize = MAX_FRAGMENT_LENGTH as usize - (16 << 10);
+
 /// What `stripe` contains. It is stored in a stripe of its own.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct MoveRecord {
     pub stripe: Stripe,
+    /// A file has a further entry for each earlier move of its bytes.
     files: Vec<MovedFile>,
 }
 
@@ -39,6 +46,27 @@ struct MovedRange {
     length: u32,
     /// The stripe and the offset that had these bytes. They identify them after a change of the file.
     source: (StripeId, u32),
+}
+
+impl MovedRange {
+    fn get_end(&self) -> u64 {
+        self.file_offset + u64::from(self.length)
+    }
+
+    /// The part whose bytes `next` has moved on, at their new offset. The source of `next` is in
+    /// the stripe of this range.
+    fn follow_move(&self, next: &Self) -> Option<Self> {
+        let (start, end) =
+            (self.file_offset.max(next.file_offset), self.get_end().min(next.get_end()));
+        let length = end.checked_sub(start).filter(|length| *length > 0)? as u32;
+        let [distance, next_distance] = [self, next].map(|row| (start - row.file_offset) as u32);
+        (self.stripe_offset + distance == next.source.1 + next_distance).then_some(Self {
+            file_offset: start,
+            stripe_offset: next.stripe_offset + next_distance,
+            length,
+            source: (self.source.0, self.source.1 + distance),
+        })
+    }
 }
 
 fn find_location(extent: &Extent) -> Option<(StripeId, u32)> {
@@ -82,6 +110,41 @@ impl MoveRecord {
         records.into_values().collect()
     }
 
+    pub fn list_source_stripes(&self) -> BTreeSet<StripeId> {
+        self.files.iter().flat_map(|file| &file.ranges).map(|range| range.source.0).collect()
+    }
+
+    /// Returns what `previous`, the record of a source, says about the bytes of this stripe.
+    pub fn trace_earlier_moves(&self, previous: &Self) -> Self {
+        let mut next_ranges = BTreeMap::new();
+        for file in &self.files {
+            let ranges = file.ranges.iter().filter(|range| range.source.0 == previous.stripe.id);
+            next_ranges.extend(ranges.map(|range| ((file.inode, range.get_end()), range)));
+        }
+        let trace_file = |&MovedFile { inode, data_version, ref ranges }| {
+            let ranges = Vec::from_iter(ranges.iter().flat_map(|range| {
+                let candidates =
+                    next_ranges.range((inode, range.file_offset + 1)..=(inode, u64::MAX));
+                candidates
+                    .take_while(|(_, next)| next.file_offset < range.get_end())
+                    .filter_map(|(_, next)| range.follow_move(next))
+            }));
+            (!ranges.is_empty()).then_some(MovedFile { inode, data_version, ranges })
+        };
+        Self { stripe: self.stripe, files: previous.files.iter().filter_map(trace_file).collect() }
+    }
+
+    /// Adds the results of [`Self::trace_earlier_moves`]. Omits the oldest moves if they do not fit.
+    pub fn add_earlier_moves(&mut self, traces: Vec<Self>) {
+        let mut files = Vec::from_iter(traces.into_iter().flat_map(|trace| trace.files));
+        files.sort_by_key(|file| Reverse(file.data_version));
+        let mut length = encode(&self.files).len();
+        self.files.extend(files.into_iter().take_while(|file| {
+            length += encode(file).len();
+            length <= MAX_FILES_LENGTH
+        }));
+    }
+
     fn add_range(&mut self, inode: InodeId, data_version: u64, range: MovedRange) {
         match self.files.last_mut() {
             Some(file) if (file.inode, file.data_version) == (inode, data_version) => {
@@ -100,6 +163,14 @@ fn build_record_key(stripe: StripeId) -> Vec<u8> {
 type AdoptableRows = Vec<(Stripe, VersionedExtent)>;
 
 impl Reader<'_> {
+    /// The stripe of the record that describes `stripe`.
+    pub fn find_move_record(&self, stripe: StripeId) -> Result<Option<Stripe>> {
+        if !stripe.is_pack() && !stripe.is_repacked() {
+            return Ok(None);
+        }
+        self.store.get_record(&build_record_key(stripe))
+    }
+
     /// The stripes whose bytes `content` can replace.
     pub fn list_move_sources(&self, content: &MoveRecord) -> Result<Vec<Stripe>> {
         if self.has_stripe(content.stripe.id)? {
@@ -160,14 +231,10 @@ fn store_record(
 
 /// Call it once the fragments of `stripe` are deleted.
 pub(crate) fn release_record(applier: &mut Applier, stripe: StripeId) -> Result<()> {
-    if !stripe.is_pack() && !stripe.is_repacked() {
-        return Ok(());
-    }
-    let (key, mut references) = (build_record_key(stripe), ReferenceChanges::default());
-    if let Some(record) = applier.get_reader().store.get_record::<Stripe>(&key)? {
-        applier.store.delete(key);
-        references.add_bytes(record, -i64::from(record.length));
-    }
+    let Some(record) = applier.get_reader().find_move_record(stripe)? else { return Ok(()) };
+    applier.store.delete(build_record_key(stripe));
+    let mut references = ReferenceChanges::default();
+    references.add_bytes(record, -i64::from(record.length));
     stripes::apply_references(applier, references, GarbageQueue::DeletableStripes)
 }
 
@@ -200,6 +267,8 @@ pub(crate) fn adopt_move(applier: &mut Applier, adoption: MoveAdoption) -> Resul
         return Ok(());
     }
     if stripe.id.is_pack() {
+        // A file can have several entries.
+        members.sort_by_key(|(inode, range)| (*inode, range.start));
         packs::store_members(applier, stripe.id, &members);
     }
     references.declare_stripe(record);
@@ -209,3 +278,61 @@ pub(crate) fn adopt_move(applier: &mut Applier, adoption: MoveAdoption) -> Resul
 
 #[cfg(test)]
 stripefold_golden::define_golden_tests!("disk-2", move_record: MoveRecord);
+
+#[cfg(test)]
+mod tests {
+    use stripefold_protocol::{Codec, PlacementGroupId, SessionId, ShardId};
+
+    use super::*;
+
+    fn create_id(sequence: u64) -> StripeId {
+        StripeId { shard: ShardId(0), session: SessionId(1), sequence }
+    }
+
+    /// Moves from stripe `number - 1` to stripe `number`. Each range is its offset in the file, its
+    /// length, and its offsets in those stripes.
+    fn create_record(number: u64, ranges: &[(u64, u32, u32, u32)]) -> MoveRecord {
+        let stripe = Stripe {
+            id: create_id(number),
+            group: PlacementGroupId(0),
+            codec: Codec::CauchyReedSolomon,
+            data_count: 1,
+            parity_count: 2,
+            slot_mask: 7,
+            rotation: 0,
+            length: MAX_FRAGMENT_LENGTH,
+        };
+        let mut record = MoveRecord { stripe, files: Vec::new() };
+        for &(file_offset, length, source_offset, stripe_offset) in ranges {
+            let source = (create_id(number - 1), source_offset);
+            let range = MovedRange { file_offset, stripe_offset, length, source };
+            record.add_range(InodeId::ROOT, number, range);
+        }
+        record
+    }
+
+    #[test]
+    fn earlier_moves_keep_only_the_bytes_that_have_moved_on() {
+        let previous = create_record(1, &[(0, 100, 1000, 50), (100, 100, 2000, 150)]);
+        // The second range is a copy of other bytes of the same stripe.
+        let next = create_record(2, &[(10, 20, 60, 0), (30, 10, 50, 20), (90, 30, 140, 30)]);
+        let expected =
+            create_record(1, &[(10, 20, 1010, 0), (90, 10, 1090, 30), (100, 20, 2000, 40)]);
+        assert_eq!(encode(&next.trace_earlier_moves(&previous).files), encode(&expected.files));
+    }
+
+    #[test]
+    fn record_omits_the_oldest_moves_that_exceed_a_fragment() {
+        let ranges = Vec::from_iter((0..4096).map(|index| (index.into(), 1, index, index)));
+        let mut previous = create_record(1, &ranges);
+        for number in 2..=40 {
+            let mut next = create_record(number, &ranges);
+            next.add_earlier_moves(vec![next.trace_earlier_moves(&previous)]);
+            previous = next;
+        }
+        let versions = Vec::from_iter(previous.files.iter().map(|file| file.data_version));
+        assert!((10..40).contains(&versions.len()), "{versions:?}");
+        assert_eq!(versions, Vec::from_iter((1..=40).rev().take(versions.len())));
+        assert!(encode(&previous).len() <= MAX_FRAGMENT_LENGTH as usize);
+    }
+}

@@ -15,7 +15,7 @@ use std::time::Duration;
 use stripefold_controller::recovery::Survey;
 use stripefold_metadata::recovery::{RecoveryOptions, accept_rollback};
 use stripefold_protocol::controller::Health;
-use stripefold_protocol::{Errno, InodeId, NodeId, NodeKind, Result, Settings};
+use stripefold_protocol::{Errno, InodeId, NodeId, NodeKind, ProtocolVersions, Result, Settings};
 use stripefold_sim::checks::{audit_fragments, check_namespace};
 use stripefold_sim::{
     ClusterOptions, SimulatedCluster, SimulatedMount, SimulatedNode, create_location,
@@ -43,24 +43,34 @@ fn run_scenario(scenario: impl AsyncFn(Fixture)) {
     run_scenario_with_options(ClusterOptions::default(), scenario);
 }
 
-/// `STRIPEFOLD_SEED_COUNT` widens the search.
 fn run_scenario_with_options(options: ClusterOptions, scenario: impl AsyncFn(Fixture)) {
+    run_scenario_with_versions(options, ProtocolVersions::default(), scenario);
+}
+
+/// `STRIPEFOLD_SEED_COUNT` widens the search.
+fn run_scenario_with_versions(
+    options: ClusterOptions,
+    versions: ProtocolVersions,
+    scenario: impl AsyncFn(Fixture),
+) {
     let seed_count = std::env::var("STRIPEFOLD_SEED_COUNT").map_or(2, |text| text.parse().unwrap());
     for seed in 0..seed_count {
-        Simulation::new(seed)
-            .run(async |world| scenario(Fixture::start(world, options.clone()).await).await);
+        Simulation::new(seed).run(async |world| {
+            scenario(Fixture::start(world, options.clone(), versions).await).await
+        });
     }
 }
 
 impl Fixture {
-    async fn start(world: World, options: ClusterOptions) -> Self {
+    async fn start(world: World, options: ClusterOptions, versions: ProtocolVersions) -> Self {
         let settings = Settings {
             garbage_retention: 2 * SECOND,
             scrub_interval: 40 * SECOND,
             request_timeout: 10 * SECOND,
             ..options.settings
         };
-        let cluster = SimulatedCluster::start(&world, ClusterOptions { settings, ..options }).await;
+        let options = ClusterOptions { settings, ..options };
+        let cluster = SimulatedCluster::start_with_versions(&world, options, versions).await;
         let writer = cluster.add_mount("writer").await;
         let mut directories = Vec::new();
         for index in 0..3 {

@@ -2,8 +2,12 @@
 
 use stripefold_metadata::recovery::repair_shards;
 use stripefold_protocol::Error;
+use stripefold_protocol::Role;
 use stripefold_protocol::controller::Administer;
+use stripefold_protocol::storage::{DeleteStripes, ListMoveRecords};
+use stripefold_rpc::RpcClient;
 use stripefold_sim::checks::{check_reclamation, check_references};
+use stripefold_sim::procedures::upgrade_nodes;
 
 use crate::*;
 
@@ -462,8 +466,7 @@ fn accepted_rollback_keeps_the_earlier_bytes_of_appended_files() {
 }
 
 #[test]
-#[should_panic(expected = "the earlier bytes of the file are lost")]
-fn known_issue_accepted_rollback_keeps_an_appended_file_that_has_moved_twice() {
+fn accepted_rollback_keeps_an_appended_file_that_has_moved_twice() {
     let change_files = async |fixture: &Fixture| {
         fixture.world.sleep(RECOVERY_TIMEOUT).await;
         fixture.append_to_file(0).await;
@@ -475,6 +478,121 @@ fn known_issue_accepted_rollback_keeps_an_appended_file_that_has_moved_twice() {
         run_repair(fixture).await.unwrap();
         let result = fixture.read_file(&fixture.start_mount().await.unwrap(), 0).await;
         assert_eq!(result, Ok(true), "the earlier bytes of the file are lost");
+    });
+}
+
+/// Each deletion leaves the pack sparse, so the bytes of file 0 move four times.
+#[test]
+fn accepted_rollback_to_any_copy_keeps_a_file_that_was_appended_to_between_its_moves() {
+    let mut options = ClusterOptions::default();
+    options.settings.repack_age = 10 * SECOND;
+    for copy_index in 0..4 {
+        run_scenario_with_options(options.clone(), async |fixture| {
+            let (writer, mut copies) = (&fixture.writer, Vec::new());
+            fixture.write_files(writer, 10..40).await;
+            for numbers in [0..0, 12..40, 4..12, 1..4] {
+                fixture.append_to_file(0).await;
+                fixture.world.sleep(2 * SECOND).await;
+                copies.push(copy_disks(&fixture.metadata));
+                fixture.append_to_file(0).await;
+                for number in numbers {
+                    writer.unlink(&fixture.locate_file(number)).await.unwrap();
+                }
+                fixture.world.sleep(RECOVERY_TIMEOUT).await;
+            }
+            fixture.return_to_copy(&copies[copy_index]).await;
+            run_repair(&fixture).await.unwrap();
+            // The sweep follows the repair.
+            fixture.world.sleep(RECOVERY_TIMEOUT).await;
+            let mount = fixture.start_mount().await.unwrap();
+            let inode = mount.lookup(&fixture.locate_file(0)).await.unwrap().unwrap();
+            let expected = [generate_content(0, FILE_LENGTH), b"line".repeat(2 * copy_index + 1)];
+            let result = mount.read_file(inode).await.map(|bytes| bytes == expected.concat());
+            assert_eq!(result, Ok(true), "copy {copy_index}");
+        });
+    }
+}
+
+#[test]
+fn accepted_rollback_gives_no_later_bytes_to_a_file_that_has_moved_twice() {
+    let change_files = async |fixture: &Fixture| {
+        fixture.world.sleep(RECOVERY_TIMEOUT).await;
+        let writer = &fixture.writer;
+        let inode = writer.lookup(&fixture.locate_file(0)).await.unwrap().unwrap();
+        let file = writer.open_for_writing(inode).await.unwrap();
+        writer.client.write(file.handle, 8192, &[b'x'; 4096]).await.unwrap();
+        file.close().await.unwrap();
+        for number in 1..10 {
+            writer.unlink(&fixture.locate_file(number)).await.unwrap();
+        }
+    };
+    roll_back_repacking(change_files, async |fixture| {
+        run_repair(fixture).await.unwrap();
+        let mount = fixture.start_mount().await.unwrap();
+        let inode = mount.lookup(&fixture.locate_file(0)).await.unwrap().unwrap();
+        let file = mount.open_file(inode, Default::default()).await.unwrap();
+        let content = generate_content(0, FILE_LENGTH);
+        for (range, is_kept) in [(0..8192, true), (8192..12288, false), (12288..FILE_LENGTH, true)]
+        {
+            let result = mount.client.read(file.handle, range.start as u64, range.len()).await;
+            let expected = if is_kept { Ok(true) } else { Err(Errno::Io) };
+            let result = result.map(|bytes| bytes == content[range.clone()]);
+            assert_eq!(result.map_err(|error| error.to_errno()), expected, "{range:?}");
+        }
+    });
+}
+
+#[test]
+fn pack_whose_move_record_is_lost_is_compacted() {
+    let mut options = ClusterOptions::default();
+    options.settings.repack_age = 10 * SECOND;
+    run_scenario_with_options(options, async |fixture| {
+        fixture.world.sleep(RECOVERY_TIMEOUT).await;
+        let (cluster, admin) = (&fixture.cluster, fixture.cluster.get_admin());
+        let map = admin.get_map();
+        let nodes =
+            Vec::from_iter(map.nodes.values().filter(|node| node.kind == NodeKind::Storage));
+        let list_records = async || {
+            let mut records = BTreeSet::new();
+            for node in &nodes {
+                let request = ListMoveRecords { node: node.id, start: (0, 0) };
+                let (stripes, end) =
+                    admin.get_rpc().call(&node.address, &request, 5 * SECOND).await.unwrap();
+                assert_eq!(end, None);
+                records.extend(stripes.iter().map(|stripe| (stripe.group, stripe.id)));
+            }
+            records
+        };
+        let request = DeleteStripes { stripes: Vec::from_iter(list_records().await) };
+        assert!(!request.stripes.is_empty());
+        let platform = cluster.add_machine("eraser").start(Role::Node);
+        let rpc = RpcClient::new(platform.runtime, platform.network, admin.get_config().cluster_id);
+        for node in &nodes {
+            rpc.call(&node.address, &request, 5 * SECOND).await.unwrap();
+        }
+        for number in 1..10 {
+            fixture.writer.unlink(&fixture.locate_file(number)).await.unwrap();
+        }
+        fixture.world.sleep(2 * RECOVERY_TIMEOUT).await;
+        assert_eq!(list_records().await.len(), 1, "file 0 has not moved");
+        fixture.check_recovery(0..1).await;
+    });
+}
+
+#[test]
+#[should_panic(expected = "a file that has not changed since the copy is lost")]
+fn known_issue_accepted_rollback_keeps_files_that_the_previous_release_has_repacked() {
+    let mut options = ClusterOptions::default();
+    options.settings.repack_age = 10 * SECOND;
+    let versions = ProtocolVersions { newest: ProtocolVersions::OLDEST, ..Default::default() };
+    run_scenario_with_versions(options, versions, async |fixture| {
+        let old_disks = copy_disks(&fixture.metadata);
+        fixture.world.sleep(RECOVERY_TIMEOUT).await;
+        upgrade_nodes(&fixture.cluster).await;
+        fixture.return_to_copy(&old_disks).await;
+        run_repair(&fixture).await.unwrap();
+        let result = fixture.read_file(&fixture.start_mount().await.unwrap(), 0).await;
+        assert_eq!(result, Ok(true), "a file that has not changed since the copy is lost");
     });
 }
 

@@ -38,8 +38,8 @@ use crate::status::fetch_status;
 const REPAIR_INSTRUCTIONS: &str = "Stop all mounts and run `stripefold admin repair`";
 /// The cluster has deleted that data without a record that a rolled-back state could have.
 const DELETED_DATA_WARNING: &str = "Files whose data was overwritten or removed during the lost changes can be \
-     unreadable. So can files that were moved by repacking under release 0.5.0, or that were extended and moved \
-     twice. Only `stripefold admin fsck` names those. The restore of a backup has no such loss";
+     unreadable. So can files that were moved by repacking under release 0.5.0. Only `stripefold admin fsck` \
+     names those. The restore of a backup has no such loss";
 const POLL_INTERVAL: Duration = Duration::from_millis(250);
 
 #[derive(clap::Args)]

@@ -1,10 +1,13 @@
-//! Reads the bytes that a packer moves.
+//! Reads the bytes that a packer moves, and the records of their earlier moves.
 
 use std::collections::BTreeMap;
 use std::ops::Range;
+use std::sync::Arc;
 
 use futures::{StreamExt, stream};
-use stripefold_protocol::{Error, Extent, ExtentData, Result, Stripe, StripeId};
+use stripefold_protocol::{Error, Extent, ExtentData, Result, Stripe, StripeId, decode};
+use stripefold_shard::{MoveRecord, Reader, collect_reads};
+use stripefold_stripes::{StripeChecker, StripeHealth};
 
 use crate::leader::Leader;
 
@@ -47,5 +50,37 @@ impl Leader {
             }
         }
         results
+    }
+
+    /// The records of the sources are deleted with them, so `content` must replace those too.
+    pub(super) async fn add_earlier_moves(
+        self: &Arc<Self>,
+        content: &mut MoveRecord,
+    ) -> Result<()> {
+        let sources = content.list_source_stripes();
+        let find_records = move |reader: Reader<'_>| {
+            collect_reads(sources.iter().map(|source| reader.find_move_record(*source)))
+        };
+        let records = self.read_for_packing(find_records).await?.into_iter().flatten();
+        let reads = Vec::from_iter(records.map(|record| self.load_move_record(record)));
+        let (mut reads, mut traces) =
+            (stream::iter(reads).buffered(MAX_CONCURRENT_READS), Vec::new());
+        while let Some(previous) = reads.next().await {
+            traces.extend(previous?.map(|previous| content.trace_earlier_moves(&previous)));
+        }
+        content.add_earlier_moves(traces);
+        Ok(())
+    }
+
+    /// Returns `None` if `record` is lost, which must not stop the moves for good.
+    async fn load_move_record(&self, record: Stripe) -> Result<Option<MoveRecord>> {
+        match self.packs.store.read_move_record(record).await {
+            Ok(bytes) => decode(&bytes).map(Some),
+            Err(error) => {
+                let checker = StripeChecker::new(&self.cluster, true).without_damage_reports();
+                let health = checker.check_range(&record, 0..record.length).await?;
+                if health == StripeHealth::Lost { Ok(None) } else { Err(error) }
+            }
+        }
     }
 }

@@ -182,7 +182,8 @@ impl Packer {
         let (mut records, store) = (Vec::new(), &self.leader.packs.store);
         if self.leader.cluster.get_map().supports(Feature::MoveRecords) {
             let may_use_reserve = self.source == PackSource::SparsePacks;
-            for content in MoveRecord::describe_stripes(files, sources) {
+            for mut content in MoveRecord::describe_stripes(files, sources) {
+                self.leader.add_earlier_moves(&mut content).await?;
                 let (bytes, allocate_id) = (encode(&content), || self.allocate_id(false));
                 let record = store.write_move_record(&bytes, allocate_id, may_use_reserve).await?;
                 records.push((content.stripe.id, record));

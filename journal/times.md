@@ -27,9 +27,19 @@ After a jump back of under 11 minutes, times [advanced by 1 ns per change](bugs/
 | The root shard's leader slows down, and the others follow its time | Not built. They run at full speed for 5 s, and then step back by 2.5 s |
 | That leader also announces when it slows down, 10 s ahead, and until when | Chosen. All machines agree within a round trip, with the same one request every 5 s |
 
-A new leader continues from its own copy of that announcement, and after a restart from the times of its shards. The floor covers a time
+A new leader continues from its own copy of that announcement, and without one from the times of its shards. The floor covers a time
 of a large jump, which comes within 11 minutes of the corrected clocks at some point. A jump of up to 100 ms is followed at once, because a
 lead makes `make` warn of files from the future.
+
+## A restart during a slew
+
+The shards' times are behind the mounts by half of the outage or more, so a restart of all nodes [misordered times](bugs/restart-in-a-slew-misordered-times.md).
+
+| Option | Result |
+|---|---|
+| Log the announcement in the root shard | Not built. The other shards would date changes wrongly until that shard has a leader |
+| Let mounts send their time with each synchronization | Not built. It would also cover a jump during the restart, but nodes and mounts would disagree for 5 s, and any client could move the time ahead |
+| Each node stores its copy of the announcement with the median's time, in the file `clock-slew` | Chosen. The median measures the outage, so a node has the right time before its first change. It costs a small durable write per second of a slew |
 
 ## One wrong clock
 

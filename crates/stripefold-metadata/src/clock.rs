@@ -4,12 +4,14 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
-use parking_lot::RwLock;
+use parking_lot::{Mutex, RwLock};
 use stripefold_platform::{Instant, Runtime};
 use stripefold_protocol::metadata::SlewedTime;
 use stripefold_protocol::timing::{MAX_CLOCK_SKEW, is_beyond_clock_skew};
 use stripefold_protocol::{NodeId, Timestamp};
 use stripefold_rpc::ClusterClock;
+
+use crate::slew_file::SlewRecord;
 
 /// A slower reply replaces no sample.
 const MAX_ROUND_TRIP: Duration = Duration::from_millis(500);
@@ -20,6 +22,8 @@ pub struct NodeClock {
     pub cluster_clock: Arc<ClusterClock>,
     runtime: Runtime,
     peers: RwLock<PeerClocks>,
+    /// From the previous process, until the first leader starts.
+    pub stored_slew: Mutex<Option<SlewRecord>>,
 }
 
 /// Offsets are wall clocks minus this node's monotonic clock, in nanoseconds.
@@ -55,7 +59,12 @@ impl PeerClocks {
 
 impl NodeClock {
     pub fn new(runtime: Runtime, cluster_clock: Arc<ClusterClock>) -> Arc<Self> {
-        Arc::new(Self { cluster_clock, runtime, peers: RwLock::default() })
+        Arc::new(Self {
+            cluster_clock,
+            runtime,
+            peers: RwLock::default(),
+            stored_slew: Mutex::default(),
+        })
     }
 
     fn read_uptime(&self) -> i128 {
@@ -101,6 +110,15 @@ impl NodeClock {
         let median = self.peers.read().choose_median(own_time - uptime).saturating_add(uptime);
         let is_own_time_valid = median.abs_diff(own_time) <= MEDIAN_TOLERANCE.as_nanos();
         Timestamp(if is_own_time_valid { own_time } else { median })
+    }
+
+    /// Call it once the median has a quorum, which measures the time since the previous process.
+    pub fn resume_slew(&self) {
+        if let Some(SlewRecord { median, time }) = self.stored_slew.lock().take()
+            && let Ok(elapsed) = u64::try_from(self.read_median_time().0.saturating_sub(median.0))
+        {
+            self.cluster_clock.resume_slew(time, Duration::from_nanos(elapsed));
+        }
     }
 
     /// Only for the root shard's leader, which all other processes follow.

@@ -13,6 +13,7 @@ mod requests;
 mod routes;
 mod shard_metrics;
 mod shards;
+mod slew_file;
 mod space;
 mod stripe_states;
 

@@ -135,6 +135,36 @@ impl ClusterClock {
         SlewedTime { time: median.saturating_add(lead), lead, slew_duration }
     }
 
+    /// Returns `None` until the first synchronization.
+    pub fn describe_time(&self) -> Option<SlewedTime> {
+        let (now, state) = (self.cluster.get_runtime().now(), self.state.read());
+        let (lead, slew_duration) = (state.get_lead(now), state.slew_end - now);
+        self.is_synchronized().then(|| SlewedTime {
+            time: state.get_time(now),
+            lead,
+            slew_duration,
+        })
+    }
+
+    /// Continues the [`Self::describe_time`] of an earlier process, `elapsed` later. Does nothing after a
+    /// synchronization, after the end of that slew, or if the floor shows a further jump back.
+    pub fn resume_slew(&self, previous: SlewedTime, elapsed: Duration) {
+        let (now, state) = (self.cluster.get_runtime().now(), &mut *self.state.write());
+        let median = previous.time.saturating_sub(previous.lead).saturating_add(elapsed);
+        let resumed = ClockState {
+            median_offset: compute_offset(median, now),
+            max_lead: previous.lead,
+            slew_end: now + previous.slew_duration.saturating_sub(elapsed),
+        };
+        let time = resumed.get_time(now);
+        if time > median
+            && self.apply_floor(time) == time
+            && !self.is_synchronized.swap(true, AcqRel)
+        {
+            *state = resumed;
+        }
+    }
+
     async fn fetch_time(&self, deadline: Instant) -> Result<SlewedTime> {
         let (cluster, shard) = (&self.cluster, InodeId::ROOT.get_shard());
         if cluster.get_map().supports(Feature::ClockSlew) {

@@ -104,6 +104,7 @@ impl Leader {
         let last_inode_id = group.read(|state, _, _| state.get_last_inode_id());
         let now = cluster.get_runtime().now();
         resources.clock.record_shard_time(group.read(|state, _, _| state.get_time()));
+        resources.clock.resume_slew();
         let leader = Arc::new(Self {
             shard,
             term,
@@ -151,8 +152,9 @@ impl Leader {
 
     async fn record_term_token(self: Arc<Self>) {
         self.cluster.wait_for_map(|map| map.supports(Feature::TermTokens)).await;
-        // Without it, the previous token also covers this term.
-        drop(self.propose(Command::RecordTermToken(self.runtime.generate_u64())).await);
+        // A repair discards all tokens, and refuses this command until it has finished.
+        let propose = || self.propose(Command::RecordTermToken(self.runtime.generate_u64()));
+        self.create_worker("log the term token of shard").retry_until_success(propose).await;
     }
 
     pub fn is_current(&self) -> bool {

@@ -6,6 +6,7 @@ mod automatic_trees;
 mod busy_directories;
 mod busy_shards;
 mod clock_jumps;
+mod clock_restarts;
 mod conditional_changes;
 mod contention_seeds;
 mod contested_renames;

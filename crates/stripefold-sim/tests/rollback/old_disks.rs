@@ -4,10 +4,12 @@ use stripefold_metadata::recovery::repair_shards;
 use stripefold_protocol::Error;
 use stripefold_protocol::Role;
 use stripefold_protocol::controller::Administer;
+use stripefold_protocol::history::{FindLeader, FindTermTokens};
 use stripefold_protocol::storage::{DeleteStripes, ListMoveRecords};
+use stripefold_protocol::{FileKind, ShardId};
 use stripefold_rpc::RpcClient;
 use stripefold_sim::checks::{check_reclamation, check_references};
-use stripefold_sim::procedures::upgrade_nodes;
+use stripefold_sim::upgrade_nodes;
 
 use crate::*;
 
@@ -353,6 +355,27 @@ fn known_issue_late_mount_notices_the_loss_of_only_its_last_seconds() {
     });
 }
 
+/// The checkpoint follows the lost entries, but the next leader logs its token even later.
+#[test]
+#[should_panic(expected = "the mount has not noticed the rollback")]
+fn known_issue_late_mount_notices_the_loss_of_only_a_few_entries() {
+    run_scenario(async |fixture| {
+        // Everything that the first files have started ends before the copy.
+        fixture.world.sleep(RECOVERY_TIMEOUT).await;
+        fixture
+            .writer
+            .make_node(&create_location(fixture.directories[1], "a"), FileKind::Fifo)
+            .await
+            .unwrap();
+        fixture.world.sleep(3 * SECOND).await;
+        let old_disks = copy_disks(&fixture.metadata);
+        fixture.writer.make_node(&fixture.locate_file(10), FileKind::Fifo).await.unwrap();
+        fixture.world.sleep(6 * SECOND).await;
+        restore_disks(&fixture.metadata, &old_disks);
+        check_late_mount(&fixture, REFUSAL_DURATION).await;
+    });
+}
+
 #[test]
 fn accepted_rollback_keeps_files_that_were_repacked_since() {
     let mut options = ClusterOptions::default();
@@ -593,6 +616,26 @@ fn known_issue_accepted_rollback_keeps_files_that_the_previous_release_has_repac
         run_repair(&fixture).await.unwrap();
         let result = fixture.read_file(&fixture.start_mount().await.unwrap(), 0).await;
         assert_eq!(result, Ok(true), "a file that has not changed since the copy is lost");
+    });
+}
+
+/// Without a token, a mount gets no checkpoint, and a takeover defers no split.
+#[test]
+fn each_shard_has_a_term_token_after_a_repair() {
+    run_scenario(async |fixture| {
+        fixture.restore_cold_copy().await;
+        start_nodes(&fixture.metadata);
+        fixture.accept_rollback(false).await.unwrap();
+        run_repair(&fixture).await.unwrap();
+        fixture.world.sleep(REFUSAL_DURATION).await;
+        let admin = fixture.cluster.get_admin();
+        for shard in (0..admin.get_map().shard_count).map(ShardId) {
+            let request =
+                FindTermTokens { search: FindLeader { shard, seen_index: 0 }, past_index: 0 };
+            let deadline = admin.get_runtime().now() + RECOVERY_TIMEOUT;
+            let tokens = admin.call_leader(shard, &request, deadline).await.unwrap().value;
+            assert!(tokens.current_token.is_some(), "shard {shard} has no token");
+        }
     });
 }
 

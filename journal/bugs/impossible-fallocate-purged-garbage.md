@@ -7,4 +7,4 @@
 **Fix.** It checks the quota first, and refuses a length above the capacity without reclaiming. A length between the free space and the
 capacity still reclaims: nothing counts the bytes of unlinked files and unused images, so nothing shows beforehand that it is in vain.
 
-**Test.** `fallocate_beyond_the_capacity_purges_no_garbage`.
+**Test.** `fallocate_beyond_the_capacity_purges_no_garbage`, and for the rest `known_issue_impossible_fallocate_within_the_capacity_purges_no_garbage`.

@@ -248,11 +248,23 @@ fn fallocate_fails_if_the_range_cannot_fit() {
 
 #[test]
 fn fallocate_beyond_the_capacity_purges_no_garbage() {
+    check_impossible_fallocate(0, |_| 1 << 50);
+}
+
+#[test]
+#[should_panic(expected = "the garbage is purged")]
+fn known_issue_impossible_fallocate_within_the_capacity_purges_no_garbage() {
+    check_impossible_fallocate(2 * MIB, |capacity_bytes| capacity_bytes - MIB as u64);
+}
+
+/// A file of `used_length` bytes stays. `get_length` gets the capacity.
+fn check_impossible_fallocate(used_length: usize, get_length: fn(u64) -> u64) {
     let configure = |settings: &mut Settings| {
         limit_capacity(settings);
         settings.garbage_retention = Duration::from_secs(3600);
     };
     run_test(1, configure, async |fixture| {
+        fixture.write_file(used_length).await;
         let location = create_location(InodeId::ROOT, "garbage");
         let mount = fixture.cluster.add_mount("other").await;
         mount.write_file(&location, &fixture.generate_data(MIB)).await.unwrap();
@@ -263,9 +275,10 @@ fn fallocate_beyond_the_capacity_purges_no_garbage() {
         };
         let (stored_bytes, (_, handle)) = (get_stored_bytes().await, fixture.create_file().await);
         assert!(stored_bytes > MIB as u64);
-        let result = fixture.writer.allocate(handle, 0, 1 << 50, AllocateMode::KeepSize).await;
+        let length = get_length(fixture.writer.get_statistics().await.unwrap().capacity_bytes);
+        let result = fixture.writer.allocate(handle, 0, length, AllocateMode::KeepSize).await;
         assert_eq!(result, Err(Errno::NoSpace.into()));
-        assert_eq!(get_stored_bytes().await, stored_bytes);
+        assert_eq!(get_stored_bytes().await, stored_bytes, "the garbage is purged");
     });
 }
 

@@ -139,6 +139,31 @@ fn starved_node_hands_over_while_clients_report_an_overload() {
     });
 }
 
+/// The latency follows the root's shard, whose requests are no more than those of any other, so no transfer gains anything.
+#[test]
+#[should_panic(expected = "are excluded in turn")]
+fn known_issue_latency_that_follows_a_shard_excludes_no_nodes_in_turn() {
+    run_cluster(async |cluster| {
+        let (world, ids, shard) = (cluster.get_world(), list_node_ids(cluster), ROOT.get_shard());
+        let (end, mut excluded_ids) = (world.now() + 300 * SECOND, BTreeSet::new());
+        while world.now() < end {
+            cluster.call_leader(shard, &GetShardStatistics { shard }).await.unwrap();
+            let leader = cluster.get_admin().get_leader_hint(shard.into());
+            let samples = ids.iter().map(|node| NodeLatency {
+                node: *node,
+                class: LatencyClass::Mutation,
+                latency: Duration::from_millis(if leader == Some(*node) { 200 } else { 20 }),
+                is_congested: false,
+            });
+            let report = ReportLatencies(samples.collect());
+            cluster.call_leader(RaftGroupId::CONTROLLER, &report).await.unwrap();
+            excluded_ids.extend(list_excluded_ids(cluster));
+            assert!(excluded_ids.len() <= 1, "the nodes {excluded_ids:?} are excluded in turn");
+            world.sleep(Duration::from_millis(20)).await;
+        }
+    });
+}
+
 #[test]
 fn most_starved_minority_of_an_idle_cluster_hands_over_until_it_has_recovered() {
     run_cluster(async |cluster| {

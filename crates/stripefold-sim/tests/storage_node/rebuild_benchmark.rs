@@ -168,7 +168,8 @@ impl Fixture {
     }
 }
 
-fn measure_rebuild(scenario: Scenario) {
+/// Returns the MB/s per survivor.
+fn measure_rebuild(scenario: Scenario) -> f64 {
     Simulation::new(0).with_poll_limit(u64::MAX).run(async |world| {
         let mut fixture = Fixture::start(&world, scenario).await;
         fixture.age_disks(scenario).await;
@@ -202,12 +203,12 @@ fn measure_rebuild(scenario: Scenario) {
         world.sleep(Duration::from_secs(2)).await;
         let lost_bytes = fixture.cluster.get_status().await.unwrap().usage.rebuilt_bytes as f64;
         let busy_share = (after.busy_duration - before.busy_duration).div_duration_f64(duration);
+        let rate = lost_bytes / 1e6 / survivor_count / duration.as_secs_f64();
         println!(
-            "{:.2} MB/s per survivor: {:.0} MiB in {duration:.1?}; mean fragment {} KiB, written {:.2} times\n\
+            "{rate:.2} MB/s per survivor: {:.0} MiB in {duration:.1?}; mean fragment {} KiB, written {:.2} times\n\
              {:.1} reads per MiB and {:.1} bytes per byte, with those of clients; \
              disks {:.0}% busy before and {:.0}% during\n\
              p99 of reads and creates: {normal_tails:.1?} before and {tails:.1?} during",
-            lost_bytes / 1e6 / survivor_count / duration.as_secs_f64(),
             lost_bytes / MIB,
             status.usage.stored_bytes / status.usage.fragment_count / 1024,
             write_amplification,
@@ -216,7 +217,24 @@ fn measure_rebuild(scenario: Scenario) {
             100.0 * normal_busy_share / survivor_count,
             100.0 * busy_share / survivor_count,
         );
+        rate
     })
+}
+
+/// The rate is in simulated time. The start takes much of so short a rebuild, so without seeks it
+/// reaches only three quarters of the promised rate.
+#[test]
+#[should_panic(expected = "MB/s per survivor")]
+fn known_issue_rebuild_of_unclustered_hard_disks_reaches_half_of_the_promised_rate() {
+    let rate = measure_rebuild(Scenario {
+        node_count: 14,
+        written_mib_per_node: 100.0,
+        deleted_share: 0.25,
+        requests_per_second: 16.0,
+        is_disk_rotating: true,
+        rotating_disks: false,
+    });
+    assert!(rate >= 8.4 / 2.0, "{rate:.2} MB/s per survivor");
 }
 
 fn read_variable<T: std::str::FromStr>(name: &str, default: T) -> T {

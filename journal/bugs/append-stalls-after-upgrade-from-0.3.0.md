@@ -9,4 +9,4 @@ failed with `EIO`, in 2 of 2 runs. A descriptor opened after the upgrade works. 
 **Fix.** The first direct append through a handle marks it as direct. If that append itself waits for a READ, the size is
 [lowered after 1.5 s](page-fault-fails-beside-extending-write.md). The longest call of the script then took 0.24 s.
 
-**Test.** `appender_from_a_state_without_direct_handles_does_not_wait_for_a_read`.
+**Test.** None is left. It was deleted with the code for programs before 0.4.0.

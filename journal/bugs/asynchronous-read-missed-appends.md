@@ -10,7 +10,7 @@
 | Give the kernel a size that is too large | Not built. It is the offset of the next append, and the limit of a mapping |
 | **Keep the lease of the file's data, and raise the size before each acknowledgement** | Chosen |
 
-The next lease is taken before that acknowledgement too, so no commit returns in between.
+**Fix.** The last option. The next lease is taken before that acknowledgement too, so no commit returns in between.
 
 **Cost.** Such an `open` takes a lease. Another mount's commit waits for a grant, a query and a resize on each mount that has such a handle.
 With two mounts in turn, the median append with `fsync` took 3.7 to 4.3 ms, and 1.2 to 1.3 ms with `O_WRONLY` (development build, loaded machine, 3 alternating runs).

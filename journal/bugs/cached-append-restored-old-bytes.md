@@ -9,4 +9,4 @@ last 5 s for that, also across a truncation.
 
 **Fix.** A smaller size removes the records beyond it, and only offsets that a notification has exposed are recorded. The time limit is gone.
 
-**Tests.** `cached_append_after_a_truncation_keeps_the_append_of_another_mount`, `stores_beyond_a_smaller_size_are_not_restored`.
+**Tests.** `cached_append_after_a_truncation_keeps_the_append_of_another_mount`. A second one was deleted with [the write-back rule](../write-back-rule.md).

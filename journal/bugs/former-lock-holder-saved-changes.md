@@ -28,7 +28,7 @@ lock does. While the shard of a held lock has no majority, the mount's changes f
 **Tests.** `former_holder_saves_no_other_file`, `holder_keeps_a_lock_that_nobody_took_after_its_session`,
 `store_to_a_mapping_does_not_bypass_a_lost_lock`, `lock_that_passes_after_its_unlock_fences_no_mount_with_saved_changes`. `holder_that_lost_its_session_cannot_commit` and
 `paused_lock_holder_is_fenced` expected the former holder to go on working, which was the bug. They now expect the fence.
-`expired_session_loses_writes_only_under_a_lock` expected a loss although nobody took the lock, and now expects the data.
+An earlier test expected a loss although nobody took the lock. As `expired_session_loses_no_write_under_a_lock_that_nobody_took`, it now expects the data.
 
 `former_holder_saves_no_other_file` fails in a build without the check of the lock's term and without the fence.
 `store_to_a_mapping_does_not_bypass_a_lost_lock` fails with the processes of release 0.3.0.

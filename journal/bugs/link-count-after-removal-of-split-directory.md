@@ -20,4 +20,4 @@ A scan that sets the missing marks was not built: it would read every inode of t
 deletion. That took 58 s for 837,550 names [when it was measured](../tree-removal.md).
 
 **Tests.** `link_count_is_exact_after_the_removal_of_a_split_directory_that_has_just_got_the_link`,
-`link_count_is_exact_if_a_moved_name_is_counted_between_the_checks_of_two_partitions`, `link_count_is_exact_for_a_link_from_before_version_3`.
+`link_count_is_exact_if_a_moved_name_is_counted_between_the_checks_of_two_partitions`.

@@ -7,5 +7,5 @@ A mount now sorts only once protocol version 3 is active, so an upgrade can be u
 `restart-mount` refuses a binary before 0.3.0 while a sorted listing is open. Raising the state's version would also have
 refused 0.3.0, which can continue it.
 
-Tests: `listing_has_the_cookies_of_release_0_2_until_version_3_is_active` and
+The test of the old cookies was deleted with the code for programs before 0.4.0. The other one is
 `installed_binary_takes_over_or_else_the_previous_one_keeps_serving`.

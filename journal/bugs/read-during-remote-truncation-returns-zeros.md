@@ -17,4 +17,4 @@ only when it gets that page's lock. By then a READ can have loaded later appends
 The second attempt stayed out: these numbers do not show an effect, and it adds a wait to each growth after a truncation. The kernel model
 did not show the bug in 16 seeds. It never preempts a thread between setting the size and zeroing the page.
 
-**Test.** `known_issue_sometimes_read_during_remote_truncations_and_appends_returns_no_zeros` showed it in 4 of 20 runs.
+**Test.** `read_during_remote_truncations_and_appends_returns_no_zeros` showed it in 4 of 20 runs.

@@ -25,7 +25,7 @@ was not built either: if it is dirty, the drop waits for the write-back that the
 [needs a descriptor](stat-opened-mapped-file.md).
 
 **Tests.** `stat_keeps_the_pages_that_a_direct_read_is_filling`, `growth_by_whole_pages_keeps_*`, `growth_of_an_unused_last_page_keeps_*`, and for what remains
-`known_issue_sometimes_ftruncate_keeps_the_pages_that_a_direct_read_is_filling`. That loss depends on timing,
+`known_issue_ftruncate_keeps_the_pages_that_a_direct_read_is_filling`. That loss depends on timing,
 and did not show in 1 of 11 runs under load.
 
 The first fails with the binary of release 0.3.0.

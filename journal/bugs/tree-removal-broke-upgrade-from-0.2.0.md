@@ -10,4 +10,4 @@ needed no check of the version while only the marks of version 3 caused it. Then
 stay exact. That wait is the cost. The shards cannot tell one tree's deletion from another's then, so even the removal of an empty directory
 waits until no shard has any deletion pending. An independent test, run by a model, showed that beside jobs that kept removing clones.
 
-**Tests.** `removal_before_version_3_logs_no_finding_and_gives_exact_link_counts`. The test of the upgrade from a previous binary now removes trees.
+**Tests.** The test of the upgrade from a previous binary now removes trees. The other was deleted with the code for programs before 0.4.0.

@@ -9,4 +9,4 @@ from before another mount's truncation. An `msync` of an older mapping failed wi
 
 **What remains.** A page that is dirty during that restart still gets `EIO` if another mount has changed the file.
 
-**Test.** `state_without_sizes_and_page_copies_is_resumed`.
+**Test.** None is left. It was deleted with the code for programs before 0.4.0.

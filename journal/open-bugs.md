@@ -10,7 +10,6 @@ The [manual](../docs/known-issues.md) lists the open bugs with their tests. This
 | A READ fails beside a remote truncation and a local `ZERO_RANGE`, copy or extending `pwrite` | Keep holes and writes in the [append log](write-back-rule.md#reads-beside-appends-and-remote-truncations) too |
 | A hidden lock holder [waits for a LOOKUP's reply](hidden-lock-holders.md#what-remains) that nothing confirms | A helper that finds a hashed dentry proves that the reply creates no other. The `wchan` of the reply's thread would do where it is readable. Either would also replace the guess of the holder, which failed an `fstat` in 1 of 600 seeds |
 | Stores to a closed mapping [wait uninterruptibly](stores-after-close.md) beyond the spill files, and keep all locks of their mount | Merge repeated write-backs of a page, and delay the file's page faults. No rule in the mount alone can release a lock safely; the file's shard would have to hold other sessions' reads |
-| A [cached read returns zeros](bugs/read-during-remote-truncation-returns-zeros.md) while another mount truncates and appends | Let the kernel model preempt a thread before it zeroes the page, and repeat the second attempt there |
 | A [capture](bugs/capture-of-a-collected-import.md) loses a removed import in each attempt | Hold a lazy directory's image when its record arrives |
 | A [needless fence](bugs/needless-lock-fences.md) for an unused range of a widened grant | Split expired grants, under a new protocol version |
 | The health after an [accepted loss](bugs/accepted-loss-never-ended.md) with a bad sector | `AbandonNode` could mark the node's slots as the record of the acceptance. Abandon only on a checksum mismatch, never on a read error. A move must first copy corrupt fragments, or it deletes their intact blocks |
@@ -34,13 +33,14 @@ The [manual](../docs/known-issues.md) lists the open bugs with their tests. This
 | False `EPERM` for `unlink`, `rename` and `link` after a remote `chown` | The kernel refuses without a request. A name must not outlast the lease of its inode's attributes |
 | A former lock holder's lookups and `stat` are not checked against [the barriers](lock-barriers.md) | Only reads of data are. Known only by reading |
 | A killed hidden caller's change outlasts its lock; `flock -n` waits for the last holder's writes | Not attempted. For the second, a refusal would be a false `EAGAIN`, and a grant would hide writes |
-| `maintenance_end` is a wall time; a restart of all metadata nodes during a slew misorders times | Not attempted, and no tests |
+| A jump of the clocks during a restart of all metadata nodes misorders times | Nodes now [store a slew](times.md#a-restart-during-a-slew), which misses one that begins then. Mounts could send their time, but any client could then move it ahead |
+| `maintenance_end` is a wall time | Not attempted, and no test |
 | A former owner with an empty log [defers splits](bugs/split-fenced-a-returning-owner.md) | The client should report an empty log |
 | A mount that returns late misses the [rollback](rollback.md) of only its last seconds | Put the token of the term into each reply, and keep the checkpoints in `restart-mount` |
-| A copy of the metadata disks loses an appended file that has moved twice | [Move records](move-records.md) follow only one move of a changed file |
+| A copy of the metadata disks loses a changed file after more moves than a record holds | [Move records](move-records.md) repeat about 30,000 earlier ranges. More was not attempted. The moves of 0.5.0 have no record, and so no fix |
 | Renames that are logged under a write lease have no admission on full metadata disks; the paths of `fsck` are quadratic in the depth | Not attempted, and no tests |
 | A metadata node does not start with a corrupt journal or manifest, or a corrupt record of its last minute | Not attempted. It could start as a passive copy |
-| An `fallocate` between the free space and the capacity purges garbage | Not attempted, and no test |
+| An [`fallocate`](bugs/impossible-fallocate-purged-garbage.md) between the free space and the capacity purges garbage | Not attempted. Nothing counts the bytes of unlinked files and unused images |
 | [Stores to closed mappings](unreported-losses.md) are lost without an error on other mounts | Not attempted. That page has the cost of a mark in the inode |
 | A page [loaded over an own write](bugs/page-loaded-over-own-write-loses-stores.md) loses stores after 1 MiB of later small commits | Own commits are kept up to that limit. Fetch the extents of a change when it is forgotten |
 | The [report of a loss](bugs/loss-report-outlasts-its-file.md) outlasts another mount's truncation, misses its moves, and stays in a former directory | Own moves and `tree remove` are fixed. The changed ranges over-report, so they would hide real losses. Keep the version of the last truncation in the inode |
@@ -48,7 +48,7 @@ The [manual](../docs/known-issues.md) lists the open bugs with their tests. This
 | `--max-bytes` misses the last reads of a dead mount, and a policy keeps its setter's groups | An assumed read would tie all files. Mark the next candidates one pass ahead. The cluster has no user database |
 | [`ESTALE` in a user's own overlay](bugs/overlay-file-is-stale-after-memory-pressure.md) after memory pressure | The ordinary connection does not know the path of an inode that the kernel has forgotten |
 | After a clock jump, a replay fails in a split directory or for a packed file | A version per partition, and the index of the last change apart from packing. No test |
-| With a [slow disk in the only quorum](bugs/slow-disk-in-the-only-quorum.md), calls of two commits fail, and so do calls within 21 s of a restart | Plain calls pass in 300 seeds. The restart is not traced, and neither has a test |
+| With a [slow disk in the only quorum](bugs/slow-disk-in-the-only-quorum.md), calls of two commits fail, and so do calls within 21 s of a restart | Plain calls pass in 300 seeds. The restart is not traced |
 | A dead holder's lock does not pass on while any shard is down | [Designed, and not built](lock-barriers.md#cost): a mount that runs jobs would soon register every shard |
 | A mount takes 600 to 675 MiB for a million cached inodes, and the manual test of 320 MiB would fail | A revoked name keeps about 135 bytes until its timeout. Keep one record for a whole evicted directory |
 | A job's ACL cannot name another user; root's directory keeps a workspace | [Mapping foreign ids](job-groups.md) would let the job assume them. Remove what the user can, and rename the rest |
@@ -57,6 +57,20 @@ The [manual](../docs/known-issues.md) lists the open bugs with their tests. This
 | A hung disk blocks the thread that detects it, or a log file | Known only by reading, and no test |
 | Metadata of a directory key is dropped with status 200 | Refusing it would break s3fs |
 | A [hidden name of `files put`](bugs/files-put-left-staged-file.md) can stay where no temporary tree fits | Do not charge it to the quota |
+| A sync cannot [replace a directory with a file](bugs/gateway-keeps-empty-directory-of-a-key.md) | Removing any empty directory would destroy its ACL, quota and policies. Mark the directories that uploads create |
+| A [region with capitals](bugs/gateway-refuses-region-with-capitals.md) gets 400 | Not attempted. It needs a change of `s3s` |
+| A squashed gateway cannot create its staging directory in a root that only root can write | Not attempted. The nodes refuse it that change |
+| An `O_PATH` descriptor gets `ESTALE`, and a [cached former name keeps space](bugs/descriptors-without-open-became-stale.md) | Pinning fewer files gave more `ESTALE`, and was undone. Record whether the kernel has a second name of the inode |
+| An import from a [renamed working directory](bugs/working-directory-without-a-path.md) is refused | It looks like a removed tree. The mount would have to look up each name |
+| A file that outlives its clone changes its [inode number](inode-numbers.md) | Not attempted. Keep a record for as long as the attachment |
+| The mtime of a [hot split directory](bugs/hot-directory-showed-synthetic-times.md) goes back by under 1 µs; a refused move and a [`close`](bugs/close-changed-a-shown-ctime.md) change times | Not attempted |
+| A clone's [atime](bugs/clone-files-kept-their-atime.md) lags 10 minutes | An earlier update would store each file that a short job reads |
+| No [`EDEADLK`](bugs/lock-deadlocks.md) | Not attempted. It needs a search through the mounts, and `/proc` to exclude the locks of open file descriptions |
+| Writes fail on [links of 2 Mbit/s](bugs/slow-link-failed-short-uploads.md) | The windows of uploads suffice only for faster links. Resend only the late fragment |
+| Outside an owned tree, `chmod` fails with its file's data | Repeating it alone [replaced later changes](bugs/failed-commit-reapplied-old-chmod.md) |
+| A dead owner [loses its last changes](bugs/silent-mount-hid-completed-changes.md), and delays others after its last 5 s | That is the cost of write-back. Refusing other mounts until a takeover was rejected. `exclusive_leases = false` avoids both |
+| [Faults stall 2,000 mounts](bugs/faults-stall-a-large-farm.md), and an [unchanged listing](bugs/listing-by-all-mounts-fetched-all-inodes.md) carries all inodes | Trace the map versions of a rebuild. Among many clients, list only names |
+| A new directory starts on one shard | Its [split is faster](bugs/split-revoked-the-leases-of-all-mounts.md). Starting it split was not built |
 
 ## Tests that have failed without a known cause
 
@@ -78,8 +92,7 @@ The [manual](../docs/known-issues.md) lists the open bugs with their tests. This
 |---|---|
 | The healthy test of the kernel model does not require a repeated change, which only 1 of 12 seeds has | [Two other tests](bugs/weakened-checks.md) require one |
 | Random seeds no longer catch `apply-late-operation` and `skip-refused-operation`; only scenario tests do | Longer faults in the seeds with owned trees |
-| `other_nodes_share_the_reads_of_a_hot_stripe_of_256_kib` was written for links of 10 MB/s, failed there, and runs at 100 MB/s | Try the slower links again, now that short reads are not amplified |
-| Six tests in `posix/permissions.rs` accept a first `ESTALE` for hidden callers, and one of them any error | Fix the first `fchmod` of a hidden caller |
+| Six tests in `posix/permissions.rs` accept a first `ESTALE` for hidden callers | Fix the first `fchmod` of a hidden caller |
 | Six tests of mapped stores beside appends and truncations accept `EIO` from a sync | Each has its strict form as an expected failure |
 | No deliberate bug has been run since the barriers, which can mask `unfenced-lock-grant` | `scripts/check-mutants` |
 | `kernel-files` gives half of its steps to shared files | Run both kinds per step |
@@ -90,6 +103,11 @@ The [manual](../docs/known-issues.md) lists the open bugs with their tests. This
 Locks on directories, flags of hidden callers, `syncfs` on ordinary FUSE mounts, errors of stores after the last `close`, and replies
 that a starved thread applies late are [limits of FUSE](fuse-limits.md). A rollback that no reachable process has witnessed equals a
 history without those commits. [The write-back rule](write-back-rule.md#what-remains) lists the races of pages.
+
+These reports say why the kernel prevents a fix: [the position after an append](bugs/limits-of-open-files.md), [a handle of a moved directory](bugs/handle-of-moved-directory.md),
+[`inotify` events from `stat`](bugs/stat-opened-mapped-file.md), [`umount -l`](bugs/lazy-unmount-of-paused-mount-blocks.md), [calls behind a directory's lock](bugs/killed-call-behind-directory-lock.md),
+[overlays](bugs/overlay-refuses-copy-file-range.md), and the [renames](bugs/hidden-callers-race-with-renames.md), [removals](bugs/removal-lost-two-races.md), [owner checks](bugs/former-owner-kept-its-rights.md) and
+[`stat`](bugs/starved-stat-zeroed-a-page.md) of hidden callers.
 
 ## Suspected, and not reproduced
 
@@ -124,3 +142,5 @@ history without those commits. [The write-back rule](write-back-rule.md#what-rem
 | A restricted mount [loses a store](bugs/restricted-mount-lost-a-store.md) to a file that has just entered its subtree | Known only by reading |
 | The founders of a [new shard](bugs/shards-were-added-on-dead-nodes.md) are lost before its first election; `detect_rollback` counts empty replicas; a repeated `accept-rollback` reuses a timeline that no witness has seen | Known only by reading |
 | A slot that returns to its previous holder keeps deleted fragments until the scrub; each failover restarts `garbage_retention` | Known only by reading |
+| A [cached read returns zeros](bugs/read-during-remote-truncation-returns-zeros.md) while another mount truncates and appends | Its test has passed since the write-back rule. To trace it, let the kernel model preempt a thread before it zeroes the page |
+| After a change with an unknown outcome, a mount [sees half of a rename](bugs/reply-overtook-revocation.md) | Known only by reading |

@@ -1,6 +1,6 @@
 # A cached read returns zeros while another mount truncates and appends
 
-**Open.** Found by a model in a load test of another fix: 2 to 6 of about 11,000 reads in each of six runs on a busy machine.
+Found by a model in a load test of another fix: 2 to 6 of about 11,000 reads in each of six runs on a busy machine.
 
 **Symptom.** One mount appends single bytes and truncates the file to 100 bytes every 5 ms. Another only opens, reads and calls
 `stat`. A read there returns zeros for one or two of the appended bytes.
@@ -18,3 +18,5 @@ The second attempt stayed out: these numbers do not show an effect, and it adds 
 did not show the bug in 16 seeds. It never preempts a thread between setting the size and zeroing the page.
 
 **Test.** `read_during_remote_truncations_and_appends_returns_no_zeros` showed it in 4 of 20 runs.
+
+**Later.** Since [the write-back rule](../write-back-rule.md), the size of an open file changes only under the inode lock, and that test passes. The cause was never traced, so the bug remains suspected.

@@ -20,3 +20,5 @@ would [drop pinned pages](stat-discards-direct-read.md), and kernels before 6.6 
 [short READ](short-read-blocked-truncation.md) depends on that READ's own way out.
 
 **Test.** `cached_write_after_a_remote_truncation_is_not_zeroed`.
+
+**Later.** [The write-back rule](../write-back-rule.md) replaced the timeout of 250 ms, and lists what remains.

@@ -20,3 +20,5 @@ too large, because lowering it can need the READ's page. The script then lost 0 
 **Cost.** One more helper for such a READ, and those 250 ms if that caller waits for the READ's page.
 
 **Test.** `store_to_a_remote_append_is_saved_after_a_local_truncation`.
+
+**Later.** [The write-back rule](../write-back-rule.md) replaced the timeout of 250 ms, and lists what remains.

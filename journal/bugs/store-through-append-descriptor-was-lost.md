@@ -14,3 +14,5 @@ while `SEEK_END` or a direct write holds the inode lock.
 **Cost.** Frequent `stat` calls can delay the smaller size by 250 ms.
 
 **Test.** `store_through_an_append_descriptor_is_saved_after_a_remote_truncation_needs_linux_6_6`. Without the fix, it failed in 1 of 3 runs.
+
+**Later.** [The write-back rule](../write-back-rule.md) replaced the timeout of 250 ms, and lists what remains.

@@ -20,7 +20,7 @@ by itself, so its result is always that of one log entry. The mount repeats the 
 requeued permissions of failed commits, and both rules for setid bits.
 
 **Cost.** A program that changes both the owner and the mode before `close`, as `tar` does as root, needs two commits outside an owned
-tree. In a storage outage, the `chmod` of unsaved data fails with that data, and only a second one succeeds.
+tree. In a storage outage, the `chmod` of unsaved data [can fail](bugs/chmod-failed-with-unsaved-data.md) with that data, and only a second one succeeds.
 Sending the change alone after that failure took 20.8 s on an isolated mount, which exceeds `request_timeout`.
 
 **Unchanged.** `utimensat` still joins unsaved data without a condition, since the mtime of an open file follows close-to-open.

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 
 use stripefold_protocol::metadata::{AttributeChanges, Owners};
-use stripefold_protocol::{InodeId, Result, SETGID_BIT, SETUID_BIT, SecurityXattr};
+use stripefold_protocol::{Error, Inode, InodeId, Result, SETGID_BIT, SETUID_BIT, SecurityXattr};
 
 use super::Files;
 use super::file::FileState;
@@ -16,6 +16,14 @@ pub(super) struct PermissionChange {
     pub attributes: AttributeChanges,
     pub owners: Option<Owners>,
     pub is_saved: Arc<AtomicBool>,
+}
+
+/// True if `changes` are safe on the `saved` file, which lacks the writes that precede them: they give no
+/// privilege to incomplete contents, and disclose no bytes that those writes would have replaced.
+fn can_outlast_writes(changes: &AttributeChanges, saved: &Inode) -> bool {
+    let mode = changes.mode.unwrap_or(saved.mode);
+    let is_restriction = mode & !saved.mode == 0 && changes.uid.or(changes.gid).is_none();
+    mode & (SETUID_BIT | SETGID_BIT) == 0 && (saved.size == 0 || is_restriction)
 }
 
 impl Files {
@@ -98,7 +106,19 @@ impl Files {
             }
             file.start_commit(&mut state)
         };
-        commit.await?;
+        let sessions = &self.0.metadata.sessions;
+        // Otherwise a second request would only prolong the wait.
+        let is_shard_reachable = || {
+            let session = sessions.find_shard_session(inode.get_shard());
+            session.is_some_and(|session| sessions.is_session_live(&session))
+        };
+        match commit.await {
+            // `close` reports the failure.
+            Err(Error::Posix(_) | Error::Unavailable(_))
+                if is_shard_reachable()
+                    && can_outlast_writes(&attributes, &file.state.lock().inode) => {}
+            result => result?,
+        }
         Ok(is_saved.load(Ordering::Acquire))
     }
 }

@@ -213,7 +213,7 @@ impl Sessions {
         Box::pin(self.renew_until(session, false, deadline, || self.is_session_live(session))).await
     }
 
-    fn is_session_live(&self, session: &Session) -> bool {
+    pub fn is_session_live(&self, session: &Session) -> bool {
         let now = self.context.get_runtime().now();
         !session.is_expired()
             && (now < session.get_term_end()

@@ -119,6 +119,26 @@ fn chmod_reports_the_failure_of_its_data_and_can_be_repeated() {
 }
 
 #[test]
+fn chmod_succeeds_without_its_data_unless_it_would_disclose_the_previous_bytes() {
+    let cases = [("", 0o777, true), ("secret", 0o600, true), ("secret", 0o777, false)];
+    for (saved_content, mode, is_applied) in cases {
+        run_default_scenario(async |scenario @ Scenario { cluster, a, b }| {
+            let location = create_location(ROOT, "file");
+            let inode = a.write_file(&location, saved_content.as_bytes()).await.unwrap();
+            let file = a.open_for_writing(inode).await.unwrap();
+            a.client.write(file.handle, 0, STRIPE_CONTENT).await.unwrap();
+            cluster.get_nodes(NodeKind::Storage).iter().for_each(|node| node.machine.kill());
+            let result = a.client.set_attributes(inode, None, create_mode_change(mode)).await;
+            assert_eq!(result.is_ok(), is_applied, "mode {mode:o}: {:?}", result.err());
+            file.close().await.unwrap_err();
+            scenario.sleep(LEASE_TERM).await;
+            let saved = b.get_attributes(inode).await.unwrap();
+            assert_eq!((saved.mode == mode, saved.size), (is_applied, saved_content.len() as u64));
+        });
+    }
+}
+
+#[test]
 fn chmod_of_an_isolated_mount_fails_and_replaces_no_later_one() {
     run_write_back_scenario(async |scenario @ Scenario { cluster, a, b }| {
         let file = a.create_exclusively(&create_location(ROOT, "file")).await.unwrap();

@@ -79,7 +79,7 @@ The cluster cannot know which files a dead mount has read, but it knows which it
 | Assume the reads once per file, when its mark is confirmed | Chosen. A file stays for up to twice the age, and nothing changes while no session expires |
 
 The assumed read raises only the time that `--expire-unused` compares. As a use, it would rank the oldest files as the newest for `--max-bytes`.
-That rule cannot wait, since the tree would grow meanwhile, so it still misses lost reads. A pass that keeps such files succeeds, because on a farm nearly each pass does.
+That rule [waits for 10 minutes](bugs/size-limit-missed-lost-reads.md) instead. A pass that keeps such files succeeds, because on a farm nearly each pass does.
 
 The first test, with a death every 20 s, removed nothing for another reason. The request for pins timed out after 20 s, and its retry also waited for the mounts that had died since.
 It now waits for as long as its caller.

@@ -70,6 +70,14 @@ impl<'a> Applier<'a> {
         !self.is_format_1 && self.store.get_recorded_length() >= FULL_ENTRY_LENGTH
     }
 
+    /// For a key that most inodes lack, since a deletion would leave a tombstone for each.
+    pub fn delete_if_present(&mut self, key: Vec<u8>) -> Result<()> {
+        if self.store.get(&key)?.is_some() {
+            self.store.delete(key);
+        }
+        Ok(())
+    }
+
     pub fn get_reader(&self) -> Reader<'_> {
         Reader { state: self.state, store: RecordStore::new(self.store), index: self.index }
     }

@@ -179,6 +179,11 @@ pub enum Command {
     /// Like `ForgetRevocations`, for a write lease whose holder can still replay its log.
     ForgetUnacknowledgedRevocations(Vec<(SessionId, Revocation)>),
     ReserveRename(stripefold_protocol::metadata::ReserveRename),
+    /// The client of the expired `session` will send no replay.
+    CloseExpiredLog {
+        owner: u64,
+        session: SessionId,
+    },
 }
 
 /// The settings that influence the state machine. They are logged so that replicas agree on them.

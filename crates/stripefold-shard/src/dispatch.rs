@@ -13,7 +13,7 @@ use crate::namespace::usage::{
 };
 use crate::namespace::{access_times, file_uses, hard_links, inodes, policies, splits};
 use crate::operations::reserved_files;
-use crate::sessions::{barriers, evictions, replay};
+use crate::sessions::{barriers, deferred_splits, evictions, replay};
 use crate::trees::{images, materialization, unreadable_images};
 use crate::workflows::removal::deletion;
 use crate::workflows::{
@@ -38,6 +38,9 @@ pub(crate) fn dispatch_command(applier: &mut Applier, command: Command) -> Resul
         Command::ExpireSession { session, should_defer_splits } => {
             replay::expire_session(applier, session, should_defer_splits)?
         }
+        Command::CloseExpiredLog { owner, session } => {
+            deferred_splits::close_expired_log(applier, owner, session)
+        }
         Command::RecordSilences(silences) => sessions::record_silences(applier, silences),
         Command::ReplayLog { owner, request } => {
             return replay::replay_log(applier, owner, request);
@@ -49,10 +52,15 @@ pub(crate) fn dispatch_command(applier: &mut Applier, command: Command) -> Resul
             return read_leases::grant_leases(applier, session, cache, keys).map(Reply::Grants);
         }
         Command::ReleaseLeases { session, leases } => {
+            for &(key, index) in &leases {
+                deferred_splits::finish_lease(applier, session, key, index);
+            }
             read_leases::release_leases(applier, session, leases)
         }
         Command::ForgetRevocations(revocations) => {
-            sessions::deferred_splits::finish_recalls(applier, &revocations);
+            for &(session, revocation) in &revocations {
+                deferred_splits::finish_lease(applier, session, revocation.key, revocation.index);
+            }
             read_leases::forget_revocations(applier, revocations)
         }
         Command::ForgetUnacknowledgedRevocations(revocations) => {

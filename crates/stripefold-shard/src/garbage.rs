@@ -14,6 +14,7 @@ use crate::records::garbage_queues;
 use crate::records::garbage_queues::{GarbageItem, GarbageQueue};
 use crate::records::keys::{build_inode_key, build_xattrs_key};
 use crate::records::reader::Reader;
+use crate::sessions::replay_baselines;
 use crate::trees::{attachments, lazy_runs};
 
 /// Limits the runs and marks of lazy directories that one entry deletes.
@@ -141,6 +142,7 @@ fn purge_inode(
     applier.state.header.inode_count -= 1;
     applier.store.delete(build_inode_key(id));
     file_uses::delete_use_record(applier, id)?;
+    replay_baselines::delete_baseline(applier, id)?;
     applier.state.locks.remove_inode_locks(applier.store, id);
     attachments::release_attachment(applier, &record)?;
     if record.inode.has_xattrs {

@@ -6,7 +6,7 @@ use std::ops::Range;
 use stripefold_platform::Instant;
 use stripefold_protocol::metadata::{Grant, LeaseKey, MAX_LEASES_PER_SESSION};
 use stripefold_protocol::timing::Tunable;
-use stripefold_protocol::{FileKind, InodeId};
+use stripefold_protocol::{FileKind, InodeId, SessionId};
 
 use super::{CacheRequest, Partition, ShardCache};
 
@@ -32,6 +32,8 @@ pub(super) struct WriteLeases {
     removal_time: Option<Instant>,
     /// Another client has started to use what this one has written.
     pub is_recalled: bool,
+    /// The last session that has requested one.
+    session: Option<SessionId>,
     inode_numbers: VecDeque<Range<u64>>,
     is_reserving: bool,
 }
@@ -142,9 +144,28 @@ impl ShardCache {
     fn track_write_lease(&mut self, directory: InodeId) {
         self.request_inode_numbers();
         self.write_leases.directories.insert(directory);
+        self.write_leases.session = self.session;
         if !std::mem::replace(&mut self.write_leases.is_maintained, true) {
             self.requests.push(CacheRequest::MaintainWriteLeases);
         }
+    }
+
+    /// After a takeover, the shard defers the split of a directory until it hears of the end of its write lease.
+    pub fn repeat_write_lease_releases(
+        &mut self,
+        session: SessionId,
+        mut leases: Vec<(LeaseKey, u64)>,
+    ) {
+        leases.retain(|(key, _)| key.is_write_lease() && self.session == Some(session));
+        if !leases.is_empty() {
+            self.leases_to_release.extend(leases);
+            self.start_sending_leases();
+        }
+    }
+
+    /// True if the shard can be deferring splits for a replay that the expired `session` does not need.
+    pub fn has_empty_expired_log(&self, session: SessionId) -> bool {
+        self.write_leases.session == Some(session) && self.log.is_empty()
     }
 
     /// Installs the grants in the reply to a mkdir that was sent in `generation`.

@@ -46,13 +46,15 @@ impl Metadata {
             if let Some(id) = session.filter(|_| !leases.is_empty()) {
                 let request = ReleaseLeases { session: SessionHandle { shard, id }, leases };
                 self.sessions.wait_while_paused().await;
-                // A lease that stays recorded costs only a needless revocation.
-                drop(
-                    self.context
-                        .cluster
-                        .call_leader(shard, &request, self.context.create_deadline())
-                        .await,
-                );
+                let deadline = self.context.create_deadline();
+                // A read lease that stays recorded costs only a needless revocation.
+                if self.context.cluster.call_leader(shard, &request, deadline).await
+                    == Err(Error::Timeout)
+                {
+                    self.cache.access_shard(shard, |cache| {
+                        cache.repeat_write_lease_releases(id, request.leases)
+                    });
+                }
             }
             if keys.is_empty() {
                 continue;
@@ -207,9 +209,14 @@ impl Metadata {
                 let request = AcknowledgeRevocations { session, revocations };
                 let deadline = metadata.context.create_deadline();
                 // The next renewal reports an unacknowledged revocation again.
-                drop(metadata.context.cluster.call_leader(session.shard, &request, deadline).await);
+                let result =
+                    metadata.context.cluster.call_leader(session.shard, &request, deadline).await;
                 metadata.cache.access_shard(session.shard, |cache| {
                     cache.end_acknowledgement(&request.revocations);
+                    if result == Err(Error::Timeout) {
+                        let leases = request.revocations.iter().map(|item| (item.key, item.index));
+                        cache.repeat_write_lease_releases(session.id, leases.collect());
+                    }
                 });
             }
         });

@@ -254,6 +254,19 @@ impl Sessions {
             self.end_lock_terms();
             self.require_history_verification(handle.shard);
             self.session_expired.notify_one();
+            if self.cache.access_shard(handle.shard, |cache| cache.has_empty_expired_log(handle.id))
+            {
+                let (context, request) = (self.context.clone(), CloseSession { session: handle });
+                // After a failure, the directories of its write leases only stay unsplit.
+                self.context.spawn_background(async move {
+                    drop(
+                        context
+                            .cluster
+                            .call_leader(handle.shard, &request, context.create_deadline())
+                            .await,
+                    )
+                });
+            }
             metrics::counter!("stripefold_client_expired_sessions_total").increment(1);
         }
     }

@@ -41,7 +41,8 @@ pub fn add_session_routes(routes: &mut Routes<'_>) {
         |request: &AcknowledgeRevocations| request.session.shard,
         |leader, peer, request| async move {
             leader.authorize(request.session.id, peer.certificate_id).await?;
-            leader.acknowledge_revocations(request.session.id, &request.revocations)
+            leader.acknowledge_revocations(request.session.id, &request.revocations)?;
+            forget_ended_leases(&leader, request).await
         },
     );
     routes.add(
@@ -91,7 +92,22 @@ async fn end_session(
 ) -> Result<()> {
     match leader.authorize(id, peer.certificate_id).await {
         Ok(()) => leader.propose(command).await.map(drop),
+        Err(Error::SessionExpired) if leader.read(|reader| reader.has_ended_lease(id)) => {
+            let command = Command::CloseExpiredLog { owner: peer.certificate_id, session: id };
+            leader.propose(command).await.map(drop)
+        }
         Err(Error::SessionExpired) => Ok(()),
         Err(error) => Err(error),
     }
+}
+
+/// Lets a directory split whose former owner acknowledges the recall only after the end of its lease.
+async fn forget_ended_leases(leader: &Arc<Leader>, request: AcknowledgeRevocations) -> Result<()> {
+    let (id, mut revocations) = (request.session.id, request.revocations);
+    leader.read(|reader| revocations.retain(|item| reader.is_late_acknowledgement(id, *item)));
+    if revocations.is_empty() {
+        return Ok(());
+    }
+    let revocations = revocations.into_iter().take(MAX_BATCH_LENGTH).map(|item| (id, item));
+    leader.propose(Command::ForgetRevocations(revocations.collect())).await.map(drop)
 }

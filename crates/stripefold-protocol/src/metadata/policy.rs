@@ -16,6 +16,10 @@ use crate::{
 /// The limit of [`ExpiryReport::paths`].
 pub const MAX_REPORTED_PATH_COUNT: usize = 1000;
 
+/// For this long, [`PolicyRule::MaxBytes`] keeps a file whose last read can be lost. A job that is
+/// repeated after the death of its mount reads its files again.
+pub const LOST_READ_EVICTION_DELAY: Duration = Duration::from_secs(600);
+
 /// A new kind of rule is a variant at the end.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum PolicyRule {

@@ -20,6 +20,7 @@ use crate::namespace::leases::{read_leases, write_leases};
 use crate::namespace::{copies, inodes};
 use crate::records::garbage_queues::GarbageQueue;
 use crate::records::store::define_tables;
+use crate::sessions::replay_baselines;
 
 define_tables! {
     pub struct VolatileInodes {
@@ -164,6 +165,7 @@ pub(crate) fn clear_volatile(applier: &mut Applier, inodes: Vec<(InodeId, u64)>)
         applier.state.volatile_inodes.commit_indexes.remove(applier.store, id);
         if let Some(mut record) = applier.get_reader().find_inode(id)? {
             record.inode.is_volatile = false;
+            replay_baselines::preserve_baseline(applier, &record.inode)?;
             inodes::write_inode(applier, record);
         }
     }
@@ -196,6 +198,7 @@ pub(crate) fn compact_extents(
     applier.effects.previous_data_version = record.inode.data_version;
     apply_changes(applier, &mut record, changes, references, data_version)?;
     inodes::revoke_inode_lease(applier, &record.inode);
+    replay_baselines::preserve_baseline(applier, &record.inode)?;
     inodes::write_inode(applier, record);
     Ok(())
 }

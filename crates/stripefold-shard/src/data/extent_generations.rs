@@ -20,6 +20,7 @@ use crate::records::garbage_queues;
 use crate::records::garbage_queues::{GarbageItem, GarbageQueue};
 use crate::records::keys::build_extent_key;
 use crate::records::reader::Reader;
+use crate::sessions::replay_baselines;
 
 /// Limits the time for which one entry occupies the state machine.
 pub const MAX_DELETED_EXTENT_COUNT: usize = 1024;
@@ -177,6 +178,7 @@ pub(crate) fn purge_extents(
             if is_complete {
                 inodes::revoke_inode_lease(applier, &record.inode);
             }
+            replay_baselines::preserve_baseline(applier, &record.inode)?;
             inodes::write_inode(applier, record);
         }
         stripes::apply_references(applier, references, queue)?;

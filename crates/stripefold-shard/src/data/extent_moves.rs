@@ -18,6 +18,7 @@ use crate::namespace::inodes::InodeRecord;
 use crate::namespace::leases::read_leases;
 use crate::records::garbage_queues::GarbageQueue;
 use crate::records::reader::Reader;
+use crate::sessions::replay_baselines;
 
 /// `stripe` has the bytes of the extents of `files`, in their order and without gaps.
 #[derive(Clone, Debug, Deserialize)]
@@ -208,6 +209,7 @@ pub(crate) fn replace_rows(
         }
     }
     inodes::revoke_inode_lease(applier, &record.inode);
+    replay_baselines::preserve_baseline(applier, &record.inode)?;
     inodes::write_inode(applier, record);
     Ok(())
 }

@@ -22,6 +22,7 @@ use crate::records::garbage_queues::{GarbageItem, GarbageQueue};
 use crate::records::keys::{Prefix, build_key};
 use crate::records::reader::Reader;
 use crate::records::store::collect_reads;
+use crate::sessions::replay_baselines;
 
 /// The reverse index of a pack: the file ranges that referred to it when it was committed.
 pub(crate) type Members = Vec<(InodeId, Range<u64>)>;
@@ -199,6 +200,7 @@ fn switch_file(applier: &mut Applier, file: FileRanges, changes: &mut PackChange
         if file.window.is_none() {
             inodes::revoke_inode_lease(applier, &record.inode);
         }
+        replay_baselines::preserve_baseline(applier, &record.inode)?;
         inodes::write_inode(applier, record);
     }
     Ok(())

@@ -14,6 +14,7 @@ use crate::namespace::leases::write_leases;
 use crate::namespace::policies;
 use crate::records::keys::{Prefix, build_inode_key, build_key};
 use crate::records::reader::Reader;
+use crate::sessions::replay_baselines;
 
 /// An older mark ends with the next pin of its file. That only postpones a removal.
 const MARK_LIFETIME: Duration = Duration::from_secs(60);
@@ -34,7 +35,8 @@ pub struct UseTracking {
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub(crate) struct UseRecord {
-    /// For a directory, `use_time` is that of its last move. The mtime is not used.
+    /// For a directory, `use_time` is that of its last move. `mtime` has the time up to which the reads
+    /// before a settled mark can be lost.
     times: FileTimes,
     /// The inode's version after a pass has removed one of its links, which is no use.
     expiry_version: Option<u64>,
@@ -88,6 +90,14 @@ impl Reader<'_> {
         tracking.filter(|_| inode.device != SETTLED_MARK).map(|tracking| tracking.loss_time)
     }
 
+    /// Like [`Self::find_loss_time`], and includes the loss that a settled mark has recorded.
+    pub(crate) fn find_last_loss_time(&self, inode: &Inode) -> Result<Option<Timestamp>> {
+        match self.find_loss_time(inode) {
+            None => Ok(self.find_use_record(inode.id)?.map(|record| record.times.mtime)),
+            time => Ok(time),
+        }
+    }
+
     /// False if a session can have `inode` open, or can open it, without a pin.
     pub(crate) fn is_mark_confirmed(&self, inode: &Inode) -> Result<bool> {
         let Some(tracking) = self.state.policies.find_use_tracking() else { return Ok(true) };
@@ -132,11 +142,7 @@ pub(crate) fn preserve_use_times(applier: &mut Applier, inode: InodeId, times: F
 }
 
 pub(crate) fn delete_use_record(applier: &mut Applier, inode: InodeId) -> Result<()> {
-    // Most inodes have none, and a deletion would leave a tombstone for each.
-    if applier.store.get(&build_use_key(inode))?.is_some() {
-        applier.store.delete(build_use_key(inode));
-    }
-    Ok(())
+    applier.delete_if_present(build_use_key(inode))
 }
 
 /// A file is in use until its pin ends, also if its client has died.
@@ -148,6 +154,7 @@ pub(crate) fn record_unpin(applier: &mut Applier, mut record: InodeRecord) -> Re
     record_use(applier, inode.id, FileTimes::with_use)?;
     if inode.is_expiring() && inode.device < encode_mark(applier.time.saturating_sub(MARK_LIFETIME))
     {
+        replay_baselines::preserve_baseline(applier, inode)?;
         // A cache that keeps the mark only pins once more, so this needs no revocation.
         (inode.device, inode.version) = (0, applier.index);
         applier.store.put(build_inode_key(inode.id), encode(&record));
@@ -212,9 +219,13 @@ fn mark_file(applier: &mut Applier, id: InodeId) -> Result<()> {
     let Some(loss_time) = applier.get_reader().find_loss_time(&record.inode) else { return Ok(()) };
     let is_confirmed = applier.get_reader().is_mark_confirmed(&record.inode)?;
     if is_confirmed {
-        record_use(applier, id, |times, time| times.with_lost_reads(loss_time.min(time)))?;
+        record_use(applier, id, |times, time| {
+            let loss_time = loss_time.min(time);
+            FileTimes { mtime: loss_time, ..times.with_lost_reads(loss_time) }
+        })?;
     } else if !record.inode.is_expiring() {
         inodes::revoke_inode_lease(applier, &record.inode);
+        replay_baselines::preserve_baseline(applier, &record.inode)?;
         record.inode.version = applier.index;
     }
     record.inode.device = if is_confirmed { SETTLED_MARK } else { encode_mark(applier.time) };

@@ -179,9 +179,7 @@ pub(crate) fn check_split(
         && !applier.is_replay
         && (configuration.directory_split_entries != Configuration::SPLITS_SUSPENDED
             || applier.is_format_1)
-        && !applier
-            .get_reader()
-            .is_split_deferred(directory, partition.entry_count >= MAX_SPLIT_ENTRY_COUNT / 2)
+        && !applier.get_reader().is_split_deferred(directory)
     {
         let is_hot =
             partition.activity.is_hot(configuration.directory_split_entries, applier.is_format_1);

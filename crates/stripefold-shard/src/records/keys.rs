@@ -92,6 +92,7 @@ pub enum Prefix {
     EvictedClients = 191,
     ExpiredLogs = 221,
     DeferredSplits = 93,
+    ReplayBaselines = 94,
     Backups = 180,
     BackupStripes = 181,
     Recovery = 182,

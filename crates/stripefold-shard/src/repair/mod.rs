@@ -42,6 +42,7 @@ const DISCARDED_PREFIXES: &[Prefix] = &[
     Prefix::SessionClients,
     Prefix::ExpiredLogs,
     Prefix::DeferredSplits,
+    Prefix::ReplayBaselines,
     Prefix::MutationResult,
     Prefix::RecentStripes,
     Prefix::RecentChanges,

@@ -2,12 +2,12 @@
 //! shard, so their directories stay whole until then. See docs/design/write-leases.md.
 
 use serde::{Deserialize, Serialize};
-use stripefold_protocol::metadata::{LeaseKey, LoggedOperation, Revocation};
+use stripefold_protocol::metadata::{LeaseKey, Revocation};
 use stripefold_protocol::{InodeId, Result, SessionId};
 
 use crate::applier::Applier;
-use crate::operations::operation_logs::list_existing_inodes;
 use crate::records::reader::Reader;
+use crate::sessions::{Sessions, replay_baselines};
 
 /// Beyond this count the directories of the oldest session can split again.
 const MAX_DEFERRED_SPLIT_COUNT: usize = 65_536;
@@ -15,55 +15,57 @@ const MAX_DEFERRED_SPLIT_COUNT: usize = 65_536;
 /// `session` had the write lease at least from `start_index` to `end_index`.
 #[derive(Clone, Copy, Serialize, Deserialize)]
 pub struct EndedLease {
-    session: SessionId,
-    start_index: u64,
-    end_index: u64,
+    pub(super) session: SessionId,
+    pub(super) start_index: u64,
+    pub(super) end_index: u64,
+}
+
+impl Sessions {
+    /// Tokens exist from the protocol version on that has added these records.
+    pub(super) fn can_record_ended_leases(&self) -> bool {
+        !self.term_tokens.is_empty()
+    }
+
+    pub(super) fn is_lease_ended(&self, directory: InodeId, session: SessionId) -> bool {
+        self.deferred_splits.get(&directory).is_some_and(|lease| lease.session == session)
+    }
 }
 
 impl Reader<'_> {
-    /// A live session with an empty log never replays, so it defers no split that `is_urgent`.
-    pub(crate) fn is_split_deferred(&self, directory: InodeId, is_urgent: bool) -> bool {
+    pub(crate) fn is_split_deferred(&self, directory: InodeId) -> bool {
         let sessions = &self.state.sessions;
         let client = sessions.deferred_splits.get(&directory).and_then(|lease| {
             let live_client = sessions.clients.get(&lease.session).map(|client| client.id);
-            live_client
-                .filter(|_| !is_urgent)
-                .or_else(|| Some(sessions.expired_logs.get(&lease.session)?.client))
+            live_client.or_else(|| Some(sessions.expired_logs.get(&lease.session)?.client))
         });
         client.is_some_and(|client| !sessions.evicted_clients.contains_key(&client))
     }
 
-    /// The inodes and directories of `operation` that have not changed since `session` has lost the write
-    /// leases of `unleased_directories`, under which the operation would have needed no precondition.
-    pub(super) fn list_unchanged_inodes(
+    pub fn has_ended_lease(&self, session: SessionId) -> bool {
+        self.state.sessions.deferred_splits.values().any(|lease| lease.session == session)
+    }
+
+    /// True if the acknowledgement of `revocation` is late, and ends the record of its lease.
+    pub fn is_late_acknowledgement(&self, session: SessionId, revocation: Revocation) -> bool {
+        self.find_ended_directory(session, revocation.key, revocation.index).is_some()
+            && !self.state.leases.is_pending(session, revocation)
+    }
+
+    /// The directory of `key`, if its record is of a write lease that `session` has had at `index`.
+    fn find_ended_directory(
         &self,
         session: SessionId,
-        unleased_directories: &[InodeId],
-        operation: &LoggedOperation,
-    ) -> Result<Vec<InodeId>> {
-        let end_indexes = unleased_directories.iter().map(|directory| {
-            let lease = self.state.sessions.deferred_splits.get(directory)?;
-            let is_covering =
-                lease.session == session && lease.start_index <= operation.grant_index;
-            is_covering.then_some(lease.end_index)
-        });
-        let Some(end_index) = end_indexes.min().flatten() else { return Ok(Vec::new()) };
-        let mut ids = Vec::new();
-        let directories = operation.list_names().map(|(directory, _)| directory);
-        for id in directories.chain(list_existing_inodes(operation)) {
-            // The entries of a split directory change without its inode.
-            if self.find_partition(id)?.is_none_or(|partition| partition.shards.is_empty())
-                && self.get_inode(id)?.inode.version <= end_index
-            {
-                ids.push(id);
-            }
-        }
-        Ok(ids)
+        key: LeaseKey,
+        index: u64,
+    ) -> Option<InodeId> {
+        let LeaseKey::Exclusive(directory) = key else { return None };
+        let lease = self.state.sessions.deferred_splits.get(&directory)?;
+        (lease.session == session && lease.start_index <= index).then_some(directory)
     }
 }
 
 /// Call it before the expiry of `session` removes its leases. Returns false if the log entry is full first.
-pub(super) fn defer_splits(applier: &mut Applier, session: SessionId) -> bool {
+pub(super) fn defer_splits(applier: &mut Applier, session: SessionId) -> Result<bool> {
     let mut directories = applier.state.ownership.list_owned_leases(session);
     directories.truncate(MAX_DEFERRED_SPLIT_COUNT);
     // A record from before the present grant is replaced.
@@ -72,34 +74,46 @@ pub(super) fn defer_splits(applier: &mut Applier, session: SessionId) -> bool {
         let lease = applier.state.sessions.deferred_splits.get(id);
         lease.is_none_or(|lease| lease.session != session || Some(lease.end_index) < start_index)
     });
-    directories.into_iter().all(|directory| record_ended_lease(applier, directory, session))
+    for directory in directories {
+        if !record_ended_lease(applier, directory, session)? {
+            return Ok(false);
+        }
+    }
+    Ok(true)
 }
 
 /// Call it before a takeover recalls the write leases of `directories`.
-pub(crate) fn defer_splits_at_takeover(applier: &mut Applier, directories: &[InodeId]) {
-    // Tokens exist from the protocol version on that has added these records.
-    if applier.state.sessions.term_tokens.is_empty() {
-        return;
+pub(crate) fn defer_splits_at_takeover(
+    applier: &mut Applier,
+    directories: &[InodeId],
+) -> Result<()> {
+    if !applier.state.sessions.can_record_ended_leases() {
+        return Ok(());
     }
     for &directory in directories {
         if let Some((session, _)) = applier.get_reader().find_exclusive_holder(directory)
-            && !record_ended_lease(applier, directory, session)
+            && !record_ended_lease(applier, directory, session)?
         {
-            return;
+            break;
         }
     }
+    Ok(())
 }
 
 /// Returns false if the log entry is full.
-fn record_ended_lease(applier: &mut Applier, directory: InodeId, session: SessionId) -> bool {
+fn record_ended_lease(
+    applier: &mut Applier,
+    directory: InodeId,
+    session: SessionId,
+) -> Result<bool> {
     let leases = &applier.state.sessions.deferred_splits;
     if leases.len() >= MAX_DEFERRED_SPLIT_COUNT {
         let other_sessions = leases.values().map(|lease| lease.session).filter(|id| *id != session);
-        let Some(oldest) = other_sessions.min() else { return true };
+        let Some(oldest) = other_sessions.min() else { return Ok(true) };
         resume_splits(applier, oldest);
     }
     if applier.is_entry_full() {
-        return false;
+        return Ok(false);
     }
     // As in `find_writer`, a revoked lease covers all operations.
     let start_index =
@@ -107,19 +121,22 @@ fn record_ended_lease(applier: &mut Applier, directory: InodeId, session: Sessio
     let lease =
         EndedLease { session, start_index: start_index.unwrap_or(0), end_index: applier.index };
     applier.state.sessions.deferred_splits.insert(applier.store, directory, lease);
-    true
+    replay_baselines::record_partition_baseline(applier, directory, (session, lease.start_index))?;
+    Ok(true)
 }
 
-/// Call it before acknowledged revocations are removed. The holder of a write lease has then sent its log.
-pub(crate) fn finish_recalls(applier: &mut Applier, revocations: &[(SessionId, Revocation)]) {
-    for &(session, revocation) in revocations {
-        if let LeaseKey::Exclusive(directory) = revocation.key
-            && let Some(lease) = applier.state.sessions.deferred_splits.get(&directory)
-            && lease.session == session
-            && applier.state.leases.is_pending(session, revocation)
-        {
-            forget_directory(applier, directory);
-        }
+/// Call it when `session` acknowledges the revocation of `key` at `index`, or releases its grant from `index`.
+/// The holder of a write lease does neither before the shard has confirmed its log.
+pub(crate) fn finish_lease(applier: &mut Applier, session: SessionId, key: LeaseKey, index: u64) {
+    if let Some(directory) = applier.get_reader().find_ended_directory(session, key, index) {
+        forget_directory(applier, directory);
+    }
+}
+
+/// A client closes an expired session only with an empty log.
+pub(crate) fn close_expired_log(applier: &mut Applier, owner: u64, session: SessionId) {
+    if applier.get_reader().get_replayable_log(session, owner).is_ok() {
+        resume_splits(applier, session);
     }
 }
 

@@ -5,6 +5,7 @@ pub(crate) mod deferred_splits;
 pub(crate) mod evictions;
 pub(crate) mod pins;
 pub(crate) mod replay;
+pub(crate) mod replay_baselines;
 pub(crate) mod term_tokens;
 
 use std::ops::Bound;
@@ -319,10 +320,16 @@ pub(crate) fn apply_log(
         &request,
         |applier, index| {
             let operation = &request.operations[index];
+            let mut is_taken_over = false;
             for directory in applier.get_reader().list_logged_directories(operation)? {
                 applier.cache = applier.get_reader().find_writer(directory, id, operation)?;
+                is_taken_over |= applier.state.sessions.is_lease_ended(directory, id);
             }
             operation_logs::apply_logged_operation(applier, operation, operation.time)?;
+            if is_taken_over {
+                let ids = replay_baselines::list_changed_inodes(operation);
+                replay_baselines::record_own_changes(applier, id, ids)?;
+            }
             match &operation.change {
                 LoggedChange::Create { directory, inode, .. }
                     if inode.kind == FileKind::Directory =>

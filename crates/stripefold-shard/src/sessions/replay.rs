@@ -17,7 +17,7 @@ use crate::operations::operation_logs;
 use crate::operations::operation_logs::{LogState, list_existing_inodes};
 use crate::records::reader::Reader;
 use crate::sessions;
-use crate::sessions::deferred_splits;
+use crate::sessions::{deferred_splits, replay_baselines};
 
 /// Beyond this count the session that has expired first is forgotten.
 const MAX_EXPIRED_LOG_COUNT: usize = 16_384;
@@ -74,7 +74,7 @@ pub(crate) fn expire_session(
     should_defer_splits: bool,
 ) -> Result<()> {
     // The leader repeats the command for as long as the session exists.
-    if should_defer_splits && !deferred_splits::defer_splits(applier, id) {
+    if should_defer_splits && !deferred_splits::defer_splits(applier, id)? {
         return Ok(());
     }
     let (record, logs) =
@@ -123,6 +123,8 @@ pub(crate) fn replay_log(applier: &mut Applier, owner: u64, request: ReplayLog) 
     }
     if result != Err(Error::Busy) {
         deferred_splits::resume_splits(applier, id);
+    } else if applier.state.sessions.can_record_ended_leases() {
+        replay_baselines::record_own_changes(applier, id, verified_ids.into_inner())?;
     }
     match applier.state.sessions.records.get(&id).copied() {
         Some(mut session) => {
@@ -151,6 +153,7 @@ fn replay_operation(
     let mut unleased_directories = reader.list_logged_directories(operation)?;
     unleased_directories.retain(|id| reader.find_writer(*id, session, operation).is_err());
     if unleased_directories.is_empty() {
+        verified_ids.extend(replay_baselines::list_changed_inodes(operation));
         return operation_logs::apply_logged_operation(applier, operation, operation.time);
     }
     verified_ids.extend(reader.list_unchanged_inodes(session, &unleased_directories, operation)?);

@@ -31,6 +31,7 @@ stripefold_golden::define_golden_tests!(
     session: (SessionId, sessions::Session),
     expired_log: (SessionId, sessions::replay::ExpiredLog),
     ended_lease: (InodeId, sessions::deferred_splits::EndedLease),
+    replay_baseline: sessions::replay_baselines::ReplayBaseline,
     session_client: (SessionId, ClientIdentity),
     lease: ((LeaseKey, SessionId), read_leases::Holder),
     revocation: ((SessionId, Revocation), CacheId),

@@ -7,10 +7,10 @@ use std::collections::BTreeMap;
 use std::mem::take;
 
 use serde::{Deserialize, Serialize};
-use stripefold_protocol::metadata::{ExpiryCutoffs, FileTimes, LeaseKey};
+use stripefold_protocol::metadata::{ExpiryCutoffs, FileTimes, LOST_READ_EVICTION_DELAY, LeaseKey};
 use stripefold_protocol::{
     AccessRules, EXECUTE_ACCESS, Entry, Errno, Error, FileKind, InodeId, Name, PERMISSION_BITS,
-    READ_ACCESS, Result, STICKY_BIT, ShardId, UserCredentials, WRITE_ACCESS,
+    READ_ACCESS, Result, STICKY_BIT, ShardId, Timestamp, UserCredentials, WRITE_ACCESS,
 };
 
 use crate::ShardState;
@@ -395,8 +395,12 @@ fn check_expired_file(
     }
     let rules = checks.directories.get(&file.directory).ok_or(Errno::Stale)?;
     checks.user.check_removal(rules, inode.uid)?;
-    let loss_time = applier.get_reader().find_loss_time(&inode);
-    if loss_time.is_some_and(|time| !checks.cutoffs.is_due(&times.with_lost_reads(time))) {
+    let add_lost_reads = |time: Timestamp| {
+        let is_recent = time.saturating_add(LOST_READ_EVICTION_DELAY) > applier.time;
+        if is_recent { times.with_use(time) } else { times.with_lost_reads(time) }
+    };
+    let loss_time = applier.get_reader().find_last_loss_time(&inode)?;
+    if loss_time.is_some_and(|time| !checks.cutoffs.is_due(&add_lost_reads(time))) {
         return Err(Errno::WouldBlock.into());
     }
     // The holder of a write lease can have logged new times.

@@ -1,6 +1,7 @@
 //! The wall clocks of all metadata nodes jump forward, and are corrected.
 
-use stripefold_protocol::{NodeKind, Timestamp};
+use stripefold_protocol::metadata::OwnershipChange;
+use stripefold_protocol::{NodeKind, Timestamp, get_entry_shard};
 
 use crate::replays::{AFTER_SESSION_TIMEOUT, assert_fenced};
 use crate::write_back::{
@@ -156,6 +157,169 @@ fn claim_after_a_plain_create_is_replayed_after_a_clock_jump() {
         mount.create_file(&create_location(location.0, "plain")).await.unwrap();
         mount.make_directory(location.0, "claimed").await.unwrap();
     });
+}
+
+/// Lets the owner `a` return, and requires that it is fenced exactly if `has_conflict`.
+async fn assert_replay_result(scenario: &Scenario, directory: InodeId, has_conflict: bool) {
+    let (a, network) = (&scenario.a, scenario.cluster.get_world().get_network());
+    network.reset_connections(&a.machine);
+    network.heal_partitions();
+    a.machine.resume();
+    scenario.sleep(LEASE_TERM).await;
+    let result = a.client.sync_directory(directory).await;
+    if has_conflict {
+        return assert_fenced(result);
+    }
+    assert_eq!(a.client.find_fence(), None, "the jump has fenced the mount");
+    result.unwrap();
+    assert_eq!(a.client.count_replays(), 1);
+}
+
+/// Returns a file of `a` whose ctime is ahead, so that `a` mispredicts the next one.
+async fn create_file_during_jump(
+    scenario @ Scenario { a, .. }: &Scenario,
+    prepare_write: impl FnOnce(),
+) -> (Location, InodeId) {
+    let create_file = async {
+        let location = create_location(create_leased_directory(a, "tree").await.0, "staged");
+        // The first write only requests the credit for staging.
+        a.write_file(&create_location(location.0, "first"), &[1; 8192]).await.unwrap();
+        scenario.sleep(PROPAGATION_DELAY).await;
+        prepare_write();
+        let inode = a.write_file(&location, &[1; 8192]).await.unwrap();
+        a.client.sync_directory(location.0).await.unwrap();
+        (location, inode)
+    };
+    run_during_jump(scenario, create_file).await
+}
+
+fn block_replies(Scenario { cluster, a, .. }: &Scenario) {
+    for node in cluster.get_nodes(NodeKind::Metadata) {
+        cluster.get_world().get_network().block_link(&node.machine, &a.machine);
+    }
+}
+
+/// The shard applies a `chmod` of the file, and `a` is paused before it has sent the `unlink`.
+async fn pause_before_unlink(scenario: &Scenario, (location, inode): &(Location, InodeId)) {
+    scenario.a.client.set_attributes(*inode, None, create_mode_change(0o600)).await.unwrap();
+    scenario.sleep(Duration::from_millis(100)).await;
+    unlink_locally(&scenario.a, location);
+    scenario.a.machine.pause();
+}
+
+#[test]
+fn packing_of_a_file_is_no_conflict_after_a_clock_jump_and_hides_none() {
+    for has_conflict in [false, true] {
+        let configure =
+            |settings: &mut Settings| settings.inline_limit = Settings::default().inline_limit;
+        run_owned_scenario(configure, async |scenario @ Scenario { cluster, b, .. }| {
+            // The file stays staged.
+            let block_packing = || {
+                for storage_node in cluster.get_nodes(NodeKind::Storage) {
+                    storage_node.machine.pause();
+                }
+            };
+            let file @ (location, inode) = &create_file_during_jump(scenario, block_packing).await;
+            block_replies(scenario);
+            pause_before_unlink(scenario, file).await;
+            scenario.sleep(AFTER_SESSION_TIMEOUT).await;
+            if has_conflict {
+                b.client.set_attributes(*inode, None, create_mode_change(0o400)).await.unwrap();
+            }
+            let version = b.client.probe_inode(*inode).await.unwrap().version;
+            cluster.get_nodes(NodeKind::Storage).iter().for_each(|node| node.machine.resume());
+            scenario.sleep(AFTER_SESSION_TIMEOUT).await;
+            assert!(b.client.probe_inode(*inode).await.unwrap().version > version, "no packing");
+            assert_replay_result(scenario, location.0, has_conflict).await;
+            assert_eq!(b.lookup(location).await, Ok(has_conflict.then_some(*inode)));
+        });
+    }
+}
+
+#[test]
+fn own_change_during_a_takeover_is_no_conflict_after_a_clock_jump() {
+    run_write_back_scenario(async |scenario @ Scenario { b, .. }| {
+        let file @ (location, inode) = &create_file_during_jump(scenario, || {}).await;
+        block_replies(scenario);
+        let takeover = b.client.change_ownership(location.0, OwnershipChange::TakeOver);
+        let changes = async {
+            scenario.sleep(Duration::from_millis(500)).await;
+            pause_before_unlink(scenario, file).await
+        };
+        futures::join!(takeover, changes).0.unwrap();
+        assert_eq!(b.lookup(location).await, Ok(Some(*inode)));
+        assert_eq!(b.get_attributes(*inode).await.unwrap().mode, 0o600);
+        assert_replay_result(scenario, location.0, false).await;
+        assert_eq!(b.lookup(location).await, Ok(None));
+    });
+}
+
+/// The recall of the other mount's write lease ends the first log entry of the replay.
+#[test]
+fn replay_continues_in_a_second_log_entry_after_a_clock_jump() {
+    run_write_back_scenario(async |scenario @ Scenario { cluster, a, b }| {
+        let (location, inode) = create_file_during_jump(scenario, || {}).await;
+        let directory = a.make_directory(location.0, "shared").await.unwrap();
+        let files = create_files(a, directory, "file", 1).await;
+        a.client.sync_all().await.unwrap();
+        cluster.get_world().get_network().isolate_machine(&a.machine);
+        a.client.set_attributes(inode, None, create_mode_change(0o600)).await.unwrap();
+        unlink_locally(a, &files[0]);
+        unlink_locally(a, &location);
+        scenario.sleep(AFTER_SESSION_TIMEOUT).await;
+        let tree = b.lookup(&create_location(ROOT, "tree")).await.unwrap().unwrap();
+        b.get_attributes(tree).await.unwrap();
+        b.get_attributes(location.0).await.unwrap();
+        b.list_directory(directory).await.unwrap();
+        for file in create_files(b, directory, "other", 4).await {
+            b.unlink(&file).await.unwrap();
+            scenario.sleep(PROPAGATION_DELAY).await;
+        }
+        unlink_locally(b, &create_files(b, directory, "last", 1).await[0]);
+        assert_replay_result(scenario, location.0, false).await;
+        assert_eq!(b.lookup(&location).await, Ok(None));
+    });
+}
+
+/// Only the partition in the directory's home shard has write-back.
+#[test]
+fn claim_in_a_split_directory_is_replayed_after_a_clock_jump_unless_it_has_changed() {
+    for has_conflict in [false, true] {
+        let configure = |settings: &mut Settings| settings.directory_split_entries = 16;
+        run_scenario(1, configure, async |scenario @ Scenario { cluster, a, b }| {
+            let directory = a.make_directory(ROOT, "split").await.unwrap();
+            create_files(a, directory, "saved", 32).await;
+            scenario.sleep(LEASE_TERM).await;
+            let partitions = b.get_attributes(directory).await.unwrap().partitions.clone();
+            assert!(!partitions.is_empty());
+            let mut locations = (0..).map(|index| create_location(directory, format!("{index}")));
+            let mut find_location = || {
+                let get_shard = |name: &_| get_entry_shard(directory, &partitions, name);
+                locations.find(|(_, name)| get_shard(name) == directory.get_shard()).unwrap()
+            };
+            let acquire_lease = async {
+                a.client.change_ownership(directory, OwnershipChange::Own).await.unwrap();
+                for _ in 0..4 {
+                    a.list_directory(directory).await.unwrap();
+                    a.write_file(&find_location(), b"").await.unwrap();
+                    scenario.sleep(PROPAGATION_DELAY).await;
+                }
+                a.get_attributes(directory).await.unwrap();
+            };
+            run_during_jump(scenario, acquire_lease).await;
+            cluster.get_world().get_network().isolate_machine(&a.machine);
+            let claim = find_location();
+            a.create_file(&find_location()).now_or_never().expect("a logged create").unwrap();
+            let file = a.create_exclusively(&claim).now_or_never().expect("a logged claim");
+            scenario.sleep(AFTER_SESSION_TIMEOUT).await;
+            if has_conflict {
+                b.write_file(&claim, b"").await.unwrap();
+                b.unlink(&claim).await.unwrap();
+            }
+            assert_replay_result(scenario, directory, has_conflict).await;
+            assert_eq!(b.lookup(&claim).await, Ok((!has_conflict).then_some(file.unwrap().inode)));
+        });
+    }
 }
 
 #[test]

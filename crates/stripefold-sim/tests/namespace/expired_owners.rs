@@ -96,6 +96,20 @@ fn other_mounts_see_the_saved_state_until_the_owner_replays_all_changes() {
 }
 
 #[test]
+#[should_panic(expected = "changes that have returned are lost")]
+fn known_issue_changes_of_a_dead_owner_are_visible_or_its_directory_fails() {
+    run_owner_scenario(async |scenario @ Scenario { a, b, .. }| {
+        let job = run_isolated_job(scenario, 8, false).await;
+        a.machine.kill();
+        scenario.sleep(AFTER_SESSION_TIMEOUT).await;
+        if b.list_directory(job.directory).await.is_ok() {
+            let names = list_names(b, job.directory).await;
+            assert!(Some(&names) == job.states.last(), "changes that have returned are lost");
+        }
+    });
+}
+
+#[test]
 fn job_fails_and_leaves_a_prefix_if_other_mounts_have_changed_a_directory_with_its_claims() {
     run_owner_scenario(async |scenario @ Scenario { a, b, .. }| {
         let job = run_job_until_expiry(scenario, 8, true).await;
@@ -151,6 +165,21 @@ fn log_is_replayed_after_a_takeover_and_creates_beyond_a_split() {
 }
 
 #[test]
+fn log_of_a_live_session_is_replayed_after_a_takeover_and_17_000_creates() {
+    let configure = |settings: &mut Settings| settings.session_timeout = Duration::from_secs(600);
+    run_scenario(1, configure, async |scenario @ Scenario { a, b, .. }| {
+        let job = run_isolated_job(scenario, 8, false).await;
+        b.client.change_ownership(job.tree, OwnershipChange::TakeOver).await.unwrap();
+        b.client.change_ownership(job.tree, OwnershipChange::Release).await.unwrap();
+        create_files(b, job.directory, "other", 17_000).await;
+        let result = finish_job(scenario, &job).await;
+        assert_eq!(a.client.find_fence(), None, "the split has fenced the mount");
+        result.unwrap();
+        assert_split_resumes(scenario, &job).await;
+    });
+}
+
+#[test]
 fn takeover_from_an_owner_that_answers_defers_no_split() {
     run_owner_scenario(async |scenario @ Scenario { cluster, b, .. }| {
         let job = run_isolated_job(scenario, SPLIT_ENTRY_COUNT - 12, false).await;
@@ -182,11 +211,34 @@ async fn check_split_after_return(scenario @ Scenario { a, b, .. }: &Scenario, f
 }
 
 #[test]
-#[should_panic(expected = "the directory has not split")]
-fn known_issue_directory_splits_once_its_former_owner_has_returned() {
+fn directory_splits_once_its_former_owner_has_returned() {
     run_owner_scenario(async |scenario| {
         check_split_after_return(scenario, 2 * SPLIT_ENTRY_COUNT).await
     });
+}
+
+/// The owner learns of the recall, misses it, fails to release its lease, or loses its session.
+#[test]
+fn directory_splits_once_its_former_owner_has_returned_from_a_partition() {
+    for seconds in [0, 8, 22, 40] {
+        run_owner_scenario(async |scenario @ Scenario { cluster, a, b }| {
+            let tree = a.make_directory(ROOT, "tree").await.unwrap();
+            a.client.change_ownership(tree, OwnershipChange::Own).await.unwrap();
+            let directory = a.make_directory(tree, "directory").await.unwrap();
+            create_files(a, directory, "saved", 8).await;
+            a.client.sync_all().await.unwrap();
+            let network = cluster.get_world().get_network();
+            network.isolate_machine(&a.machine);
+            b.client.change_ownership(tree, OwnershipChange::TakeOver).await.unwrap();
+            b.client.change_ownership(tree, OwnershipChange::Release).await.unwrap();
+            create_files(b, directory, "other", 2 * SPLIT_ENTRY_COUNT).await;
+            scenario.sleep(Duration::from_secs(seconds)).await;
+            network.reset_connections(&a.machine);
+            network.heal_partitions();
+            scenario.sleep(2 * LEASE_TERM).await;
+            assert_split_resumes(scenario, &Job { tree, directory, states: Vec::new() }).await;
+        });
+    }
 }
 
 #[test]

@@ -4,7 +4,8 @@ use std::collections::BTreeSet;
 
 use stripefold_client::OpenOptions;
 use stripefold_protocol::metadata::{
-    AttributeChanges, ListSuspendedPolicies, PolicyRule, RenameMode, TimeChange,
+    AttributeChanges, LOST_READ_EVICTION_DELAY, ListSuspendedPolicies, PolicyRule, RenameMode,
+    TimeChange,
 };
 use stripefold_protocol::{Errno, NodeKind, Scope, Timestamp};
 
@@ -20,6 +21,12 @@ async fn run_pass(mount: &SimulatedMount, root: InodeId, rule: PolicyRule) -> BT
     trees.change_policy(root, USER, &[rule]).await.unwrap();
     trees.run_policy(root, None, |_| {}).await.unwrap();
     list_files(mount, root).await
+}
+
+async fn find_suspension_reason(scenario: &Scenario, root: InodeId) -> Option<String> {
+    let request = ListSuspendedPolicies { shard: root.get_shard() };
+    let mut reasons = scenario.cluster.call_leader(request.shard, &request).await.unwrap();
+    reasons.pop().map(|(_, reason)| reason)
 }
 
 async fn write_file(mount: &SimulatedMount, directory: InodeId, name: &str) -> InodeId {
@@ -73,7 +80,7 @@ fn file_is_in_use_until_its_reader_closes_it_or_dies() {
                 b.machine.cut_power();
                 assert!(run_pass(a, root, PolicyRule::ExpireUnused(AGE)).await.contains(&file));
                 a.client.get_trees().change_policy(root, USER, &[]).await.unwrap();
-                scenario.sleep(AGE).await;
+                scenario.sleep(LOST_READ_EVICTION_DELAY).await;
                 // The crash delays the removal of all files by their age, but keeps their order.
                 PolicyRule::MaxBytes(FILE_BYTES)
             } else {
@@ -148,17 +155,15 @@ fn read_just_before_the_death_of_its_mount_counts_as_a_use() {
         b.machine.cut_power();
         let files = run_pass(a, root, PolicyRule::ExpireUnused(AGE)).await;
         assert!(files.contains(&file), "the file that was read is removed");
-        let request = ListSuspendedPolicies { shard: root.get_shard() };
-        let reasons = scenario.cluster.call_leader(request.shard, &request).await.unwrap();
-        assert!(reasons[0].1.contains("without reporting its last reads"), "{reasons:?}");
+        let reason = find_suspension_reason(scenario, root).await.unwrap();
+        assert!(reason.contains("without reporting its last reads"), "{reason}");
         scenario.sleep(2 * AGE).await;
         assert_eq!(list_files(a, root).await, [].into());
     });
 }
 
 #[test]
-#[should_panic(expected = "the file that was read is evicted")]
-fn known_issue_size_limit_keeps_a_file_that_was_read_just_before_the_death_of_its_mount() {
+fn size_limit_keeps_a_file_that_was_read_just_before_the_death_of_its_mount() {
     run_default_scenario(async |scenario @ Scenario { a, b, .. }| {
         let (root, file) = create_unused_files(scenario).await;
         write_file(a, root, "newer").await;
@@ -194,14 +199,62 @@ fn repeated_deaths_of_mounts_only_delay_expiry_and_hide_no_read_of_a_delayed_fil
 #[test]
 fn size_limit_holds_while_lost_reads_delay_an_age() {
     run_default_scenario(async |scenario @ Scenario { a, b, .. }| {
-        let (root, file) = create_unused_files(scenario).await;
+        let ((root, file), age) =
+            (create_unused_files(scenario).await, 2 * LOST_READ_EVICTION_DELAY);
+        scenario.sleep(age).await;
         b.read_file(file).await.unwrap();
         b.machine.cut_power();
         let trees = a.client.get_trees();
-        let rules = [PolicyRule::ExpireUnused(AGE), PolicyRule::MaxBytes(FILE_BYTES)];
+        let rules = [PolicyRule::ExpireUnused(age), PolicyRule::MaxBytes(FILE_BYTES)];
         trees.change_policy(root, USER, &rules).await.unwrap();
         trees.run_policy(root, None, |_| {}).await.unwrap();
+        assert_eq!(list_files(a, root).await.len(), 2);
+        let reason = find_suspension_reason(scenario, root).await.unwrap();
+        assert!(reason.contains("--max-bytes keeps some files for 10 minutes"), "{reason}");
+        scenario.sleep(LOST_READ_EVICTION_DELAY + AGE).await;
         assert_eq!(list_files(a, root).await.len(), 1);
+        let reason = find_suspension_reason(scenario, root).await.unwrap();
+        assert!(reason.starts_with("--expire-unused keeps") && !reason.contains("--max-bytes"));
+    });
+}
+
+#[test]
+fn repeated_deaths_of_mounts_only_delay_the_size_limit_and_a_repeated_read_counts() {
+    run_default_scenario(async |scenario @ Scenario { a, b, cluster }| {
+        let (root, file) = create_unused_files(scenario).await;
+        write_file(a, root, "newer").await;
+        scenario.sleep(AGE).await;
+        let rules = [PolicyRule::MaxBytes(FILE_BYTES)];
+        for index in 0..6 {
+            let reader = cluster.add_mount(&format!("reader-{index}")).await;
+            // The lease proves that it has a session.
+            scenario.warm_name(&reader.client, &create_location(root, "used")).await;
+            reader.machine.cut_power();
+            if index == 0 {
+                a.client.get_trees().change_policy(root, USER, &rules).await.unwrap();
+            } else if index == 1 {
+                assert_eq!(list_files(a, root).await.len(), 3);
+                b.read_file(file).await.unwrap();
+            }
+            scenario.sleep(LOST_READ_EVICTION_DELAY / 3).await;
+        }
+        assert_eq!(list_files(a, root).await, [file].into());
+        assert_eq!(find_suspension_reason(scenario, root).await, None);
+    });
+}
+
+#[test]
+#[should_panic(expected = "the file that was read is evicted")]
+fn known_issue_size_limit_ranks_a_file_by_a_lost_read_after_the_delay() {
+    run_default_scenario(async |scenario @ Scenario { a, b, .. }| {
+        let (root, file) = create_unused_files(scenario).await;
+        write_file(a, root, "newer").await;
+        scenario.sleep(AGE).await;
+        b.read_file(file).await.unwrap();
+        b.machine.cut_power();
+        scenario.sleep(LOST_READ_EVICTION_DELAY + 2 * AGE).await;
+        let files = run_pass(a, root, PolicyRule::MaxBytes(FILE_BYTES)).await;
+        assert!(files.contains(&file), "the file that was read is evicted");
     });
 }
 
@@ -303,6 +356,24 @@ fn open_or_change_of_times_during_a_pass_fails_or_keeps_the_file() {
         );
     }
     assert!(kept_count > 0 && missed_count > 0, "{kept_count} and {missed_count}: no race");
+}
+
+#[test]
+#[should_panic(expected = "the name is removed although its times have changed")]
+fn known_issue_change_of_times_during_a_pass_fails_or_keeps_one_of_several_names() {
+    run_default_scenario(async |Scenario { a, b, .. }| {
+        let root = a.make_directory(ROOT, "cache").await.unwrap();
+        let (location, file) = create_old_files(a, root, "file", 1).await.remove(0);
+        a.link(file, &create_location(ROOT, "link")).await.unwrap();
+        // The kernel resolves the name before the pass, and sends its request after it.
+        assert_eq!(b.lookup(&location).await, Ok(Some(file)));
+        let files = run_pass(a, root, RULES[0]).await;
+        let is_changed = set_mtime(b, file, TimeChange::Now).await.is_ok();
+        assert!(
+            !is_changed || files.contains(&file),
+            "the name is removed although its times have changed"
+        );
+    });
 }
 
 #[test]

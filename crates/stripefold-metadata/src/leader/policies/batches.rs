@@ -83,6 +83,10 @@ impl<'a> Batcher<'a> {
                         file.shard = get_entry_shard(directory, &partitions, &file.name);
                         files.push(file);
                     }
+                    outcome @ Err(Error::Posix(Errno::WouldBlock)) => {
+                        pass.leader.record_expiry_delay(pass.root, &self.cutoffs, &file.times);
+                        pass.record_outcome(&file, &outcome)
+                    }
                     outcome => pass.record_outcome(&file, &outcome),
                 }
             }

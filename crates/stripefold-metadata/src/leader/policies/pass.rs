@@ -243,8 +243,5 @@ impl Pass<'_> {
             }
             Err(_) => report.busy_count += 1,
         }
-        if *outcome == Err(Errno::WouldBlock.into()) {
-            self.leader.record_expiry_delay(self.root);
-        }
     }
 }

@@ -7,7 +7,10 @@ use std::time::Duration;
 use futures::FutureExt;
 use futures::future::join3;
 use stripefold_platform::{Instant, Task};
-use stripefold_protocol::metadata::{ExpiryReport, Policy, PolicyRule, PolicyStatus};
+use stripefold_protocol::metadata::{
+    ExpiryCutoffs, ExpiryReport, FileTimes, LOST_READ_EVICTION_DELAY, Policy, PolicyRule,
+    PolicyStatus,
+};
 use stripefold_protocol::timing::Tunable;
 use stripefold_protocol::{Errno, Error, InodeId, Result, Timestamp, UserCredentials};
 use stripefold_shard::{Command, PolicyClock, PolicyRecord};
@@ -39,8 +42,9 @@ pub struct PolicyState {
     update_time: Instant,
     earliest_pass_time: Instant,
     last_pass: Option<(Timestamp, Result<ExpiryReport>)>,
-    /// When a pass last kept a file because of lost reads.
+    /// When a pass last kept a file because of lost reads, for `ExpireUnused` and for `MaxBytes`.
     delay_time: Option<Instant>,
+    eviction_delay_time: Option<Instant>,
     /// Two concurrent passes would each remove the excess over `MaxBytes`.
     pass_lock: Arc<tokio::sync::Mutex<()>>,
 }
@@ -91,6 +95,7 @@ impl Leader {
             earliest_pass_time: now,
             last_pass: None,
             delay_time: None,
+            eviction_delay_time: None,
             pass_lock,
         };
         let state = states.entry(directory).or_insert_with(|| create_state(Arc::default()));
@@ -116,19 +121,42 @@ impl Leader {
         self.read(|reader| reader.state.policies.get_records().iter().map(copy_record).collect())
     }
 
-    pub(super) fn record_expiry_delay(&self, directory: InodeId) {
+    /// Call it for a file with `times` that is due, and stays because of lost reads.
+    pub(super) fn record_expiry_delay(
+        &self,
+        directory: InodeId,
+        cutoffs: &ExpiryCutoffs,
+        times: &FileTimes,
+    ) {
         if let Some(state) = self.policies.states.lock().get_mut(&directory) {
-            state.delay_time = Some(self.runtime.now());
+            if Some(times.max_use_time) < cutoffs.max_use_time {
+                state.delay_time = Some(self.runtime.now());
+            }
+            if Some(times.use_time) < cutoffs.use_time {
+                state.eviction_delay_time = Some(self.runtime.now());
+            }
         }
     }
 
     fn describe_expiry_delay(&self, directory: InodeId, policy: &Policy) -> Option<String> {
-        let elapsed =
-            self.runtime.now() - self.policies.states.lock().get(&directory)?.delay_time?;
-        let is_delayed = |rule: &_| matches!(rule, PolicyRule::ExpireUnused(age) if elapsed < *age);
-        let reason = "--expire-unused keeps some files for up to twice its age, because a mount or \
-                      gateway has ended without reporting its last reads";
-        policy.rules.iter().any(is_delayed).then(|| reason.into())
+        let (states, now) = (self.policies.states.lock(), self.runtime.now());
+        let PolicyState { delay_time, eviction_delay_time, .. } = *states.get(&directory)?;
+        let describe_rule = |rule: &_| match *rule {
+            PolicyRule::ExpireUnused(age) if now - delay_time? < age => {
+                Some("--expire-unused keeps some files for up to twice its age".to_owned())
+            }
+            PolicyRule::MaxBytes(_) => eviction_delay_time.map(|_| {
+                let minutes = LOST_READ_EVICTION_DELAY.as_secs() / 60;
+                format!("--max-bytes keeps some files for {minutes} minutes")
+            }),
+            _ => None,
+        };
+        let delays = Vec::from_iter(policy.rules.iter().filter_map(describe_rule)).join(" and ");
+        (!delays.is_empty()).then(|| {
+            format!(
+                "{delays}, because a mount or gateway has ended without reporting its last reads"
+            )
+        })
     }
 
     pub fn list_suspended_policies(&self) -> Vec<(InodeId, String)> {
@@ -282,11 +310,13 @@ impl Leader {
             report: &report,
             work_time: Default::default(),
         };
+        let start_time = self.runtime.now();
         let result = pass.run_pass(time).await;
         let idle_time = (*pass.work_time.lock() * IDLE_FACTOR).min(MAX_PASS_INTERVAL);
         self.update_policy_state(directory, &record, |state, _| {
             if state.policy_index == record.index {
                 state.clock.pass_time = Some(state.clock.time);
+                state.eviction_delay_time.take_if(|time| *time < start_time);
                 state.earliest_pass_time = self.runtime.now() + idle_time;
                 let result = result.clone().map(|()| report.lock().clone());
                 state.last_pass = Some((self.read_cluster_time(), result));

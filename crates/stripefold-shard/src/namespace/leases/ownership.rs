@@ -191,7 +191,7 @@ pub(crate) fn change_ownership(
         let leases = &applier.state.ownership.automatic_leases;
         let directories =
             leases.find_keys(|_, lease| lease.root == root && lease.owner.session != session);
-        deferred_splits::defer_splits_at_takeover(applier, &directories);
+        deferred_splits::defer_splits_at_takeover(applier, &directories)?;
         disown_leases(applier, directories);
     }
     if change == OwnershipChange::Release {
@@ -203,7 +203,7 @@ pub(crate) fn change_ownership(
     }
     if other_owner.is_some() {
         let directories = applier.state.ownership.leases.find_keys(|_, root| *root == directory);
-        deferred_splits::defer_splits_at_takeover(applier, &directories);
+        deferred_splits::defer_splits_at_takeover(applier, &directories)?;
         end_ownership(applier, directory);
     }
     applier.state.ownership.trees.insert(

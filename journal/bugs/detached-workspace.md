@@ -67,11 +67,14 @@ share its dentries, so no arrangement of bind mounts gives the job another meani
 it. A request names no mount, and on a connection that allows id-mapped mounts it has a user id only if it creates an inode. So each answer to the job is also the
 answer to all other hidden processes.
 
+**A kill by the rename itself is too late.** A prototype on Linux 7.3 set `F_SETSIG` to `SIGKILL` on the inotify instance, for a job of one process that wrote in a loop. With two renames, it
+changed the replacement in 0 of 100 runs, and with `RENAME_EXCHANGE` in 26 of 100, because the kernel notifies after it has moved the dentries. A real job has many process groups. To reach them all,
+a second prototype aimed the signal at the first process of a PID namespace. Its jobs never ended, presumably because that process ignores such a signal. Renames by other mounts raise no event at all.
+
 None of these further constructions was built:
 
 | Construction | Why not |
 |---|---|
 | Hold all hidden changes until the supervisor has ended the job | A held `mv` has the parent's lock, for which a killed job can wait uninterruptibly. The wait has to fail then, with the base missing. A stopped supervisor blocks every hidden user |
 | Refuse to give the name another inode while a hidden job runs, with `EBUSY` as for a local mount point | It is right without a timer. But any user's job could then block the replacement of a base, which `detachment_of_a_hidden_job_refuses_no_other_process_needs_root` forbids |
-| `F_SETSIG` with `SIGKILL` on the inotify instance, so that the rename itself kills | It reaches one process group. The job shares the caller's, and build tools create more |
 | A FUSE connection of its own for each job's view of the whole mount | It would close the hidden case, at the price of cold kernel caches outside the workspace for each job |

@@ -63,13 +63,16 @@ pub fn find_protected_directory(root: &Path) -> Option<PathBuf> {
     entries.filter(|entry| entry.file_type().is_dir()).find(is_protected).map(DirEntry::into_path)
 }
 
+pub fn is_removal_refused(error: &Error) -> bool {
+    matches!(
+        Refusal::find_in_error(error),
+        Some(Refusal::InaccessibleDirectory | Refusal::StickyDirectory)
+    )
+}
+
 /// `error` is the failure of a removal of `root` that ignores the modes of the caller's directories.
 pub fn add_protected_path(error: Error, root: &Path) -> Error {
-    let is_refused = matches!(
-        Refusal::find_in_error(&error),
-        Some(Refusal::InaccessibleDirectory | Refusal::StickyDirectory)
-    );
-    match is_refused.then(|| find_protected_directory(root)).flatten() {
+    match is_removal_refused(&error).then(|| find_protected_directory(root)).flatten() {
         Some(path) => error.context(format!("refused at {path:?}, which belongs to another user")),
         None => error,
     }

@@ -82,7 +82,7 @@ impl Workspace for DurableWorkspace {
 
     fn release_resources(self: Box<Self>) -> Result<()> {
         if let Some(tree) = self.temporary_tree {
-            return tree.remove_now();
+            return tree.remove_or_rename(&self.root);
         }
         drop(change_ownership(&self.path, OwnershipChange::Release));
         self.root.sync_all().with_context(|| format!("cannot save workspace {:?}", self.path))

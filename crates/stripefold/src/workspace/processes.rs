@@ -1,7 +1,10 @@
 //! The supervisor process, its children, and the signals that they get.
 
 use std::cell::{Cell, OnceCell};
+use std::ffi::CStr;
+use std::fs::File;
 use std::io::{PipeReader, Read, Write};
+use std::os::unix::fs::FileExt;
 use std::os::unix::net::UnixStream;
 use std::os::unix::process::CommandExt;
 use std::process::Command;
@@ -20,6 +23,7 @@ const INTERNAL_FAILURE_STATUS: i32 = 125;
 const NOT_EXECUTABLE_STATUS: i32 = 126;
 const NOT_FOUND_STATUS: i32 = 127;
 const FORWARDED_SIGNALS: [Signal; 6] = [SIGHUP, SIGINT, SIGQUIT, SIGTERM, SIGUSR1, SIGUSR2];
+const SUPERVISOR_NAME: &CStr = c"job-supervisor";
 const CHECK_INTERVAL: Timespec = Timespec { tv_sec: 1, tv_nsec: 0 };
 
 /// It has its own process group, so that it outlives a SIGKILL of the caller's.
@@ -110,6 +114,15 @@ fn reap_children(child: Pid) -> Result<Option<i32>> {
     Ok(None)
 }
 
+/// Overwrites the arguments that `ps` shows, so `std::env::args` must not be used afterwards.
+fn replace_command_line(name: &CStr) -> Result<()> {
+    let status = procfs::process::Process::myself()?.stat()?;
+    let (start, end) = status.arg_start.zip(status.arg_end).context("/proc has no arg_start")?;
+    let mut bytes = name.to_bytes().to_vec();
+    bytes.resize(end.saturating_sub(start) as usize, 0);
+    Ok(File::options().write(true).open("/proc/self/mem")?.write_all_at(&bytes, start)?)
+}
+
 /// Runs `action` in the supervisor, and exits with the status that it returns.
 pub fn run_supervisor(action: impl FnOnce(&Supervisor) -> Result<i32>) -> ! {
     exit_with_status(forward_signals(action))
@@ -130,8 +143,10 @@ fn forward_signals(action: impl FnOnce(&Supervisor) -> Result<i32>) -> Result<i3
         if caller_group.is_some() {
             setpgid(Pid::this(), Pid::this())?;
         }
-        // A kill by the program's name must spare one of the two processes that can end the job.
-        prctl::set_name(c"job-supervisor")?;
+        // A kill by the program's name or arguments must spare one of the two processes that can end the job.
+        prctl::set_name(SUPERVISOR_NAME)?;
+        // The job must also run where `/proc` refuses that.
+        drop(replace_command_line(SUPERVISOR_NAME));
         prctl::set_child_subreaper(true)?;
         prctl::set_pdeathsig(SIGCHLD)?;
         let signals = SignalFd::with_flags(&mask, SfdFlags::SFD_CLOEXEC | SfdFlags::SFD_NONBLOCK)?;

@@ -3,6 +3,7 @@
 use std::path::{Path, PathBuf};
 
 use super::support::*;
+use super::workspaces::run_fixture;
 use crate::harness::{TestCluster, create_directory, wait_until};
 
 const OWNER: u32 = 1000;
@@ -87,6 +88,45 @@ fn known_issue_job_copies_an_acl_that_names_another_user_needs_root() {
     let farm = create_farm(&cluster, OWNER, "touch file; setfacl -m u:1001:r file");
     let job = "stripefold workspace run base@main jobs/17 -- cp -a file copy";
     assert_owner_succeeds(&farm, job, "Invalid argument", "the job lacks the id of another user");
+}
+
+/// Runs `command` as a job of [`OWNER`] with `--local-writes`, in a snapshot with only `file`.
+fn assert_local_job_succeeds(command: &str, error: &str, symptom: &str) {
+    let (cluster, local_directory) = (TestCluster::start(), create_directory());
+    let farm = create_farm(&cluster, OWNER, "touch file");
+    run_script(local_directory.path(), "chmod 777 .");
+    let workspace = local_directory.path().join("job");
+    let job =
+        format!("stripefold workspace run base@main {workspace:?} --local-writes -- {command}");
+    assert_owner_succeeds(&farm, &job, error, symptom);
+}
+
+#[test]
+#[should_panic(expected = "the job lacks the id of another user")]
+fn known_issue_local_job_sets_an_acl_that_names_another_user_needs_root() {
+    let command = "setfacl -m u:1001:r file";
+    assert_local_job_succeeds(command, "Invalid argument", "the job lacks the id of another user");
+}
+
+#[test]
+#[should_panic(expected = "the file supports no attributes")]
+fn known_issue_local_job_finds_an_extended_attribute_absent_needs_root() {
+    let command = "setfattr -x user.absent file 2>&1 | grep -e \"No such attribute\" -e supported";
+    assert_local_job_succeeds(command, "not supported", "the file supports no attributes");
+}
+
+#[test]
+#[should_panic(expected = "got 'present', expected 'removed'")]
+fn known_issue_local_workspace_is_removed_after_the_death_of_its_mount_needs_root() {
+    require_root();
+    run_fixture(&TestCluster::start(), "killed_mount", "");
+}
+
+#[test]
+#[should_panic(expected = "got 'Stale file handle', expected 'new'")]
+fn known_issue_changed_file_of_an_own_overlay_outlasts_an_eviction_needs_root() {
+    require_root();
+    run_fixture(&TestCluster::start(), "own_overlay", "unshare --mount");
 }
 
 #[test]
@@ -234,6 +274,28 @@ fn known_issue_workspace_with_a_directory_of_root_is_removed_needs_root() {
     );
     run_cli_script(&farm, &script);
     assert!(list_names(farm.join("jobs")).is_empty(), "the workspace stays");
+}
+
+#[test]
+fn workspace_with_a_directory_of_root_frees_its_name_and_keeps_only_that_directory_needs_root() {
+    let cluster = TestCluster::start();
+    let farm = create_farm(&cluster, OWNER, "mkdir -p build/own; touch file build/own/file");
+    let run_job = |command| format!("stripefold workspace run base@main jobs/17 -- {command}");
+    let job = run_job(
+        "sh -c \"ln -s $PWD/base build/link; touch started; until test -e finished; do sleep 0.1; done; chmod 500 build .\"",
+    );
+    let script = format!(
+        "{} 2>&1 &
+        until test -e jobs/17/started; do kill -0 $!; sleep 0.1; done
+        install -d -m 755 jobs/17/build/output; touch jobs/17/{{build/output/program,finished}}; wait $!",
+        build_user_script(OWNER, &job)
+    );
+    let warning = run_cli_script(&farm, &script);
+    assert!(warning.contains("the rest is in") && warning.contains("build/output"), "{warning}");
+    let list_files = "cd jobs/.stripefold-workspace-*; find * | xargs";
+    assert_eq!(run_script(&farm, list_files), "build build/output build/output/program");
+    run_user_script(&farm, OWNER, &run_job("test -e build/own/file"));
+    assert_eq!(list_names(farm.join("base")), ["build", "file"]);
 }
 
 #[test]

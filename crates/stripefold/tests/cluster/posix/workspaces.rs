@@ -336,6 +336,11 @@ fn job_ends_after_a_kill_by_the_name_of_the_program() {
 }
 
 #[test]
+fn job_ends_after_a_kill_by_the_arguments_of_the_command() {
+    run_fixture(&TestCluster::start(), "killed_by_command_line", "");
+}
+
+#[test]
 fn killed_supervisor_spares_an_unrelated_process_in_the_namespace_of_its_job_needs_root() {
     require_root();
     run_fixture(&TestCluster::start(), "unrelated_process", "");

@@ -277,6 +277,18 @@ mod tests {
         assert_eq!(numbers.compose_number(root, key), Some(compose_clone_number(5, key)));
     }
 
+    #[test]
+    #[should_panic(expected = "the number is reused")]
+    fn known_issue_new_clone_reuses_no_number_of_a_removed_one() {
+        let roots = Vec::from_iter((1..=60_000).map(|index| InodeId(index * 100)));
+        let (mut numbers, mut reported_numbers) = (insert_clones(&roots), FxHashSet::default());
+        for root in roots {
+            let number = numbers.compose_number(root, 77).unwrap();
+            assert!(reported_numbers.insert(number), "the number is reused");
+            numbers.remove_clone(root);
+        }
+    }
+
     /// So many prefixes contain thousands of pairs with equal hashes.
     #[test]
     fn clones_with_equal_hashes_get_distinct_and_stable_numbers() {

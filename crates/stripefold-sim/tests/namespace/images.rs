@@ -10,6 +10,7 @@ use stripefold_sim::{FileModel, TreeModel, generate_content, locate_path, resolv
 use stripefold_stripes::audit_references;
 
 use super::*;
+use crate::write_back::create_mode_change;
 
 pub const RETENTION: Duration = Duration::from_secs(2);
 
@@ -269,6 +270,10 @@ async fn create_clone_with_lost_image(
             .await
             .unwrap();
     }
+    wipe_storage_nodes(cluster);
+}
+
+fn wipe_storage_nodes(cluster: &SimulatedCluster) {
     for node in cluster.get_nodes(NodeKind::Storage) {
         node.machine.kill();
         node.machine.get_disk().wipe();
@@ -302,5 +307,55 @@ fn removed_clone_with_hard_links_is_deleted_although_its_image_is_lost() {
         assert!(statistics.iter().all(|shard| shard.pending_removal_count == 0));
         let file = b.lookup(&create_location(ROOT, "published")).await.unwrap().unwrap();
         assert_eq!(b.get_attributes(file).await.unwrap().link_count, 1);
+    });
+}
+
+/// Returns the root of `/clone`, which has the files `/0/file` and `/1/file`, and an image in a stripe.
+async fn create_captured_clone(mount: &SimulatedMount) -> InodeId {
+    let source = mount.make_directory(ROOT, "source").await.unwrap();
+    for index in 0..2 {
+        let directory = mount.make_directory(source, index.to_string()).await.unwrap();
+        mount.write_file(&create_location(directory, "file"), b"").await.unwrap();
+        create_files(mount, directory, &"a".repeat(200), 64).await;
+    }
+    let trees = mount.client.get_trees();
+    let writer = trees.begin_image(ShardId(0)).await.unwrap();
+    let tree = trees.capture_tree(source, &UserCredentials::ROOT, &writer, &drop).await.unwrap();
+    attach_clone(mount, "clone", &tree).await
+}
+
+#[test]
+#[should_panic(expected = "the inode number has changed")]
+fn known_issue_file_that_outlives_its_clone_keeps_its_inode_number() {
+    run_image_scenario(async |scenario @ Scenario { cluster, a, .. }| {
+        let source = locate_path(a, create_captured_clone(a).await, "/0/file").await.unwrap();
+        let file = a.lookup(&source).await.unwrap().unwrap();
+        let numbers = a.client.find_inode_numbers(&[file]).await.unwrap();
+        a.rename(&source, &create_location(ROOT, "moved"), RenameMode::Replace).await.unwrap();
+        a.remove_tree(&create_location(ROOT, "clone"), &UserCredentials::ROOT).await.unwrap();
+        scenario.sleep(30 * RETENTION).await;
+        let next_mount = cluster.add_mount("next").await;
+        let next_numbers = next_mount.client.find_inode_numbers(&[file]).await.unwrap();
+        assert_eq!(next_numbers, numbers, "the inode number has changed");
+    });
+}
+
+#[test]
+#[should_panic(expected = "the stored file has no inode number")]
+fn known_issue_stored_file_of_a_clone_has_an_inode_number_after_the_loss_of_its_image() {
+    run_image_scenario(async |scenario @ Scenario { cluster, a, b }| {
+        let (root, mut files) = (create_captured_clone(a).await, Vec::new());
+        for index in 0..2 {
+            let file = resolve_path(a, root, &format!("/{index}/file")).await.unwrap();
+            a.client.set_attributes(file, None, create_mode_change(0o600)).await.unwrap();
+            files.push(file);
+        }
+        assert_eq!(b.client.find_inode_numbers(&files[..1]).await.unwrap().len(), 1);
+        wipe_storage_nodes(cluster);
+        scenario.sleep(2 * LEASE_TERM).await;
+        // The next process has the reported numbers, and no cached image.
+        let b = restarts::restart_mount(scenario, b).await;
+        b.get_attributes(files[1]).await.unwrap();
+        b.client.find_inode_numbers(&files).await.expect("the stored file has no inode number");
     });
 }

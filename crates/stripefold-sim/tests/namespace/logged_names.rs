@@ -312,6 +312,21 @@ fn shard_refuses_the_log_of_a_restricted_mount_that_has_lost_its_access() {
     });
 }
 
+#[test]
+#[should_panic(expected = "the move has lost a change that had returned")]
+fn known_issue_move_out_of_a_subtree_fails_or_follows_the_changes_of_its_restricted_mount() {
+    run_default_scenario(async |scenario @ Scenario { cluster, a, .. }| {
+        let (tenant, jobs, root) = start_tenant(scenario).await;
+        cluster.get_world().get_network().isolate_machine(&tenant.machine);
+        let directory = tenant.make_directory(root, "late").now_or_never().unwrap().unwrap();
+        drop(a.rename(&jobs, &create_location(ROOT, "jobs"), RenameMode::NoReplace).await);
+        heal_network(scenario).await;
+        drop(tenant.client.sync_all().await);
+        let saved = a.lookup(&create_location(root, "late")).await.unwrap();
+        assert_eq!(saved, Some(directory), "the move has lost a change that had returned");
+    });
+}
+
 /// The tenant removes files with outer links and their directory, and loses the replies for `duration`.
 fn remove_linked_files_without_replies(duration: Duration) {
     let configure = |settings: &mut Settings| settings.garbage_retention = Duration::from_secs(20);

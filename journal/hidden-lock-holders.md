@@ -65,3 +65,25 @@ A shorter wait leaves a reply unconfirmed more often where the lock's holder is 
 guesses gained nothing and was removed: `missing_knowledge_of_calls_…` got a wrong `ESTALE` at 3 of 40 seed offsets, against 1 of 20 without it, and one of 20 offsets
 of the healthy workloads stalled for 4.2 s. In the traced failure the deadlock was real, and nothing told the two waiting GETATTRs apart. Healthy runs need the guess
 too, in about 4 of 200 seeds.
+
+**Fewer candidates.** Most of eleven traced failures with starved threads had no deadlock at all: a starved thread held the lock, and the guess hit an `fstat`.
+The guess now has four more conditions. It stays a guess.
+
+| Condition | What it excludes |
+|---|---|
+| All conditions have held for 10 ms | The moment at which a starved holder wakes up, and the next GETATTR after a right guess |
+| The GETATTR follows the revocation and its hazard | An `fstat` that a second revocation has marked. A holder that is marked twice keeps its count |
+| The thread has checked no regular file since the revocation gave up | A `stat` before the `fstat`. A hidden `link` of another user's file is excluded too, and then waits for two lease terms |
+| Nor has it opened a file, ended a change, or sent a LOOKUP after a GETATTR | Threads that work in another directory, which each later revocation marked again. Their next call is queued behind the probe |
+
+| Starved threads without system calls | Seeds | Wrong `ESTALE` from the guess |
+|---|---|---|
+| Before | About 270 | 4 |
+| The first two conditions | 800 | 2 |
+| The first three, on seeds 400 to 1199 | 800 | 5 |
+| **All four**, on the same seeds | 800 | 2 |
+
+In one of those two, a path walk and an `fstat` sent the same two GETATTRs as an exchange between their directories. Clearing the marks of sleeping threads was rejected:
+a holder also sleeps while the mount has not yet read its request.
+
+One healthy seed stalled for another reason, for 541 ms. A thread without an id had renamed a name whose timeout no helper could end, and a hidden holder then waited for that timeout.

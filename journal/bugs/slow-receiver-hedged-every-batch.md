@@ -18,3 +18,8 @@
 **Cost.** A third late batch waits for a hedge to end. With a slow source, the lowest rate of 10 seeds was 811 instead of 739. Real nodes were not measured.
 
 **Test.** That one, whose limit and seeds are unchanged.
+
+**What remains.** The test still fails at 1 of 60 seed offsets, with 461. In that run the slow node decoded four batches for other nodes, which filled its link for 5 s.
+It accepted two before it knew its latency, and two more because the callers' limits had grown to 2 and 7 s. Its own backlog did not count, since that needs a listing and two heartbeats.
+Assuming the median latency before the first decode changed nothing, and was removed. Adding its own pending batches to its estimate is left to try. That makes all
+receivers refuse more often, so it needs a measurement on real nodes.

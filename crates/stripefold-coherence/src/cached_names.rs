@@ -26,6 +26,8 @@ const DEADLOCK_TIMEOUT: Tunable = Tunable::from_millis(3);
 const VERIFICATION_DELAY: Tunable = Tunable::from_millis(10);
 /// For a call that holds a lock only through another file system, as in a copy-up of overlayfs.
 const WALK_VERIFICATION_DELAY: Tunable = Tunable::from_millis(200);
+/// A thread that seems to wait for the lock can be about to get it, and a guessed holder to release it.
+const MIN_GUESS_DURATION: Tunable = Tunable::from_millis(10);
 /// A repeated call looks up each component of its path again, which costs as much as this many names.
 const MAX_CHEAP_VERIFICATION_COUNT: usize = 4;
 /// Each takes a thread.
@@ -46,7 +48,7 @@ impl Coherence {
         self.0.client.revoke_lapsed_leases();
         let has_hazards = self.update_state(|state| {
             state.record_directory_use(request, id);
-            state.count_getattr(request.thread);
+            state.count_getattr(request.thread, id);
             state.record_getattr_time(request.thread, self.0.kernel.read_clock());
             state.has_hazards(id)
         });
@@ -60,6 +62,8 @@ impl Coherence {
         let mut max_age = 2 * settings.get_effective_lease_term() + settings.request_timeout;
         let (mut age, mut verified, mut verification_guard) =
             (Duration::ZERO, FxHashSet::default(), None);
+        let mut guess_start = None;
+        self.0.state.lock().record_delayed_getattr(request);
         loop {
             let (progress, start) = (self.0.progress.notified(), runtime.now());
             self.poll_directory_threads(id);
@@ -100,7 +104,7 @@ impl Coherence {
                     let should_verify = match can_hold_lock {
                         true => {
                             (has_deadlocked || age >= DEADLOCK_TIMEOUT.get_value())
-                                && self.resolve_deadlock(request, id, age)?
+                                && self.resolve_deadlock(request, id, age, &mut guess_start)?
                         }
                         // The purge can be queued behind any number of other holders.
                         false => age >= WALK_VERIFICATION_DELAY.get_value(),
@@ -185,8 +189,15 @@ impl Coherence {
     }
 
     /// `request` has waited for `age`, and can hold the lock of `id`. Fails with `Stale` to release
-    /// that. Otherwise returns true if it is time to verify the names.
-    fn resolve_deadlock(&self, request: &Request, id: KernelId, age: Duration) -> Result<bool> {
+    /// that. Otherwise returns true if it is time to verify the names. `guess_start` is the age since
+    /// which a hidden caller has seemed to be the holder.
+    fn resolve_deadlock(
+        &self,
+        request: &Request,
+        id: KernelId,
+        age: Duration,
+        guess_start: &mut Option<Duration>,
+    ) -> Result<bool> {
         let call = self.0.threads.read_system_call(request.thread);
         let is_overdue = age >= WALK_VERIFICATION_DELAY.get_value();
         if call == Some(SystemCall::Other) {
@@ -206,11 +217,15 @@ impl Coherence {
         let is_unbounded = |hazard: &Hazard| {
             hazard.answer.is_none() && hazard.expiry == Expiry::AfterReply && !hazard.is_revalidated
         };
+        let is_deadlocked = is_likely_holder
+            && (directory.hazards.values())
+                .any(|hazard| hazard.start <= request.arrival && is_unbounded(hazard));
+        *guess_start = is_deadlocked.then(|| guess_start.unwrap_or(age));
         let should_release = match is_repeatable {
             true => is_overdue || directory.hazards.len() > MAX_CHEAP_VERIFICATION_COUNT,
             false => {
-                (is_likely_holder || age >= 2 * lease_term)
-                    && directory.hazards.values().any(is_unbounded)
+                guess_start.is_some_and(|start| age - start >= MIN_GUESS_DURATION.get_value())
+                    || age >= 2 * lease_term && directory.hazards.values().any(is_unbounded)
             }
         };
         directory.has_deadlocked |= should_release;

@@ -93,10 +93,7 @@ impl Coherence {
                 state.record_rename(request, change);
                 state.apply_change(change, &validities, now);
             }
-            state
-                .threads
-                .entry(request.thread)
-                .and_modify(|thread| thread.getattr_count_since_block = None);
+            state.record_unlocked_thread(request.thread);
             state.mutex_holder_count -= change.count_mutex_holders();
             change
                 .list_directories()

@@ -156,6 +156,8 @@ pub struct Directory {
     pub lock_event: Sequence,
     /// The kernel has applied the reply to each earlier request that held the lock.
     pub locked_reply_start: Sequence,
+    /// When a revocation has first given up waiting for the lock, if nothing has got that since.
+    pub block_time: Option<Instant>,
     pub last_change: Option<LastChange>,
     pub last_rename: Option<LastRename>,
     pub is_purging: bool,
@@ -274,6 +276,7 @@ impl Directory {
     pub fn record_lock(&mut self, event: Sequence) {
         self.lock_event = self.lock_event.max(event);
         self.locked_reply_start = self.locked_reply_start.max(event);
+        self.block_time = None;
     }
 
     /// Returns the number of names that it has dropped.

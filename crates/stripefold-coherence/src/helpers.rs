@@ -312,7 +312,7 @@ impl Coherence {
             && self.0.state.lock().aliases.find_path(root, id).is_none();
         // Another mount has moved or removed it, so a repeated path walk no longer finds this dentry.
         if is_unhashed && self.is_first_attempt(thread, None) {
-            self.0.kernel.invalidate_attributes(id);
+            // An invalidation would make the kernel discard the reply to another thread's check.
             return Err(Errno::Stale.into());
         }
         Ok(false)

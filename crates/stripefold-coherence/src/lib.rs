@@ -159,6 +159,7 @@ impl Coherence {
         }
         let reply = self.0.client.lookup(self.get_inode_id(location.0), &location.1).await?;
         let (sources, removal_alias) = self.update_state(|state| {
+            state.record_unlocked_getattr(request.thread);
             let sources = state.record_lookup(request, location, &reply);
             let inode = moved_sources::find_inode(&reply);
             (sources, state.create_removal_alias(request.thread, location, inode))
@@ -184,10 +185,7 @@ impl Coherence {
         self.update_state(|state| {
             state.confirm_reply(thread);
             state.end_path_walk(thread);
-            state
-                .threads
-                .entry(thread)
-                .and_modify(|thread| thread.getattr_count_since_block = None);
+            state.record_unlocked_thread(thread);
         });
     }
 

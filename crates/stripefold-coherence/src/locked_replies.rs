@@ -4,6 +4,7 @@
 //! applied: from the reply's thread, or because another thread has since held the lock exclusively.
 
 use std::collections::BTreeSet;
+use std::sync::Arc;
 
 use futures::FutureExt;
 use stripefold_platform::BoxFuture;
@@ -13,7 +14,7 @@ use stripefold_protocol::{InodeId, Name};
 use crate::changes::UNCACHED_DURATION;
 use crate::directory::{Hazard, HazardKind, Sequence};
 use crate::state::{SentReply, State, Thread};
-use crate::{Coherence, KernelId, ThreadId};
+use crate::{Coherence, KernelId, Request, ThreadId};
 
 /// The holder of the lock can be waiting for the revocation, and one call for several such delays in turn.
 const MAX_REVOCATION_DELAY: Tunable = Tunable::from_millis(75);
@@ -62,8 +63,9 @@ impl Coherence {
         });
         let wait = async move {
             self.wait_until(delay, |state| list_directories(state).is_empty()).await;
-            if !list_directories(&self.0.state.lock()).is_empty() {
-                self.mark_blocked_threads();
+            let ids = list_directories(&self.0.state.lock());
+            if !ids.is_empty() {
+                self.mark_blocked_threads(ids);
             }
         };
         has_replies.then(|| wait.boxed())
@@ -73,8 +75,14 @@ impl Coherence {
     /// replies to wait for it. Of the threads that were blocked at a revocation, the oldest request counts.
     pub(crate) fn is_likely_lock_holder(&self, thread: ThreadId, id: KernelId) -> bool {
         let state = self.0.state.lock();
+        let block_time = state.directories.get(&id).and_then(|directory| directory.block_time);
         let candidates = state.threads.iter().filter(|(_, other)| {
-            other.getattr_count_since_block.is_some() && other.pending_reply.strong_count() > 0
+            // A GETATTR that precedes the revocation does not wait for its hazards.
+            let min_count = u32::from(other.has_delayed_getattr());
+            other.getattr_count_since_block >= Some(min_count)
+                // A later call is queued behind the probe.
+                && block_time.is_none_or(|time| other.unlocked_time <= time)
+                && other.pending_reply.strong_count() > 0
         });
         let oldest = candidates.min_by_key(|(_, other)| other.request).map(|(id, _)| *id);
         let unconfirmed = state
@@ -88,12 +96,17 @@ impl Coherence {
     }
 
     /// A rename between directories holds one lock while it waits for the other, or for a GETATTR of the other.
-    fn mark_blocked_threads(&self) {
+    fn mark_blocked_threads(&self, directories: BTreeSet<KernelId>) {
         let mut ids = Vec::from_iter(self.0.state.lock().threads.keys().copied());
         ids.retain(|id| self.0.threads.is_uninterruptible(*id));
         let mut state = self.0.state.lock();
+        for id in directories {
+            state.ensure_directory(id).block_time.get_or_insert(self.0.kernel.read_clock());
+        }
         for (id, thread) in state.threads.iter_mut().filter(|(id, _)| **id != 0) {
-            if ids.contains(id) || thread.pending_reply.strong_count() > 0 {
+            if thread.has_delayed_getattr() {
+                thread.getattr_count_since_block.get_or_insert(0);
+            } else if ids.contains(id) || thread.pending_reply.strong_count() > 0 {
                 thread.getattr_count_since_block = Some(0);
             }
         }
@@ -121,11 +134,36 @@ impl State {
         })
     }
 
-    pub fn count_getattr(&mut self, thread: ThreadId) {
+    pub fn count_getattr(&mut self, thread: ThreadId, id: KernelId) {
+        // Under a directory lock, only a `link` of another user's file checks that file first.
+        if id != self.kernel.get_root() && self.aliases.find_dentry(id).is_none() {
+            return self.record_unlocked_thread(thread);
+        }
         if let Some(Thread { getattr_count_since_block: count, .. }) = self.threads.get_mut(&thread)
         {
             // A rename checks each of its two directories once.
             *count = count.map(|count| count + 1).filter(|count| *count <= 2);
+        }
+    }
+
+    /// No later GETATTR of `thread` is sent under a lock that it holds or waits for now.
+    pub fn record_unlocked_thread(&mut self, thread: ThreadId) {
+        if let Some(thread) = self.threads.get_mut(&thread) {
+            (thread.getattr_count_since_block, thread.unlocked_time) =
+                (None, self.kernel.read_clock());
+        }
+    }
+
+    /// Call it for each LOOKUP. Under the lock, a change looks its names up before it checks the directory.
+    pub fn record_unlocked_getattr(&mut self, thread: ThreadId) {
+        if let Some(thread) = self.threads.get_mut(&thread) {
+            thread.unlocked_time = thread.unlocked_time.max(thread.getattr_time);
+        }
+    }
+
+    pub fn record_delayed_getattr(&mut self, request: &Request) {
+        if let Some(thread) = self.threads.get_mut(&request.thread) {
+            thread.delayed_getattr = Arc::downgrade(&request.pending_reply);
         }
     }
 

@@ -184,14 +184,15 @@ impl State {
         }
         if source != *location {
             self.follow_revalidations(&[(&source, location)]);
-            // The kernel cannot rename the dentry while an own rename has the lock. If that one uses
-            // `location`, its reply would move the record to a parent that the dentry never gets.
-            if !is_moved
-                && self.mutex_holder_count > 0
-                && self.directories.get(&location.0).is_some_and(|parent| parent.change_count > 0)
-            {
-                self.aliases.find_dentry(id)?.attempt = Some(Sequence::MAX);
-            }
+        }
+        // The kernel cannot rename or hash the dentry while an own rename has the lock. If that one uses
+        // `location`, its reply would move the record to a parent that the dentry never gets.
+        if !is_moved
+            && self.aliases.find_directory(location) != Some(id)
+            && self.mutex_holder_count > 0
+            && self.directories.get(&location.0).is_some_and(|parent| parent.change_count > 0)
+        {
+            self.aliases.find_dentry(id)?.attempt = Some(Sequence::MAX);
         }
         self.aliases.set_location(id, location.clone());
         self.aliases.count_lookup(id);

@@ -101,12 +101,22 @@ pub struct Thread {
     /// Its GETATTRs since a revocation could not get a directory lock, if it was blocked then.
     #[serde(skip)]
     pub getattr_count_since_block: Option<u32>,
+    /// Its present call has asked for no directory lock before this time.
+    #[serde(skip)]
+    pub unlocked_time: Instant,
+    /// Alive until the reply to its GETATTR that has met hazards is written.
+    #[serde(skip)]
+    pub delayed_getattr: Weak<()>,
     /// The last time at which it was waiting for a GETATTR, on the kernel's clock.
     #[serde(skip)]
     pub getattr_time: Instant,
 }
 
 impl Thread {
+    pub fn has_delayed_getattr(&self) -> bool {
+        self.delayed_getattr.strong_count() > 0
+    }
+
     /// True if the call `current` can be the kernel's one repetition after `ESTALE`.
     pub fn is_repeating(&self, current: Option<SystemCall>) -> bool {
         self.repeated_call

@@ -1,6 +1,7 @@
 //! The FUSE adapter under the kernel model, with longer starvation than in the seed search.
 //! `STRIPEFOLD_COHERENCE_SEEDS=1000` searches longer.
 
+mod concurrent_callers;
 mod paused_jobs;
 mod renames;
 mod scenarios;

@@ -66,7 +66,7 @@ guesses gained nothing and was removed: `missing_knowledge_of_calls_…` got a w
 of the healthy workloads stalled for 4.2 s. In the traced failure the deadlock was real, and nothing told the two waiting GETATTRs apart. Healthy runs need the guess
 too, in about 4 of 200 seeds.
 
-**Fewer candidates.** Most of eleven traced failures with starved threads had no deadlock at all: a starved thread held the lock, and the guess hit an `fstat`.
+**Fewer candidates.** In nine traced failures with starved threads, the guess hit an `fstat`. By their requests, a starved thread held the lock in most, without any deadlock.
 The guess now has four more conditions. It stays a guess.
 
 | Condition | What it excludes |
@@ -78,7 +78,7 @@ The guess now has four more conditions. It stays a guess.
 
 | Starved threads without system calls | Seeds | Wrong `ESTALE` from the guess |
 |---|---|---|
-| Before | About 270 | 4 |
+| Before | About 270 | 4, of which 3 were traced |
 | The first two conditions | 800 | 2 |
 | The first three, on seeds 400 to 1199 | 800 | 5 |
 | **All four**, on the same seeds | 800 | 2 |

@@ -261,6 +261,10 @@ fn chmod_in_clones_leaves_the_metadata_reserve_needs_root() {
 
 #[test]
 fn open_files_of_clones_leave_the_metadata_reserve_needs_root() {
+    repeat_until_panic(read_open_files_on_full_disks);
+}
+
+fn read_open_files_on_full_disks() {
     let errors = grow_clones_on_full_disks(|path| {
         if path.ends_with("0") {
             let entries = fs::read_dir(path.parent().unwrap())?;
@@ -279,9 +283,11 @@ fn open_files_of_clones_leave_the_metadata_reserve_needs_root() {
 
 #[test]
 fn truncations_in_clones_leave_the_metadata_reserve_needs_root() {
-    let errors =
-        grow_clones_on_full_disks(|path| File::options().write(true).open(path)?.set_len(0));
-    assert!(errors.iter().all(|error| error.kind() == ErrorKind::StorageFull), "{errors:?}");
+    repeat_until_panic(|| {
+        let errors =
+            grow_clones_on_full_disks(|path| File::options().write(true).open(path)?.set_len(0));
+        assert!(errors.iter().all(|error| error.kind() == ErrorKind::StorageFull), "{errors:?}");
+    });
 }
 
 #[test]
@@ -396,9 +402,12 @@ fn read_hard_links_on_full_disks() {
 
 #[test]
 fn large_changed_clone_is_listed_on_full_metadata_disks_needs_root() {
-    read_changed_clone_on_full_disks(|_, target| {
-        let entries = fs::read_dir(target).unwrap().map(|entry| entry.unwrap().metadata().unwrap());
-        assert_eq!(entries.count(), 999);
+    repeat_until_panic(|| {
+        read_changed_clone_on_full_disks(|_, target| {
+            let entries =
+                fs::read_dir(target).unwrap().map(|entry| entry.unwrap().metadata().unwrap());
+            assert_eq!(entries.count(), 999);
+        });
     });
 }
 

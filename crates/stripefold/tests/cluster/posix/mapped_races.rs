@@ -19,6 +19,14 @@ fn check_change_beside_a_page_fault(
     check_sync: SyncCheck,
     change_file: impl Fn(&File) -> (usize, usize) + Sync,
 ) {
+    check_stores_beside_a_change(&[0, 200], check_sync, change_file);
+}
+
+fn check_stores_beside_a_change(
+    store_offsets: &[usize],
+    check_sync: SyncCheck,
+    change_file: impl Fn(&File) -> (usize, usize) + Sync,
+) {
     let cluster = TestCluster::start();
     for index in 0..40 {
         let [a, b] = cluster.get_mounts().map(|mount| mount.join(index.to_string()));
@@ -30,14 +38,15 @@ fn check_change_beside_a_page_fault(
             sleep(Duration::from_micros(index * 50));
             change_file(&file)
         };
-        let store_bytes = || [0, 200].map(|offset| mapping.store_bytes(offset, &[3]));
+        let store_bytes =
+            || store_offsets.iter().for_each(|offset| mapping.store_bytes(*offset, &[3]));
         let (size, zero_offset) = run_concurrently(store_bytes, change_after_delay).1;
         mapping.store_bytes(1, &[3]);
         let (is_saved, content) = (check_sync(mapping.sync_pages()), fs::read(&b).unwrap());
         let mut expected = [&[3; 2][..], &[1; 98], &[2; 6000]].concat();
         expected.resize(size, 0);
         expected[zero_offset] = 0;
-        if is_saved || content[200] == 3 {
+        if store_offsets.contains(&200) && (is_saved || content[200] == 3) {
             expected[200] = 3;
         }
         let wrong_offset = content.iter().zip(&expected).position(|(left, right)| left != right);
@@ -46,9 +55,11 @@ fn check_change_beside_a_page_fault(
 }
 
 fn check_extending_write(check_sync: SyncCheck) {
-    check_change_beside_a_page_fault(check_sync, |file| {
-        file.write_all_at(&[0], 6100).map(|()| (6101, 6100)).unwrap()
-    });
+    check_change_beside_a_page_fault(check_sync, write_beyond_the_end);
+}
+
+fn write_beyond_the_end(file: &File) -> (usize, usize) {
+    file.write_all_at(&[0], 6100).map(|()| (6101, 6100)).unwrap()
 }
 
 #[test]
@@ -60,6 +71,14 @@ fn extending_write_beside_a_page_fault_keeps_a_remote_append() {
 #[should_panic(expected = "a store to its own bytes was refused")]
 fn known_issue_stores_to_a_remote_append_beside_an_extending_write_are_saved() {
     repeat_until_panic(|| check_extending_write(require_accepted));
+}
+
+#[test]
+#[should_panic(expected = "a store to its own bytes was refused")]
+fn known_issue_stores_below_a_remote_append_beside_an_extending_write_are_saved() {
+    repeat_until_panic(|| {
+        check_stores_beside_a_change(&[0], require_accepted, write_beyond_the_end)
+    });
 }
 
 fn check_overwrite(check_sync: SyncCheck) {

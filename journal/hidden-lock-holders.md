@@ -86,4 +86,5 @@ The guess now has four more conditions. It stays a guess.
 In one of those two, a path walk and an `fstat` sent the same two GETATTRs as an exchange between their directories. Clearing the marks of sleeping threads was rejected:
 a holder also sleeps while the mount has not yet read its request.
 
-One healthy seed stalled for another reason, for 541 ms. A thread without an id had renamed a name whose timeout no helper could end, and a hidden holder then waited for that timeout.
+Healthy threads got no wrong `ESTALE` in 1,500 seeds. None of the 900 with `UnknownSystemCalls` stalled, and 3 of the 600 with `Mixed` did. Two waited about 540 ms for the timeout
+of a name that a thread without an id had renamed. One waited for two lease terms; by its requests, `/proc` did not show the holder's thread, which is then never marked.

@@ -235,15 +235,20 @@ impl MultipartUpload {
         expected: &[ExpectedPart],
         headers: &HeaderMap,
     ) -> Result<()> {
-        let is_composite =
-            headers.get("x-amz-checksum-type").is_some_and(|kind| kind == "COMPOSITE");
-        let (composite_names, object_names): (Vec<_>, Vec<_>) = (CHECKSUM_HEADER_NAMES.into_iter())
-            .filter(|name| headers.contains_key(*name))
-            .partition(|name| is_composite || headers[*name].as_bytes().contains(&b'-'));
+        let checksum_type = headers.get("x-amz-checksum-type");
+        let is_composite = checksum_type.is_some_and(|kind| kind == "COMPOSITE");
+        let (composite_names, mut object_names): (Vec<_>, Vec<_>) = (CHECKSUM_HEADER_NAMES
+            .into_iter())
+        .filter(|name| headers.contains_key(*name))
+        .partition(|name| is_composite || headers[*name].as_bytes().contains(&b'-'));
         let parts = self.verify_parts(expected, &composite_names).await?;
         composite_names
             .iter()
             .try_for_each(|name| verify_composite_checksum(&parts, name, headers))?;
+        // MinIO's clients send a composite checksum with neither its type nor its suffix.
+        object_names.retain(|name| {
+            checksum_type.is_some() || verify_composite_checksum(&parts, name, headers).is_err()
+        });
         let size: u64 = parts.iter().map(|part| part.inode.size).sum();
         if headers.get("x-amz-mp-object-size").is_some_and(|value| *value != size.to_string()) {
             let message = format!("the parts have {size} bytes, which is not x-amz-mp-object-size");
@@ -294,9 +299,11 @@ async fn hash_file(file: &OpenFile, size: u64, checksum_names: &[&str]) -> Resul
 /// A composite checksum is that of the checksums of the parts, with their count as an optional suffix.
 fn verify_composite_checksum(parts: &[Part], name: &str, headers: &HeaderMap) -> Result<()> {
     let mut hasher = Hasher::from_names([name]);
-    let digests = parts.iter().flat_map(|part| &part.record.digests);
-    for (_, value) in digests.flat_map(|part| &part.checksums).filter(|(stored, _)| stored == name)
-    {
+    for part in parts {
+        let mut checksums = part.record.digests.iter().flat_map(|digests| &digests.checksums);
+        let (_, value) = checksums.find(|(stored, _)| stored == name).ok_or_else(|| {
+            Error::new(S3ErrorCode::InvalidPart, format!("part {} lacks {name}", part.number))
+        })?;
         hasher.add_data(&BASE64_STANDARD.decode(value).unwrap_or_default());
     }
     let value = String::from_utf8_lossy(headers[name].as_bytes());

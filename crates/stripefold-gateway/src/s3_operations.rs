@@ -76,7 +76,10 @@ fn find_inputs(operation: &str) -> Option<(Names, &'static [Names])> {
         "HeadBucket" | "DeleteBucket" => (&[], &[]),
         "GetBucketLocation" => (&["location"], &[]),
         "GetBucketVersioning" => (&["versioning"], &[]),
-        "GetObject" | "HeadObject" => (DOWNLOAD_PARAMETERS, &[&["x-amz-checksum-mode"]]),
+        // MinIO's client asks for the tags with the directive, and no object has any.
+        "GetObject" | "HeadObject" => {
+            (DOWNLOAD_PARAMETERS, &[&["x-amz-checksum-mode", "x-amz-tagging-directive"]])
+        }
         "PutObject" => (&[], &[CHECKSUM_HEADERS, CHUNK_HEADERS, NEW_OBJECT_HEADERS]),
         "CopyObject" => (&[], &[DIRECTIVE_HEADERS, NEW_OBJECT_HEADERS, SOURCE_HEADERS]),
         "DeleteObject" => (&["versionId"], &[]),
@@ -195,7 +198,13 @@ pub fn check_operation(operation: &str, uri: &Uri, headers: &HeaderMap) -> S3Res
         .ok_or_else(|| s3_error!(NotImplemented, "operation {operation} is not supported"))?;
     let mut seen_names = HashSet::new();
     for (name, value) in parse_query(uri).filter(|(name, _)| !is_header_parameter(name)) {
+        // A link of signature version 2 repeats the content headers that it signs.
+        let repeats_header = ["content-md5", "content-type"].into_iter().any(|header| {
+            name.eq_ignore_ascii_case(header)
+                && headers.get(header).is_some_and(|actual| *actual == *value)
+        });
         let is_implemented = contains_name(parameters, &name)
+            || repeats_header
             || contains_name(SIGNATURE_PARAMETERS, &name)
             || name == "x-id" && value == operation;
         if !is_implemented {

@@ -54,3 +54,16 @@ fn upload_without_a_source_accepts_a_metadata_directive() {
     let response = gateway.send_s3("owner", "HEAD /bucket/file", b"");
     assert_eq!(response.get_header("x-amz-meta-mode"), "33188");
 }
+
+/// rclone finds an equal object at the target, and sends only the delete.
+#[test]
+#[should_panic(expected = "the move deleted the only copy")]
+fn known_issue_rclone_keeps_a_file_that_it_moves_to_a_symlink_of_its_directory() {
+    let fixture = Fixture::start();
+    let gateway = fixture.start_gateway(&[]);
+    gateway.send_s3("owner", "PUT /bucket/v1/file", b"data").expect_status(200);
+    symlink("v1", fixture.root.join("bucket/latest")).unwrap();
+    let arguments = ["moveto", "s3:bucket/v1/file", "s3:bucket/latest/file"];
+    gateway.create_rclone_command(&arguments).output().unwrap();
+    assert_eq!(fixture.list_names("bucket/v1"), ["file"], "the move deleted the only copy");
+}

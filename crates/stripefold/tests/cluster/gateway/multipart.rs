@@ -83,6 +83,24 @@ fn completion_verifies_the_size_and_the_checksums_of_its_parts() {
 }
 
 #[test]
+fn checksum_of_a_completion_without_a_type_can_be_composite() {
+    let fixture = Fixture::start();
+    let gateway = fixture.start_gateway(&[]);
+    let path = create_upload_path(&gateway, "file");
+    let parts = [1, 2].map(|number| upload_part(&gateway, &path, number, b"abc"));
+    let complete = |header: &str, parts: &[String]| {
+        complete_upload(&gateway, &format!("{path}\nx-amz-checksum-crc32: {header}"), parts)
+    };
+    // It is the checksum of no bytes, and these parts have no checksums.
+    complete("AAAAAA==", &parts).expect_error("BadDigest");
+    let parts = parts.map(|part| format!("{part}<ChecksumCRC32>NSRBwg==</ChecksumCRC32>"));
+    complete("AAAAAQ==", &parts).expect_error("BadDigest");
+    complete("oJXG+g==\nx-amz-checksum-type: FULL_OBJECT", &parts).expect_error("BadDigest");
+    complete("oJXG+g==", &parts).expect_status(200);
+    assert_eq!(fs::read(fixture.root.join("bucket/file")).unwrap(), b"abcabc");
+}
+
+#[test]
 fn gateway_with_a_fast_clock_removes_no_running_upload() {
     let fixture = Fixture::start();
     let gateway = fixture.start_gateway(&[]);

@@ -380,6 +380,29 @@ fn listing_accepts_the_parameter_of_mc_mirror() {
 }
 
 #[test]
+fn download_accepts_the_tagging_directive_of_mc() {
+    let fixture = Fixture::start();
+    let gateway = fixture.start_gateway(&[]);
+    fs::write(fixture.root.join("bucket/file"), "abc").unwrap();
+    let request = "GET /bucket/file\nx-amz-tagging-directive: ACCESS";
+    assert_eq!(gateway.send_s3("owner", request, b"").expect_status(200).body, b"abc");
+}
+
+/// boto3's links of signature version 2 do that.
+#[test]
+fn parameter_can_repeat_a_content_header() {
+    let fixture = Fixture::start();
+    let gateway = fixture.start_gateway(&[]);
+    let path = "/bucket/file?Content-Type=text%2Fx-c&content-md5=kAFQmDzST7DWlj99KOF%2Fcg%3D%3D";
+    let request = format!("PUT {path}\ncontent-type: text/x-c");
+    gateway.send_s3("owner", &request, b"abc").expect_error("NotImplemented");
+    let request = format!("{request}\ncontent-md5: kAFQmDzST7DWlj99KOF/cg==");
+    gateway.send_s3("owner", &request, b"abc").expect_status(200);
+    let response = gateway.send_s3("owner", "HEAD /bucket/file", b"");
+    assert_eq!(response.get_header("content-type"), "text/x-c");
+}
+
+#[test]
 fn upload_to_a_directory_names_the_key_to_delete() {
     let fixture = Fixture::start();
     let gateway = fixture.start_gateway(&[]);

@@ -1,5 +1,8 @@
 //! Seeded, verified workloads for mounted directories and for the client library.
 
+// Proving `Send` for the client's futures can exceed the default.
+#![recursion_limit = "256"]
+
 mod arguments;
 mod barrier;
 mod build;

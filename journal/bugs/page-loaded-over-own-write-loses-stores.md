@@ -18,6 +18,13 @@ earlier version, and the hash confirms the result. That also ends the loss after
 
 **Cost.** Up to 1,024 changes and 1 MiB of staged bytes for each such file, and one copy of those bytes.
 
-**What remains.** A change beyond that limit is forgotten. Fetching its extents at that moment would move the limit to that of the cached extents.
+**A change beyond that limit** is forgotten. Two remedies were built:
 
-**Tests.** `evicted_page_is_merged_if_another_client_stores_…`, `evicted_page_of_a_staged_file_is_merged`, and `known_issue_evicted_page_is_merged_after_megabytes_…`.
+| Remedy | Result |
+|---|---|
+| Fetch the extents of a change when it is forgotten | Not kept. The page was merged after 8 MiB of later commits of 32 KiB, and refused after 16 MiB. That took 430 and 926 further requests for 256 and 512 commits, which each database would pay |
+| **Search the base** | Disjoint stores leave each byte of the base in one of the two pages. The merge tries each contiguous series of their differing runs, and the hash confirms the result. That needs no request and no memory, and at most 4,160 hashes for a page that would otherwise be refused |
+
+**What remains.** The search fails if each mount has a store between two of the other, if the pages differ in over 64 runs, or if the stores adjoin and change over 64 bytes.
+
+**Tests.** `evicted_page_is_merged_if_another_client_stores_…`, `evicted_page_of_a_staged_file_is_merged`, `evicted_page_is_merged_after_megabytes_…`, and `known_issue_interleaved_stores_…`.

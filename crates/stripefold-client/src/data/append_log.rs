@@ -97,11 +97,11 @@ impl FileState {
         true
     }
 
-    /// The known views that cover `offset`, of the current version and of earlier ones.
-    fn list_known_views(&self, offset: u64) -> Vec<ExtentView> {
-        let mut views = self.pages.list_views(offset);
+    /// The known views that cover the start of `range`, of the current version and of earlier ones.
+    fn list_known_views(&self, range: &Range<u64>) -> Vec<ExtentView> {
+        let mut views = self.pages.list_views(range);
         views.extend(self.inode.extents.as_ref().map(|_| ExtentView::Complete(self.inode.clone())));
-        views.extend(self.outdated_versions.iter().flat_map(|old| old.views.list_views(offset)));
+        views.extend(self.outdated_versions.iter().flat_map(|old| old.views.list_views(range)));
         views
     }
 }
@@ -139,7 +139,7 @@ impl OpenFile {
         }
         let page_start = size - size % PAGE_LENGTH as u64;
         let has_view = |log: &AppendLog| {
-            state.list_known_views(page_start).iter().any(|view| log.follows_view(view))
+            state.list_known_views(&(page_start..size)).iter().any(|view| log.follows_view(view))
         };
         state.append_logs.iter().any(|log| {
             (log.change_count, log.get_end()) == (state.change_count, size)
@@ -161,7 +161,7 @@ impl OpenFile {
     pub async fn read_with_appends(&self, range: &Range<u64>, size: u64) -> Option<(u64, Bytes)> {
         let (version, view, appended) = {
             let state = self.file.state.lock();
-            let views = state.list_known_views(range.start);
+            let views = state.list_known_views(range);
             let logs = state.append_logs.iter().rev();
             let mut logs =
                 logs.filter(|log| (log.change_count, log.get_end()) == (state.change_count, size));

@@ -106,9 +106,32 @@ impl ExtentCache {
         self.evict_oldest_views();
     }
 
-    /// The views that cover `offset`, newest first.
-    pub fn list_views(&self, offset: u64) -> Vec<ExtentView> {
-        self.0.iter().filter(|view| view.get_range().contains(&offset)).cloned().collect()
+    /// The views that cover the start of `range`, newest first. Each covers as much of `range` as is known.
+    pub fn list_views(&self, range: &Range<u64>) -> Vec<ExtentView> {
+        let views = self.0.iter().filter(|view| view.get_range().contains(&range.start));
+        views.map(|view| self.extend_view(view.clone(), range)).collect()
+    }
+
+    /// A reply can end at any byte, so this continues `view` with other views of its data version.
+    fn extend_view(&self, mut view: ExtentView, range: &Range<u64>) -> ExtentView {
+        while let end = view.get_range().end
+            && end < range.end
+            && let Some(next) = self.0.iter().find(|next| {
+                next.get_inode().data_version == view.get_inode().data_version
+                    && next.get_range().contains(&end)
+            })
+        {
+            let covered_end = next.get_range().end.min(range.end);
+            let extents = [(&view, range.start, end), (next, end, covered_end)]
+                .into_iter()
+                .flat_map(|(view, start, end)| {
+                    view.iterate(start..end).filter_map(move |extent| extent.intersect(start, end))
+                });
+            let (inode, extents) = (view.get_inode().clone(), extents.collect());
+            let page = Arc::new(ExtentPage { inode, extents, covered_end });
+            view = ExtentView::Partial { start: range.start, page };
+        }
+        view
     }
 }
 
@@ -216,7 +239,7 @@ impl OutdatedVersions {
         (data_version, size): (u64, u64),
         range: &Range<u64>,
     ) -> Option<ExtentView> {
-        let mut views = self.views.list_views(range.start);
+        let mut views = self.views.list_views(range);
         views.retain(|view| view.get_range().end >= range.end);
         let get_version = |view: &ExtentView| view.get_inode().data_version;
         if let Some(view) = views.iter().find(|view| get_version(view) == data_version) {
@@ -238,7 +261,7 @@ impl FileState {
     /// The views of `range` from before the current version, and each of them with the known later changes.
     pub fn list_outdated_views(&self, range: &Range<u64>) -> Vec<ExtentView> {
         let Some(versions) = &self.outdated_versions else { return Vec::new() };
-        let mut views = versions.views.list_views(range.start);
+        let mut views = versions.views.list_views(range);
         let changed_views = (views.iter().map(Some).chain([None]))
             .filter_map(|view| versions.known_changes.apply_to_view(&self.inode, view, range));
         views.extend(Vec::from_iter(changed_views));

@@ -27,6 +27,8 @@ pub(crate) const PAGE_LENGTH: usize = 4096;
 const MIN_MERGE_DELAY: Tunable = Tunable::from_millis(1);
 /// Each run adds up to two extents and two changes to a commit.
 const MAX_STORED_RUN_COUNT: usize = 512;
+/// [`search_disjoint_base`] hashes about the square of this many pages.
+const MAX_SEARCHED_RUN_COUNT: usize = 64;
 
 /// What the bytes of a write-back were before the stores.
 #[derive(Clone, Debug)]
@@ -140,6 +142,32 @@ fn list_differing_runs(left: &[u8], right: &[u8], max_count: usize) -> Option<Ve
         (runs.len() <= max_count).then_some(())?;
     }
     Some(runs)
+}
+
+/// The page from before the disjoint changes that led to `left` and to `right`, if the changes of one are not
+/// interrupted by any of the other. It has the bytes of either wherever the other has changed.
+fn search_disjoint_base(
+    left: &[u8],
+    right: &[u8],
+    is_base: impl Fn(&[u8]) -> bool,
+) -> Option<Vec<u8>> {
+    let mut runs = list_differing_runs(left, right, MAX_SEARCHED_RUN_COUNT)?;
+    // Adjacent changes form one run.
+    if runs.iter().map(Range::len).sum::<usize>() <= MAX_SEARCHED_RUN_COUNT {
+        runs = runs.into_iter().flatten().map(|index| index..index + 1).collect();
+    }
+    for (outer, inner) in [(left, right), (right, left)] {
+        for first_index in 0..runs.len() {
+            let mut candidate = outer.to_vec();
+            for run in &runs[first_index..] {
+                candidate[run.clone()].copy_from_slice(&inner[run.clone()]);
+                if is_base(&candidate) {
+                    return Some(candidate);
+                }
+            }
+        }
+    }
+    None
 }
 
 /// Until this is dropped, the next commit of each other client to the file does not return.
@@ -368,6 +396,7 @@ impl File {
                 [outdated, with_own_commits].into_iter().find(|candidate| is_base(candidate))
             };
             let found = self.search_outdated_pages(position, index, changed, derive_base).await;
+            let found = found.or_else(|| search_disjoint_base(page, written_page, is_base));
             if found.is_none() {
                 let reason = "another mount has changed its page, of which no copy is left";
                 self.record_doubtful_store(&mut self.state.lock(), reason);
@@ -428,6 +457,24 @@ mod tests {
             let mut saved = Vec::from(saved);
             let state = apply_stores(&mut saved, page.as_bytes(), b"aaaa", &[false; 4]);
             assert_eq!((&saved[..], state), (expected.as_bytes(), expected_state), "{page}");
+        }
+    }
+
+    #[test]
+    fn base_is_found_only_for_disjoint_changes_of_which_one_side_is_contiguous() {
+        for (left, right, is_found) in [
+            ("Lbcdef", "abcdRf", true),
+            ("LLLdef", "abcRRR", true),
+            ("LbcdeL", "aRcRef", true),
+            ("abcdef", "aRcRef", true),
+            ("LbLdef", "aRcRef", false),
+            ("LLcdef", "aRRdef", false),
+        ] {
+            for (left, right) in [(left, right), (right, left)] {
+                let is_base = |page: &[u8]| page == b"abcdef";
+                let base = search_disjoint_base(left.as_bytes(), right.as_bytes(), is_base);
+                assert_eq!(base, is_found.then(|| b"abcdef".to_vec()), "{left} {right}");
+            }
         }
     }
 }

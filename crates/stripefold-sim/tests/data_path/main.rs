@@ -7,6 +7,7 @@ mod compression;
 mod delayed_stores;
 mod disjoint_stores;
 mod disk_cache;
+mod evicted_pages;
 mod failures;
 mod file_size;
 mod fixture;

@@ -213,6 +213,15 @@ enum PageOrigin {
 /// Both clients store to their own bytes of a page whose copy the writer has evicted. After the change of
 /// `origin`, the writer commits `later_length` bytes to other pages in small writes.
 fn merge_page_without_extents(origin: PageOrigin, length: usize, later_length: usize) {
+    merge_page_with_further_stores(origin, (length, later_length), false);
+}
+
+/// Like [`merge_page_without_extents`]. If `is_interleaved`, each client has a store between two of the other.
+fn merge_page_with_further_stores(
+    origin: PageOrigin,
+    (length, later_length): (usize, usize),
+    is_interleaved: bool,
+) {
     run_test(
         1,
         |settings| {
@@ -254,10 +263,16 @@ fn merge_page_without_extents(origin: PageOrigin, length: usize, later_length: u
             let other_handle = open_mappable_file(other, inode).await;
             other_pages.load_pages(0, other_handle, 0, 4 * KIB).await.unwrap();
             expected[3585] = !expected[3585];
+            if is_interleaved {
+                expected[3800] = !expected[3800];
+            }
             other_pages.write_back_pages(other_handle, 0, &expected[..4 * KIB]).await.unwrap();
             other.fsync(other_handle).await.unwrap();
             page[..2628].iter_mut().for_each(|byte| *byte = !*byte);
             expected[..2628].copy_from_slice(&page[..2628]);
+            if is_interleaved {
+                (page[3700], expected[3700]) = (!page[3700], !page[3700]);
+            }
             pages.write_back_pages(handle, 0, &page).await.unwrap();
             let result = client.fsync(handle).await;
             assert_eq!(result, Ok(()), "the page was refused: {origin:?}, {length} bytes");
@@ -269,6 +284,7 @@ fn merge_page_without_extents(origin: PageOrigin, length: usize, later_length: u
 #[test]
 fn evicted_page_of_a_staged_file_is_merged() {
     merge_page_without_extents(PageOrigin::LoadOfStagedFile, 5000, 0);
+    merge_page_with_further_stores(PageOrigin::LoadOfStagedFile, (5000, 0), true);
 }
 
 #[test]
@@ -277,14 +293,20 @@ fn evicted_page_is_merged_if_another_client_stores_to_a_byte_of_an_own_commit() 
     for origin in [LoadOverUncommittedWrite, CachedWrite, SavedStores] {
         for (length, later_length) in [(5000, 0), (200 * KIB, 128 * KIB)] {
             merge_page_without_extents(origin, length, later_length);
+            merge_page_with_further_stores(origin, (length, later_length), true);
         }
     }
 }
 
 #[test]
-#[should_panic(expected = "the page was refused")]
-fn known_issue_evicted_page_is_merged_after_megabytes_of_small_own_commits() {
+fn evicted_page_is_merged_after_megabytes_of_small_own_commits() {
     merge_page_without_extents(PageOrigin::SavedStores, 3 * MIB, 2 * MIB);
+}
+
+#[test]
+#[should_panic(expected = "the page was refused")]
+fn known_issue_interleaved_stores_are_merged_after_megabytes_of_small_own_commits() {
+    merge_page_with_further_stores(PageOrigin::SavedStores, (3 * MIB, 2 * MIB), true);
 }
 
 /// Another client rewrites the first 8 bytes, of which only the last 4 get new values.
@@ -326,6 +348,36 @@ fn store_to_a_rewritten_byte_is_refused_after_a_commit_with_an_unknown_outcome()
             client.fsync(handle).await.unwrap_err();
             network.heal_partitions();
             check_store_to_a_rewritten_byte(fixture, (inode, handle), pages.to_vec()).await;
+        },
+    );
+}
+
+#[test]
+#[should_panic(expected = "the store was refused")]
+fn known_issue_disjoint_store_is_saved_after_a_commit_with_an_unknown_outcome() {
+    run_test(
+        1,
+        |_| {},
+        async |fixture| {
+            let (client, network) = (&fixture.writer, fixture.world.get_network());
+            let (pages, (inode, _)) = (client.get_open_files(), fixture.write_file(4 * KIB).await);
+            let handle = open_mappable_file(client, inode).await;
+            let mut page = pages.load_pages(0, handle, 0, 4 * KIB).await.unwrap().to_vec();
+            page[8] = !page[8];
+            pages.write_through_pages(handle, 8, &page[8..9]).await.unwrap();
+            // The shard applies the commit, and only its reply is lost.
+            for node in fixture.cluster.get_nodes(NodeKind::Metadata) {
+                network.block_link(&node.machine, &fixture.writer_machine);
+            }
+            client.fsync(handle).await.unwrap_err();
+            network.heal_partitions();
+            fixture.assert_content(inode, &page).await;
+            let mut expected = page.clone();
+            rewrite_first_record(fixture, inode, &mut expected).await;
+            (page[8], expected[8]) = (!page[8], !page[8]);
+            pages.write_back_pages(handle, 0, &page).await.unwrap();
+            client.fsync(handle).await.expect("the store was refused");
+            fixture.assert_content(inode, &expected).await;
         },
     );
 }

@@ -19,7 +19,7 @@ An independent test, run by a model, found these.
 
 | Symptom | Cause | Fix |
 |---|---|---|
-| On a mount in its own PID namespace, unrelated processes got `EPERM`, including the second `mv` of a base's replacement | Each caller that `/proc` did not show counted as the job if it could have its uid | Such a mount starts no guard, so its jobs are treated like those on a local path |
+| On a mount in its own PID namespace, unrelated processes got `EPERM`, including the second `mv` of a base's replacement | Each caller that `/proc` did not show counted as the job if it could have its uid | Such a mount refuses no call. It [delays](#a-job-outside-the-mounts-pid-namespace) some instead |
 | A rename above the source of a bind mount refused a job whose path was intact | The guard covered all ancestors up to the file system's root | It ends at the root of the caller's mount |
 | A path with mode 711 had no guard | The channel needs read permission | The nearest readable ancestor in that mount starts it |
 | `chmod 711` of the path failed a finished job | The end of the guard reopened the path | That channel is opened at the start |
@@ -46,15 +46,34 @@ were tried on Linux 7.3, in a script that replaces the path under a job. Each ke
 | A tmpfs with the siblings bound into it | A file that the job creates there is lost, and it misses a file that another process creates |
 | An overlay with the real parent as its upper directory | Its files arrive, but a name that it once found absent stays absent. It also needs a work directory outside each ancestor, which `/` cannot have |
 
-The same holds for a job that the mount cannot see. Its requests have process id 0, and so equal those of any other hidden process of
-its user. The mount could only refuse all of them, which was the first regression above, or delay them, which ends in the same write.
-
-A fanotify mark on the job's own copy of a mount would tell its calls apart in both cases, given `CAP_SYS_ADMIN`. A prototype on Linux 7.3
+A fanotify mark on the job's own copy of a mount would tell its calls apart, also for a hidden job, given `CAP_SYS_ADMIN`. A prototype on Linux 7.3
 denied each permission event of a marked mount. That stopped an overwrite, but `unlink`, `rename` and `chmod` succeeded, and a refused
 `open` with `O_CREAT` left its file. So it was not built in.
 
 Tests: `command_keeps_its_contract_for_root_and_another_user_needs_root`, and for the open part
 `known_issue_job_changes_the_replacement_of_a_local_path`.
+
+## A job outside the mount's PID namespace
+
+Its requests have process id 0, and so equal those of its user's other hidden processes. Two guards were built. In each round a job kept rewriting
+`base/file` while `base` was exchanged, on its own mount or on another. The table counts the overwritten replacements, in 10 rounds per cell.
+
+| Guard | Own mount | Other mount | Effect on other processes |
+|---|---|---|---|
+| None | 5 | 5 | |
+| Refuse the rename with `EBUSY` | 0, since each was refused | 10 | No base can be replaced while a job runs. Not kept: it cannot refuse another mount's rename |
+| Delay all hidden changes until the job has ended, and fail them after `request_timeout` | 0 | 0 | `EIO` for an unrelated create in 1 of 10 rounds on the own mount, in 8 of 10 if the job also creates files, and always beside a stopped supervisor |
+| **Delay only those of the job's user, spare the path's ancestors, and continue after `lease_term`** | 0 | 0 | No error, and a wait of at most 45 ms. If both create files in the replacement, the wait lasts `lease_term` |
+
+The long waits are deadlocks: a delayed call holds a directory's lock, for which a killed process of the job waits uninterruptibly. So the two `mv` calls of a replacement
+are not delayed. The job's own generations can block each other in the same way, so the supervisor now kills all of them before it waits for one.
+
+**Cost.** Those waits, for all hidden users if the job is root's. The mount cannot see whether a signal is fatal, so any signal ends a wait with `EINTR`, before the call has an effect.
+
+**What remains.** A supervisor that is stopped or starved for `lease_term`. Failing the calls then would let a stopped job block its user for good,
+which `detachment_of_a_hidden_job_refuses_no_other_process_needs_root` forbids. A job that only `hidepid` hides has no guard.
+
+Test: `hidden_job_is_delayed_until_its_supervisor_has_killed_it_needs_root`.
 
 ## Why the two cases stay
 
@@ -71,10 +90,4 @@ answer to all other hidden processes.
 changed the replacement in 0 of 100 runs, and with `RENAME_EXCHANGE` in 26 of 100, because the kernel notifies after it has moved the dentries. A real job has many process groups. To reach them all,
 a second prototype aimed the signal at the first process of a PID namespace. Its jobs never ended, presumably because that process ignores such a signal. Renames by other mounts raise no event at all.
 
-None of these further constructions was built:
-
-| Construction | Why not |
-|---|---|
-| Hold all hidden changes until the supervisor has ended the job | A held `mv` has the parent's lock, for which a killed job can wait uninterruptibly. The wait has to fail then, with the base missing. A stopped supervisor blocks every hidden user |
-| Refuse to give the name another inode while a hidden job runs, with `EBUSY` as for a local mount point | It is right without a timer. But any user's job could then block the replacement of a base, which `detachment_of_a_hidden_job_refuses_no_other_process_needs_root` forbids |
-| A FUSE connection of its own for each job's view of the whole mount | It would close the hidden case, at the price of cold kernel caches outside the workspace for each job |
+A FUSE connection of its own for each job's view of the whole mount was not built. It would close the hidden case, at the price of cold kernel caches outside the workspace for each job.

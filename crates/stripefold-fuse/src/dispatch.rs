@@ -8,6 +8,7 @@ use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
 use stripefold_client::{AbandonedChange, RootAccess};
 use stripefold_coherence::{Change, ChangeOutcome, KernelId};
+use stripefold_protocol::timing::Tunable;
 use stripefold_protocol::{Errno, Error, InodeId, Name, Result};
 use tokio::sync::watch;
 
@@ -17,6 +18,8 @@ use crate::inode_lock::{InodeLock, LockHolder, LockSharing};
 use crate::response::Response;
 use crate::slow_operations::Opcode;
 use crate::wire::InHeader;
+
+const JOB_POLL_INTERVAL: Tunable = Tunable::from_millis(5);
 
 #[derive(Clone, Copy)]
 pub struct Caller {
@@ -124,6 +127,8 @@ pub struct Call {
     pub change: Option<Change>,
     /// See [`crate::job_guards::JobGuards::should_refuse`].
     pub is_refused: bool,
+    /// The caller's user, if [`crate::job_guards::JobGuards::can_be_from_hidden_job`].
+    pub hidden_job_uid: Option<u32>,
     /// For a call of root with a certificate that squashes it, its group and what it needs.
     pub root_accesses: Option<(u32, Vec<(InodeId, RootAccess)>)>,
     /// `None` if the next process can repeat the request, so that a restart need not wait for it.
@@ -153,6 +158,8 @@ impl Call {
         Self {
             adapter: adapter.clone(),
             is_refused: job_guards.should_refuse(opcode, header.pid, &adapter.processes),
+            hidden_job_uid: Some(header.uid)
+                .filter(|uid| job_guards.can_be_from_hidden_job(opcode, header.pid, *uid)),
             root_accesses: is_squashed.then(|| (header.gid, Vec::new())),
             caller,
             opcode,
@@ -204,18 +211,40 @@ impl Call {
         Ok(())
     }
 
+    /// Any signal ends the wait, since the mount cannot see the supervisor's `SIGKILL`.
+    async fn wait_for_hidden_jobs(&self, uid: u32) -> Result<()> {
+        let Adapter { client, coherence, invalidator, pending_requests, .. } = &*self.adapter;
+        let target = self.change.as_ref().and_then(|change| change.rename_target.as_ref());
+        let target =
+            target.map(|((directory, name), _)| (coherence.get_inode_id(*directory), name));
+        let (runtime, guards) = (client.get_runtime(), invalidator.get_job_guards());
+        let timeout = client.get_cluster().get_settings().get_effective_lease_term();
+        while guards.should_wait(uid, (self.inode, target), runtime.now(), timeout) {
+            let interrupt = pending_requests.wait_for_interrupt(self.caller);
+            if runtime.run_with_timeout(JOB_POLL_INTERVAL.get_value(), interrupt).await.is_ok() {
+                return Err(Errno::Interrupted.into());
+            }
+        }
+        Ok(())
+    }
+
     /// Keep the permit until the reply is sent.
     async fn run_admitted<T: Response>(
         &self,
         has_inode_lock: bool,
         operation: impl Future<Output = Result<T>>,
     ) -> (Result<T>, Option<Permit>) {
+        let job_result = match self.hidden_job_uid {
+            Some(uid) => Box::pin(self.wait_for_hidden_jobs(uid)).await,
+            None => Ok(()),
+        };
         let admission = self.adapter.invalidator.get_admission();
         let mut permit = match self.gate.filter(|_| self.permit.is_none()) {
             Some(gate) => Some(admission.acquire_permit(gate).await),
             None => None,
         };
         let result = async {
+            job_result?;
             if self.is_refused {
                 return Err(Errno::NotPermitted.into());
             }

@@ -2,13 +2,18 @@
 //!
 //! The kernel detaches or moves a mount with the dentry of its mount point or of an ancestor. Only a reply
 //! or a notification of this process causes that, so the job is marked before the kernel acts.
+//!
+//! The requests of a job outside the mount's PID namespace equal those of its user's other processes there.
+//! So all of them wait until the supervisor has ended that job.
 
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
+use std::time::Duration;
 
 use parking_lot::RwLock;
 use rustc_hash::{FxHashMap, FxHashSet};
 use serde::{Deserialize, Serialize};
 use stripefold_coherence::ThreadId;
+use stripefold_platform::Instant;
 use stripefold_protocol::{InodeId, Name};
 
 use crate::commands::DirectoryToken;
@@ -41,6 +46,31 @@ pub struct JobGuard {
     pub supervisor_id: ThreadId,
     /// The parent, name and inode of the mount point and of each ancestor below the root of its mount.
     pub entries: Vec<(InodeId, Name, InodeId)>,
+    /// The supervisor's user, if it is outside the mount's PID namespace.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub hidden_uid: Option<u32>,
+    /// Set by the first request that waits for the job's end. A stopped supervisor delays none beyond it.
+    #[serde(skip)]
+    pub wait_deadline: OnceLock<Instant>,
+}
+
+impl JobGuard {
+    /// Root's job can change its user.
+    fn can_have_hidden_user(&self, uid: u32) -> bool {
+        self.hidden_uid.is_some_and(|job_uid| [0, uid].contains(&job_uid))
+    }
+
+    /// False for the steps of a replacement, whose locks on the ancestors would keep a killed job from exiting.
+    fn can_change_replacement(
+        &self,
+        inode: InodeId,
+        rename_target: Option<(InodeId, &Name)>,
+    ) -> bool {
+        !self.entries.iter().any(|(parent, name, _)| match rename_target {
+            Some(target) => target == (*parent, name),
+            None => inode == *parent,
+        })
+    }
 }
 
 #[derive(Clone, Default)]
@@ -114,10 +144,33 @@ impl JobGuards {
     /// True if the request comes from a job whose workspace is detached, and would open or change a file.
     pub fn should_refuse(&self, opcode: Opcode, thread_id: u32, processes: &ProcessTable) -> bool {
         let is_in_job = |guard: &JobGuard| {
-            (0..MAX_ANCESTRY_ATTEMPTS)
-                .find_map(|_| processes.is_descendant(thread_id, guard.supervisor_id))
-                .unwrap_or(false)
+            guard.hidden_uid.is_none()
+                && (0..MAX_ANCESTRY_ATTEMPTS)
+                    .find_map(|_| processes.is_descendant(thread_id, guard.supervisor_id))
+                    .unwrap_or(false)
         };
         GUARDED_OPCODES.contains(&opcode) && self.0.read().detached.values().any(is_in_job)
+    }
+
+    /// Like [`Self::should_refuse`], for a request that can come from such a job outside the PID namespace.
+    pub fn can_be_from_hidden_job(&self, opcode: Opcode, thread_id: u32, uid: u32) -> bool {
+        thread_id == 0
+            && GUARDED_OPCODES.contains(&opcode)
+            && self.0.read().detached.values().any(|guard| guard.can_have_hidden_user(uid))
+    }
+
+    /// True while that request has to wait. The waits for one job end `timeout` after the start of the first.
+    pub fn should_wait(
+        &self,
+        uid: u32,
+        (inode, rename_target): (InodeId, Option<(InodeId, &Name)>),
+        now: Instant,
+        timeout: Duration,
+    ) -> bool {
+        self.0.read().detached.values().any(|guard| {
+            guard.can_have_hidden_user(uid)
+                && guard.can_change_replacement(inode, rename_target)
+                && now < *guard.wait_deadline.get_or_init(|| now + timeout)
+        })
     }
 }

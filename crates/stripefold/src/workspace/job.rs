@@ -92,9 +92,13 @@ enum PathGuard {
         /// Opened in advance, because the directory can become unreadable.
         end_channel: CommandChannel,
     },
-    /// An inotify instance, which becomes readable when the path is moved. `None` if the user has
-    /// too many. The supervisor then notices the move at its next regular check.
-    Notifications(Option<OwnedFd>),
+    Notifications {
+        /// An inotify instance, which becomes readable when the path is moved. `None` if the user has
+        /// too many. The supervisor then notices the move at its next regular check.
+        instance: Option<OwnedFd>,
+        /// After a detachment, a mount that cannot see the job delays its calls until this is closed.
+        _channel: Option<CommandChannel>,
+    },
 }
 
 impl PathGuard {
@@ -107,29 +111,32 @@ impl PathGuard {
         // The user need not be able to read the directory.
         let readable_ancestor = (mountpoint.ancestors().take(names.len() + 1).enumerate())
             .find_map(|(depth, path)| Some((depth, CommandChannel::open_directory(path).ok()?)));
+        let mut hidden_channel = None;
         if let Some((depth, channel)) = readable_ancestor {
             let relative_names = names[names.len() - depth..].to_vec();
             let command = StartJobGuard { expected_names: names, relative_names };
             if channel.run_command(&command, drop)? {
                 return Ok(Self::Mount { end_channel: channel.reopen_directory()?, channel });
             }
+            hidden_channel = Some(channel);
         }
         let add_watches = |instance: &OwnedFd| {
             for directory in mountpoint.ancestors().filter(|path| !is_mount_root(path)) {
                 _ = inotify::add_watch(instance, directory, WatchFlags::MOVE_SELF);
             }
         };
-        Ok(Self::Notifications(inotify::init(CreateFlags::CLOEXEC).ok().inspect(add_watches)))
+        let instance = inotify::init(CreateFlags::CLOEXEC).ok().inspect(add_watches);
+        Ok(Self::Notifications { instance, _channel: hidden_channel })
     }
 
     fn get_events(&self) -> Option<PollFd<'_>> {
-        let Self::Notifications(Some(instance)) = self else { return None };
+        let Self::Notifications { instance: Some(instance), .. } = self else { return None };
         Some(PollFd::new(instance, PollFlags::IN))
     }
 
     /// Also fails if the directory has been moved back.
     fn check_not_moved(&self, mountpoint: &Path) -> Result<()> {
-        if let Self::Notifications(Some(instance)) = self {
+        if let Self::Notifications { instance: Some(instance), .. } = self {
             ensure!(rustix::io::ioctl_fionread(instance)? == 0, describe_detachment(mountpoint));
         }
         Ok(())

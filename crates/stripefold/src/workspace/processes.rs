@@ -1,6 +1,7 @@
 //! The supervisor process, its children, and the signals that they get.
 
 use std::cell::{Cell, OnceCell};
+use std::collections::HashSet;
 use std::ffi::CStr;
 use std::fs::File;
 use std::io::{PipeReader, Read, Write};
@@ -235,6 +236,9 @@ impl Supervisor {
             rustix::io::retry_on_intr(|| rustix::event::poll(&mut events, Some(&CHECK_INTERVAL)))?;
         };
         let result = wait_for_status();
+        if result.is_err() {
+            drop(kill_process_tree());
+        }
         kill_descendants().context("cannot end the job's remaining processes").and(result)
     }
 
@@ -284,13 +288,33 @@ fn kill_descendants() -> Result<()> {
     }
 }
 
+/// Kills all generations without waiting for one. After a detachment the mount can delay the call of a later
+/// one, for whose directory lock a killed process waits uninterruptibly.
+fn kill_process_tree() -> Result<()> {
+    let (mut tree, mut previous_count) = (HashSet::from([Pid::this()]), 0);
+    while std::mem::replace(&mut previous_count, tree.len()) < tree.len() {
+        for (process, parent) in list_processes()? {
+            if tree.contains(&parent) && !tree.contains(&process) && kill(process, SIGKILL).is_ok()
+            {
+                tree.insert(process);
+            }
+        }
+    }
+    Ok(())
+}
+
 fn list_children() -> Result<Vec<Pid>> {
-    let own_id = std::process::id().to_string();
-    let find_child = |entry: std::fs::DirEntry| {
+    let children = list_processes()?.filter(|(_, parent)| *parent == Pid::this());
+    Ok(children.map(|(process, _)| process).collect())
+}
+
+/// Each process with its parent.
+fn list_processes() -> Result<impl Iterator<Item = (Pid, Pid)>> {
+    let read_ids = |entry: std::fs::DirEntry| {
         let process = Pid::from_raw(entry.file_name().to_str()?.parse().ok()?);
         let status = std::fs::read(entry.path().join("stat")).ok()?;
         let status = String::from_utf8_lossy(&status);
-        (status.rsplit_once(") ")?.1.split(' ').nth(1)? == own_id).then_some(process)
+        Some((process, Pid::from_raw(status.rsplit_once(") ")?.1.split(' ').nth(1)?.parse().ok()?)))
     };
-    Ok(std::fs::read_dir("/proc")?.flatten().filter_map(find_child).collect())
+    Ok(std::fs::read_dir("/proc")?.flatten().filter_map(read_ids))
 }

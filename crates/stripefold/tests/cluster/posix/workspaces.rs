@@ -387,6 +387,15 @@ fn detachment_of_a_hidden_job_refuses_no_other_process_needs_root() {
 }
 
 #[test]
+fn hidden_job_is_delayed_until_its_supervisor_has_killed_it_needs_root() {
+    require_root();
+    let cluster = TestCluster::configure()
+        .with_setting("lease_term=60s")
+        .with_setting("session_timeout=10min");
+    run_fixture(&cluster.start(), "hidden_job_delay", "");
+}
+
+#[test]
 #[should_panic(expected = "got 'job', expected 'next'")]
 fn known_issue_hidden_job_changes_the_replacement_of_its_path_needs_root() {
     require_root();

@@ -69,8 +69,8 @@ pages. Storing `AAAACCCC` and `BBBBAAAA` over `AAAAAAAA` thus sends the same req
 | Option | Result |
 |---|---|
 | Refuse each page that two mounts have written back | Breaks disjoint stores |
-| Refuse each aligned word that two mounts have changed | Breaks stores to adjacent bytes, which send the same requests: `stores_of_two_clients_to_the_same_pages_are_all_kept` has them. It would trade a race for a loss without one |
-| One mount at a time has mappable pages | Not built. `mmap` sends no request either, so all `O_RDWR` readers of a file, such as SQLite's, would evict each other's pages |
+| Refuse each aligned word that two mounts have changed | [Built, and not kept](bugs/racing-stores-tear-a-word.md). Breaks stores to adjacent bytes, which send the same requests: `stores_of_two_clients_to_the_same_pages_are_all_kept` has them. It would trade a race for a loss without one |
+| One mount at a time has mappable pages | A prototype was not kept. `mmap` sends no request either, so all `O_RDWR` readers of a file, such as SQLite's, would evict each other's pages |
 | **Merge the bytes** | Chosen. ext4 gives `BBBBCCCC` too if those stores interleave, which `racing_records_of_two_mappings_mix_only_as_on_a_local_disk` shows. Unlike there, an aligned word can tear, and stores race until one is saved |
 
 ## Leases during a restart
@@ -188,7 +188,7 @@ A GETATTR discards the logs of older versions than it has revalidated, so no rea
 
 | Case | Why |
 |---|---|
-| A direct read into a mapping loses its bytes if the mapped file's pages are dropped | `invalidate_inode_pages2` ignores pinned pages, and `fuse_do_setattr` calls it at each new size. Nothing else lowers the size before a truncation returns, because `FUSE_I_SIZE_UNSTABLE` disables GETATTR and short READs. Nor can the mount refuse: a READ does not name its buffer, and can be another file system's |
+| A direct read into a mapping loses its bytes if the mapped file's pages are dropped | `invalidate_inode_pages2` ignores pinned pages, and `fuse_do_setattr` calls it at each new size. Nothing else lowers the size before a truncation returns, because `FUSE_I_SIZE_UNSTABLE` disables GETATTR and short READs. Nor can the mount refuse: a READ does not name its buffer, and can be another file system's. [A reply with the previous size](bugs/stat-discards-direct-read.md) failed |
 | `RWF_APPEND` of a hidden caller is a write at the kernel's size | `fuse_write_flags` sends only the descriptor's flags, and no total length. The request equals that of a `pwrite`, so only refusing those would refuse it |
 | A preempted `read` of a hidden caller can return padding | Nothing shows when it leaves `filemap_read`. Only direct I/O for all hidden callers would prevent it. `fuse_notify_store` cannot fill the padding first, since it sets the size before it copies. Eviction with `POSIX_FADV_DONTNEED` would show that no reader holds the page, but skips a mapped one for good |
 | A hidden `read` can be short if a starved `chmod` or `truncate` applies its size just then, and the kernel has taken other attributes since that reply | Its ctime then shows nothing, and its GETATTR equals that of `SEEK_END`, which holds the lock and must be answered. Stores to the new bytes fail |

@@ -12,7 +12,10 @@ there. A write into a hole succeeds, so mounts can still fill different ranges o
 **What remains.** The append fails instead of being saved, and `RWF_NOAPPEND` appends.
 
 The same rule for all hidden callers was built and not kept. In a container without `CAP_SYS_PTRACE`, the second sequence of `descriptor_model` got `EIO` without any append flag.
-That would hit each program of such a container, whose mount has [a remedy](../../docs/operations.md#containers). It could be kept if each writable handle of a hidden caller had the
-[lease of its size](asynchronous-read-missed-appends.md), so that only a real race fails. That lease triples the time of each other mount's commit.
+That would hit each program of such a container, whose mount has [a remedy](../../docs/operations.md#containers).
+
+A second attempt also gave each writable handle of a hidden caller the [lease of its size](asynchronous-read-missed-appends.md). The model then passed, and racing appends got `EIO` instead of a loss.
+It was not kept either, because each writable `open` of such a container pays for the lease, although hardly any uses the flag. At a round trip of 1 ms, the median `open`, `write` and `close`
+took 10 to 16 ms instead of 5.7 to 7.4 ms for a new file, and 7.6 to 10 ms instead of 3.0 to 3.7 ms for an existing one (development build, loaded machine, 3 alternating runs).
 
 **Tests.** `append_flag_of_io_uring_replaces_no_append_*`, `writes_of_io_uring_to_different_ranges_*`, `known_issue_append_flag_of_io_uring_applies_*`.

@@ -10,4 +10,4 @@ for that page, so the fault gave up, and the page became doubtful.
 
 **What remains.** The same race needs the page to be dropped while that descriptor is open, or a `truncate` by path. The error is reported, and nothing saved is lost.
 
-**Test.** `store_beside_an_extending_write_is_saved_after_an_earlier_open_has_zeroed_its_page`.
+**Tests.** `store_beside_an_extending_write_is_saved_after_an_earlier_open_has_zeroed_its_page`, and `known_issue_store_beside_an_extending_write_…` for the open descriptor.

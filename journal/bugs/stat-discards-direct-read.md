@@ -21,6 +21,10 @@ No notification lowers the size. A partial last page can have stores beyond the 
 zeros was not built: the notification can wait for that page until after the reply, and would then erase new stores. Dropping only that page
 was not built either: if it is dirty, the drop waits for the write-back that the truncation suspends.
 
+**Attempt, undone.** A truncation of a file with mapped pages was answered with the previous size, so that the kernel would drop nothing at that reply. The test's read still lost its bytes, probably
+when the size was lowered afterwards. The kernel also kept the truncated bytes until then, and `slow_read_restores_no_bytes_of_a_page_that_is_shortened_and_extended` failed.
+Refusing the truncation is no option either: in the test of the loss, the pending READ belongs to another mount.
+
 **Cost.** A `stat` of a mapped file starts a helper, but no longer empties its page cache. The helper
 [needs a descriptor](stat-opened-mapped-file.md).
 

@@ -2,6 +2,7 @@
 
 use std::ops::Range;
 use std::sync::Arc;
+use std::time::Duration;
 
 use bytes::{Buf, Bytes};
 use stripefold_fuse::{FopenFlags, InitFlags, WriteFlags};
@@ -298,6 +299,10 @@ impl Thread {
             page.state.lock().is_uptodate |= bytes.len() == PAGE_SIZE;
             let _lock = Some(lock).filter(|_| !page.state.lock().is_uptodate);
             page.wait_for_write_back().await;
+            let delay = self.access_state(|state| std::mem::take(&mut state.write_delay));
+            if !delay.is_zero() {
+                self.kernel.world.sleep(delay).await;
+            }
             let result =
                 self.send_request(file.encode_write(range.start, bytes, WriteFlags::empty()));
             result.await.inspect_err(|_| page.state.lock().is_uptodate = false)?;
@@ -344,6 +349,21 @@ impl Thread {
             return Ok(Some(page.clone()));
         }
         Ok(None)
+    }
+
+    /// A page fault at `offset` that gets no CPU for `delay` while it has locked its page.
+    pub async fn hold_page_lock(
+        &self,
+        file: &KernelFile,
+        offset: usize,
+        delay: Duration,
+    ) -> Result<()> {
+        self.run_system_call(PAGE_FAULT, async {
+            let _lock = file.inode.lock_page(&self.load_page(file, offset).await?).await;
+            self.kernel.world.sleep(delay).await;
+            Ok(())
+        })
+        .await
     }
 
     /// Reads from the mapping of `file`. The result ends before a page that causes `SIGBUS`.

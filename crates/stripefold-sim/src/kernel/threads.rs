@@ -46,6 +46,7 @@ pub struct ThreadState {
     next_delay: Duration,
     is_preempted: bool,
     truncation_delay: Duration,
+    pub(super) write_delay: Duration,
     /// `/proc` shows that its run time stands still.
     is_starved: bool,
     pub is_helper: bool,
@@ -103,6 +104,11 @@ impl Thread {
     /// The thread gets no CPU for `delay` between the next new size in a GETATTR and its truncation of the pages.
     pub fn delay_next_truncation(&self, delay: Duration) {
         self.access_state(|state| state.truncation_delay = delay);
+    }
+
+    /// The thread gets no CPU for `delay` between its next copy to a page and the WRITE.
+    pub fn delay_next_write(&self, delay: Duration) {
+        self.access_state(|state| state.write_delay = delay);
     }
 
     pub(super) async fn apply_truncation_delay(&self) {

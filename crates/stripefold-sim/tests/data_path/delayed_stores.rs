@@ -395,6 +395,27 @@ fn shutdown_in_an_outage_ends_the_wait_for_the_write_buffer() {
     });
 }
 
+#[test]
+#[should_panic(expected = "the old bytes are read without an error")]
+fn known_issue_other_mounts_learn_of_the_stores_that_a_killed_mount_has_lost() {
+    run_test(
+        1,
+        |_| {},
+        async |fixture| {
+            let ((inode, handle), data) =
+                (map_and_close_file(fixture, MIB).await, fixture.generate_data(MIB));
+            Outage::Storage.begin_fault(fixture);
+            fixture.writer.get_open_files().write_back_pages(handle, 0, &data).await.unwrap();
+            fixture.writer_machine.kill();
+            Outage::Storage.end_fault(fixture);
+            fixture.world.sleep(OUTAGE_DURATION).await;
+            let content = read_file(&fixture.reader, inode).await.ok();
+            let is_reported = content.is_none_or(|content| content == data);
+            assert!(is_reported, "the old bytes are read without an error");
+        },
+    );
+}
+
 fn enable_spill(client: &Client) {
     client.set_spill_storage(Arc::new(|parts: &[Bytes]| Ok(parts.concat().into())));
 }
@@ -472,6 +493,31 @@ fn known_issue_write_back_beyond_the_buffer_ends_in_an_outage() {
         let write_back = client.get_open_files().write_back_pages(handle, 0, &data);
         let result = runtime.run_with_timeout(3 * OUTAGE_DURATION, write_back).await;
         assert!(result.is_ok(), "the write-back has no bound");
+    });
+}
+
+/// Stripes of 4+2 would fit. Narrow ones fill the other nodes first, and two nodes can hold no stripe.
+#[test]
+#[should_panic(expected = "the stores stay unsaved")]
+fn known_issue_delayed_stores_are_saved_although_space_returns_later_to_two_nodes() {
+    run_test(1, limit_capacity, async |fixture| {
+        let (client, data) = (&fixture.writer, fixture.generate_data(24 * MIB));
+        let (inode, handle) = map_and_close_file(fixture, data.len()).await;
+        assert!(client.get_statistics().await.unwrap().available_bytes > 26 * MIB as u64);
+        let set_capacity = |capacity: usize| {
+            for node in &fixture.storage_nodes[..2] {
+                node.machine.get_disk().set_capacity(capacity as u64);
+            }
+        };
+        set_capacity(MIB / 2);
+        client.get_open_files().write_back_pages(handle, 0, &data).await.unwrap();
+        assert_eq!(client.fsync(handle).await, Err(Errno::NoSpace.into()));
+        fixture.world.sleep(OUTAGE_DURATION / 3).await;
+        set_capacity(1024 * MIB);
+        let wait = client.wait_for_stores();
+        let result = fixture.world.get_runtime().run_with_timeout(OUTAGE_DURATION, wait).await;
+        assert!(result.is_ok(), "the stores stay unsaved");
+        fixture.assert_content(inode, &data).await;
     });
 }
 

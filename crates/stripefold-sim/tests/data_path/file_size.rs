@@ -1,6 +1,7 @@
 //! The kernel model's size of a file that shrinks while other threads use it.
 
 use std::cell::Cell;
+use std::pin::pin;
 use std::time::Duration;
 
 use stripefold_client::FileHandle;
@@ -299,6 +300,76 @@ fn late_reply_to_a_setattr_keeps_the_append_of_another_mount() {
 }
 
 #[test]
+fn read_is_complete_although_a_starved_truncation_applies_its_size_during_it() {
+    (0..8).for_each(|seed| read_beside_late_truncation(seed, Visibility::Full));
+}
+
+#[test]
+#[should_panic(expected = "the read is short")]
+fn known_issue_hidden_read_is_complete_although_a_starved_truncation_applies_its_size_during_it() {
+    (0..32).for_each(|seed| read_beside_late_truncation(seed, Visibility::Hidden));
+}
+
+fn read_beside_late_truncation(seed: u64, visibility: Visibility) {
+    Simulation::new(seed).run(|world| async move {
+        let cluster = SimulatedCluster::start(&world, ClusterOptions::default()).await;
+        let other = cluster.add_mount("other").await;
+        let location = create_location(InodeId::ROOT, "file");
+        let inode = other.write_file(&location, &[1; 100]).await.unwrap();
+        let remote_file = other.open_for_writing(inode).await.unwrap();
+        let options = KernelOptions { visibility, ..KernelOptions::HEALTHY };
+        let mount = cluster.with_kernel(Some(options)).add_mount("mount").await;
+        let [preempted, reader] = [(); 2].map(|()| Thread::new(mount.get_kernel()));
+        let path = Path::new(&mount.get_kernel().root, "file");
+        let file = reader.open_file(&path, libc::O_RDWR).await.unwrap();
+        reader.read_range(&file, ALL_BYTES).await.unwrap();
+        preempted.delay_next_reply(Duration::from_secs(14));
+        let mut read = pin!(reader.read_range(&file, 100..300));
+        let start_read = async {
+            world.sleep(Duration::from_secs(6)).await;
+            // The kernel's ctime then no longer shows whether the late reply is applied.
+            other.client.set_attributes(inode, Some(100), Default::default()).await.unwrap();
+            reader.stat_path(&path).await.unwrap();
+            other.client.write(remote_file.handle, 100, &[1; 100]).await.unwrap();
+            other.client.fsync(remote_file.handle).await.unwrap();
+            reader.delay_next_reply(Duration::from_secs(4));
+            let timeout = Duration::from_secs(3);
+            world.get_runtime().run_with_timeout(timeout, &mut read).await.unwrap_err();
+        };
+        // The reader continues just after that call has returned.
+        futures::join!(preempted.truncate_file(&file, 100), start_read).0.unwrap();
+        assert_eq!(read.await.unwrap(), [1; 100], "the read is short");
+    });
+}
+
+#[test]
+#[should_panic(expected = "the page lacks the write")]
+fn known_issue_cached_write_is_visible_while_a_preempted_thread_locks_its_reloaded_page() {
+    Simulation::new(0).run(|world| async move {
+        let cluster = SimulatedCluster::start(&world, ClusterOptions::default()).await;
+        let mount = cluster.with_kernel(Some(KernelOptions::HEALTHY)).add_mount("mount").await;
+        let [writer, reader] = [(); 2].map(|()| Thread::new(mount.get_kernel()));
+        let path = Path::new(&mount.get_kernel().root, "file");
+        let file = writer.open_file(&path, libc::O_RDWR | libc::O_CREAT).await.unwrap();
+        let direct_file = reader.open_file(&path, libc::O_RDWR | libc::O_APPEND).await.unwrap();
+        writer.write_range(&file, 0, &[1; PAGE_SIZE]).await.unwrap();
+        writer.read_range(&file, ALL_BYTES).await.unwrap();
+        writer.delay_next_write(Duration::from_secs(1));
+        let write_byte = async {
+            writer.write_range(&file, 0, &[2]).await.unwrap();
+            writer.splice_range(&file, 0..1).await.unwrap()
+        };
+        let reload_page = async {
+            world.sleep(Duration::from_millis(100)).await;
+            // That drops the page.
+            reader.map_file(&direct_file).await;
+            reader.hold_page_lock(&file, 0, Duration::from_secs(3)).await.unwrap();
+        };
+        assert_eq!(futures::join!(write_byte, reload_page).0, [2], "the page lacks the write");
+    });
+}
+
+#[test]
 fn cached_write_beside_a_direct_descriptor_is_saved_or_refused_after_a_stalled_read() {
     for (seed, byte) in [2, 0].repeat(3).into_iter().enumerate() {
         Simulation::new(seed as u64).run(|world| async move {
@@ -545,6 +616,18 @@ fn write_that_waits_for_the_page_of_a_store_keeps_a_remote_append() {
 /// No request has held the inode lock since the call that has zeroed the stored bytes.
 #[test]
 fn store_beside_an_extending_write_is_saved_after_an_earlier_open_has_zeroed_its_page() {
+    store_to_zeroed_page(false);
+}
+
+#[test]
+#[should_panic(expected = "the store was refused")]
+fn known_issue_store_beside_an_extending_write_is_saved_after_an_open_descriptor_has_zeroed_its_page()
+ {
+    store_to_zeroed_page(true);
+}
+
+/// If `has_open_descriptor`, the descriptor that zeroes the page stays open.
+fn store_to_zeroed_page(has_open_descriptor: bool) {
     for seed in 0..8 {
         Simulation::new(seed).run(|world| async move {
             let cluster = SimulatedCluster::start(&world, ClusterOptions::default()).await;
@@ -554,9 +637,14 @@ fn store_beside_an_extending_write_is_saved_after_an_earlier_open_has_zeroed_its
             let file = thread.open_file(&path, libc::O_RDWR | libc::O_CREAT).await.unwrap();
             thread.write_range(&file, 0, &[1; 100]).await.unwrap();
             thread.map_file(&file).await;
+            let open_file = match has_open_descriptor {
+                true => Some(writer.open_file(&path, libc::O_WRONLY).await.unwrap()),
+                false => None,
+            };
+            let zeroing_file = open_file.as_ref().unwrap_or(&file);
             match seed % 2 {
-                0 => writer.truncate_file(&file, 200).await,
-                _ => writer.allocate_range(&file, 50..100, true).await,
+                0 => writer.truncate_file(zeroing_file, 200).await,
+                _ => writer.allocate_range(zeroing_file, 50..100, true).await,
             }
             .unwrap();
             let size = [200, 100][seed as usize % 2];
@@ -571,7 +659,7 @@ fn store_beside_an_extending_write_is_saved_after_an_earlier_open_has_zeroed_its
                 writer.write_range(&file, 5000, &[4]).await
             };
             futures::try_join!(thread.store_range(&file, size - 2, &[3]), write_byte).unwrap();
-            thread.sync_file(&file).await.unwrap();
+            thread.sync_file(&file).await.expect("the store was refused");
             assert_eq!(thread.read_range(&file, size - 2..size).await.unwrap(), [3, 2]);
         });
     }

@@ -8,7 +8,7 @@ The [manual](../docs/known-issues.md) lists the open bugs with their tests. This
 |---|---|
 | `drop_locked_page` [takes a sleeping invalidation](write-back-rule.md#timeouts-and-proc) for one that waits for the writer, against I11 | `FUSE_NOTIFY_RETRIEVE` would close only half of the race. The other half needs evidence that each earlier READ of the page is applied |
 | A READ fails beside a remote truncation and a local `ZERO_RANGE`, copy or extending `pwrite` | Keep holes and writes in the [append log](write-back-rule.md#reads-beside-appends-and-remote-truncations) too |
-| A hidden lock holder [waits for a LOOKUP's reply](hidden-lock-holders.md#what-remains) that nothing confirms | A helper that finds a hashed dentry proves that the reply creates no other. The `wchan` of the reply's thread would do where it is readable. Either would also replace the guess of the holder, which failed an `fstat` in 1 of 600 seeds |
+| A hidden lock holder [waits for a LOOKUP's reply](hidden-lock-holders.md#what-remains) that nothing confirms | A helper that finds a hashed dentry proves that the reply creates no other. The `wchan` of the reply's thread would do where it is readable. Either would also replace the guess of the holder, which fails an `fstat` in 2 of 800 seeds with starved threads |
 | Stores to a closed mapping [wait uninterruptibly](stores-after-close.md) beyond the spill files, and keep all locks of their mount | Merge repeated write-backs of a page, and delay the file's page faults. No rule in the mount alone can release a lock safely; the file's shard would have to hold other sessions' reads |
 | A [capture](bugs/capture-of-a-collected-import.md) loses a removed import in each attempt | Hold a lazy directory's image when its record arrives |
 | A [needless fence](bugs/needless-lock-fences.md) for an unused range of a widened grant | Split expired grants, under a new protocol version |
@@ -35,7 +35,6 @@ The [manual](../docs/known-issues.md) lists the open bugs with their tests. This
 | A killed hidden caller's change outlasts its lock; `flock -n` waits for the last holder's writes | Not attempted. For the second, a refusal would be a false `EAGAIN`, and a grant would hide writes |
 | A jump of the clocks during a restart of all metadata nodes misorders times | Nodes now [store a slew](times.md#a-restart-during-a-slew), which misses one that begins then. Mounts could send their time, but any client could then move it ahead |
 | `maintenance_end` is a wall time | Not attempted, and no test |
-| A former owner with an empty log [defers splits](bugs/split-fenced-a-returning-owner.md) | The client should report an empty log |
 | A mount that returns late misses the [rollback](rollback.md) of only its last seconds | Put the token of the term into each reply, and keep the checkpoints in `restart-mount` |
 | A copy of the metadata disks loses a changed file after more moves than a record holds | [Move records](move-records.md) repeat about 30,000 earlier ranges. More was not attempted. The moves of 0.5.0 have no record, and so no fix |
 | Renames that are logged under a write lease have no admission on full metadata disks; the paths of `fsck` are quadratic in the depth | Not attempted, and no tests |
@@ -45,13 +44,15 @@ The [manual](../docs/known-issues.md) lists the open bugs with their tests. This
 | A page [loaded over an own write](bugs/page-loaded-over-own-write-loses-stores.md) loses stores after 1 MiB of later small commits | Own commits are kept up to that limit. Fetch the extents of a change when it is forgotten |
 | The [report of a loss](bugs/loss-report-outlasts-its-file.md) outlasts another mount's truncation, misses its moves, and stays in a former directory | Own moves and `tree remove` are fixed. The changed ranges over-report, so they would hide real losses. Keep the version of the last truncation in the inode |
 | Two mappings tear one word | Not attempted. Refusing it would also refuse stores to adjacent bytes, which send the same requests |
-| `--max-bytes` misses the last reads of a dead mount, and a policy keeps its setter's groups | An assumed read would tie all files. Mark the next candidates one pass ahead. The cluster has no user database |
+| `--max-bytes` [misses the last reads](bugs/size-limit-missed-lost-reads.md) of a dead mount | A pass now waits 10 minutes for a repeated read. Only a commit before each first read is exact |
+| A policy keeps its setter's groups | Not attempted. The cluster has no user database |
 | [`ESTALE` in a user's own overlay](bugs/overlay-file-is-stale-after-memory-pressure.md) after memory pressure | The ordinary connection does not know the path of an inode that the kernel has forgotten |
-| After a clock jump, a replay fails in a split directory or for a packed file | A version per partition, and the index of the last change apart from packing. No test |
 | With a [slow disk in the only quorum](bugs/slow-disk-in-the-only-quorum.md), calls of two commits fail, and so do calls within 21 s of a restart | Plain calls pass in 300 seeds. The restart is not traced |
 | A dead holder's lock does not pass on while any shard is down | [Designed, and not built](lock-barriers.md#cost): a mount that runs jobs would soon register every shard |
 | A mount takes 600 to 675 MiB for a million cached inodes, and the manual test of 320 MiB would fail | A revoked name keeps about 135 bytes until its timeout. Keep one record for a whole evicted directory |
-| A job's ACL cannot name another user; root's directory keeps a workspace | [Mapping foreign ids](job-groups.md) would let the job assume them. Remove what the user can, and rename the rest |
+| A job's ACL cannot name another user | [Mapping foreign ids](job-groups.md) would let the job assume them |
+| [Root's files in a workspace](bugs/temporary-tree-with-foreign-directory.md) stay | The command removes what its user can, and renames the rest. Each further option gives that user a new right |
+| A restricted owner that [loses its access](bugs/lost-access-fenced-a-restricted-owner.md) is fenced | Five fixes were traced, and none was built. Recalling the leases of the path needs a new kind of lease |
 | A hidden job writes into the replacement of its path; a job's children survive a kill of both supervisors | Only analyzed. The first needs a connection per job, and the second a cgroup per job |
 | A false `EIO` after two truncations | By reading, the escape from their deadlock ends the lease. Let the other mount's next `fsync` wait for the skipped revocation |
 | A hung disk blocks the thread that detects it, or a log file | Known only by reading, and no test |
@@ -67,7 +68,7 @@ The [manual](../docs/known-issues.md) lists the open bugs with their tests. This
 | A clone's [atime](bugs/clone-files-kept-their-atime.md) lags 10 minutes | An earlier update would store each file that a short job reads |
 | No [`EDEADLK`](bugs/lock-deadlocks.md) | Not attempted. It needs a search through the mounts, and `/proc` to exclude the locks of open file descriptions |
 | Writes fail on [links of 2 Mbit/s](bugs/slow-link-failed-short-uploads.md) | The windows of uploads suffice only for faster links. Resend only the late fragment |
-| Outside an owned tree, `chmod` fails with its file's data | Repeating it alone [replaced later changes](bugs/failed-commit-reapplied-old-chmod.md) |
+| Outside an owned tree, `chmod` [can fail with its file's data](bugs/chmod-failed-with-unsaved-data.md) | It is now sent alone, unless that would disclose bytes or the shard is silent. Returning without a commit replaced later changes |
 | A dead owner [loses its last changes](bugs/silent-mount-hid-completed-changes.md), and delays others after its last 5 s | That is the cost of write-back. Refusing other mounts until a takeover was rejected. `exclusive_leases = false` avoids both |
 | [Faults stall 2,000 mounts](bugs/faults-stall-a-large-farm.md), and an [unchanged listing](bugs/listing-by-all-mounts-fetched-all-inodes.md) carries all inodes | Trace the map versions of a rebuild. Among many clients, list only names |
 | A new directory starts on one shard | Its [split is faster](bugs/split-revoked-the-leases-of-all-mounts.md). Starting it split was not built |
@@ -76,10 +77,10 @@ The [manual](../docs/known-issues.md) lists the open bugs with their tests. This
 
 | Test | Failures |
 |---|---|
-| `slow_receiver_does_not_limit_a_rebuild` | 1 of 100 seeds: the slow node ends its own two slots 2 s late |
+| `slow_receiver_does_not_limit_a_rebuild` | 1 of 60 seed offsets. It is [traced](bugs/slow-receiver-hedged-every-batch.md): the slow node decodes for others before it knows its backlog |
 | `hidden_callers_in_an_owned_tree_…` | A stall in 3 of about 73 schedules since the changes for [simultaneous mounts](simultaneous-mounts.md), and in none of 75 before. Not traced |
 | `missing_knowledge_of_calls_…` | A stale mode, once in 40 seeds, on a schedule that only the mutant `skip-cached-source` gives. Threads starved for up to 3 s, for which the manual permits one such race. Not traced |
-| `missing_knowledge_of_calls_…`, again | A wrong `ESTALE` on about 1 schedule in 15, from the guess of a lock's holder. Two waiting GETATTRs are indistinguishable, and 10 ms between guesses gained nothing |
+| `missing_knowledge_of_calls_…`, again | A wrong `ESTALE` in 2 of 800 seeds, from [the guess of a lock's holder](hidden-lock-holders.md#what-remains). Two waiting GETATTRs are indistinguishable |
 | `read_during_remote_truncations_…` | One `EIO` at a load average of 110, during repeated elections. Not traced |
 | The simulator's slow-link test | 1 of about 58 other seeds; none of 90 with the window for short uploads, and none of 60 more |
 | `a_log_is_clustered_despite_crashes_…` | One schedule before its likely cause was fixed; none of 40 seeds since, whose runs had 2.5 to 2.8 fragments against a limit of 2 |
@@ -95,7 +96,6 @@ The [manual](../docs/known-issues.md) lists the open bugs with their tests. This
 | Six tests in `posix/permissions.rs` accept a first `ESTALE` for hidden callers | Fix the first `fchmod` of a hidden caller |
 | Six tests of mapped stores beside appends and truncations accept `EIO` from a sync | Each has its strict form as an expected failure |
 | No deliberate bug has been run since the barriers, which can mask `unfenced-lock-grant` | `scripts/check-mutants` |
-| `kernel-files` gives half of its steps to shared files | Run both kinds per step |
 | No test checks the cleanup after `SIGTERM` with callers in another PID namespace | A test beside the one with `SIGKILL` |
 
 ## Without a known fix

@@ -27,7 +27,7 @@ The [manual](../docs/known-issues.md) lists the open bugs with their tests. This
 | Leaders keep moving in [an overloaded tier](farm-limits-0.6.0.md#the-record); creates took 2.9 times their p99 in a [rebuild](full-size-0.6.0.md#the-rebuild) | Exclusions for starvation now have a rate limit, whose gain is not measured on many machines. Those for latency have none. The rebuild is not traced |
 | A contended lock passes on 21 times per second, and SQLite starves among dozens of mounts | [Three of ten round trips could go](contention-queues.md), and each waiter still polls its file. Non-blocking requests have no queue |
 | A removal, rename, link, clone or split that has begun before its shard was lost blocks listings | Only `mkdir` can move to another shard |
-| `RWF_APPEND` in containers without ptrace | The conditional write of `io_uring` gave them a false `EIO` at the model's second seed. Give their writable handles the lease of the size first |
+| [`RWF_APPEND`](bugs/io-uring-append-overwrote-appends.md) in containers without ptrace | A conditional write with the lease of the size turns the loss into `EIO`, but doubles the time of each writable `open` there. It was not kept |
 | `sendfile` and read-only mappings lag without a lock | The lease of the size would do, but triples remote commits and needs an entry per open |
 | Appends of a hidden caller tear inside a page, or if the writer starves for 2 s between parts; a moved mount trusts a reply from before an open | Not attempted, and no tests. Helpers could find a moved mount through `mountinfo` |
 | False `EPERM` for `unlink`, `rename` and `link` after a remote `chown` | The kernel refuses without a request. A name must not outlast the lease of its inode's attributes |
@@ -41,9 +41,11 @@ The [manual](../docs/known-issues.md) lists the open bugs with their tests. This
 | A metadata node does not start with a corrupt journal or manifest, or a corrupt record of its last minute | Not attempted. It could start as a passive copy |
 | An [`fallocate`](bugs/impossible-fallocate-purged-garbage.md) between the free space and the capacity purges garbage | Not attempted. Nothing counts the bytes of unlinked files and unused images |
 | [Stores to closed mappings](unreported-losses.md) are lost without an error on other mounts | Not attempted. That page has the cost of a mark in the inode |
-| A page [loaded over an own write](bugs/page-loaded-over-own-write-loses-stores.md) loses stores after 1 MiB of later small commits | Own commits are kept up to that limit. Fetch the extents of a change when it is forgotten |
+| A page [loaded over an own write](bugs/page-loaded-over-own-write-loses-stores.md) loses interleaved stores after 1 MiB of later small commits | Fetching forgotten extents cost two requests per commit, and failed again after 16 MiB. Let write-backs list their changed runs |
 | The [report of a loss](bugs/loss-report-outlasts-its-file.md) outlasts another mount's truncation, misses its moves, and stays in a former directory | Own moves and `tree remove` are fixed. The changed ranges over-report, so they would hide real losses. Keep the version of the last truncation in the inode |
-| Two mappings tear one word | Not attempted. Refusing it would also refuse stores to adjacent bytes, which send the same requests |
+| Two mappings [tear one word](bugs/racing-stores-tear-a-word.md) | Refusing the word also refused stores to adjacent bytes. Exclusive pages tore none of 100, but a read took 9.1 ms instead of 0.14 ms |
+| [Narrow stripes refill](bugs/narrow-stripes-refilled-the-cluster.md) a cluster whose space returns unevenly | Withdrawing their permission gained nothing. Repack them with the reserve |
+| A truncation [discards a direct read](bugs/stat-discards-direct-read.md) into a mapping | Replying with the previous size still lost it, and gave wrong bytes |
 | `--max-bytes` [misses the last reads](bugs/size-limit-missed-lost-reads.md) of a dead mount | A pass now waits 10 minutes for a repeated read. Only a commit before each first read is exact |
 | A policy keeps its setter's groups | Not attempted. The cluster has no user database |
 | [`ESTALE` in a user's own overlay](bugs/overlay-file-is-stale-after-memory-pressure.md) after memory pressure | The ordinary connection does not know the path of an inode that the kernel has forgotten |
@@ -53,7 +55,8 @@ The [manual](../docs/known-issues.md) lists the open bugs with their tests. This
 | A job's ACL cannot name another user | [Mapping foreign ids](job-groups.md) would let the job assume them |
 | [Root's files in a workspace](bugs/temporary-tree-with-foreign-directory.md) stay | The command removes what its user can, and renames the rest. Each further option gives that user a new right |
 | A restricted owner that [loses its access](bugs/lost-access-fenced-a-restricted-owner.md) is fenced | Five fixes were traced, and none was built. Recalling the leases of the path needs a new kind of lease |
-| A hidden job writes into the replacement of its path; a job's children survive a kill of both supervisors | Only analyzed. The first needs a connection per job, and the second a cgroup per job |
+| A job [writes into the replacement of its path](bugs/detached-workspace.md) on a local disk, behind `hidepid`, or while its supervisor is stopped | `EBUSY` was built, and cannot refuse another mount's rename. Failing the delayed calls hit unrelated processes. A connection per job is left |
+| A job's children [survive](bugs/job-process-cleanup.md) a kill of both supervisors | A watchdog killed unrelated processes. It needs a cgroup per job |
 | A false `EIO` after two truncations | By reading, the escape from their deadlock ends the lease. Let the other mount's next `fsync` wait for the skipped revocation |
 | A hung disk blocks the thread that detects it, or a log file | Known only by reading, and no test |
 | Metadata of a directory key is dropped with status 200 | Refusing it would break s3fs |
@@ -115,8 +118,6 @@ These reports say why the kernel prevents a fix: [the position after an append](
 |---|---|
 | Writes on a full cluster with `repack_age` at 2 s stall for up to 57 s | With the default, none exceeded 25 s |
 | `close` gives `EIO` after stores of two mounts beside `pwrite`, `fallocate` and a copy | Once in 940 random sequences, and not in two replays |
-| A short page of extents that ends inside a mapped page loses that page's base | Known only by reading. Two simulations passed, probably without a short page |
-| Delayed stores stay unsaved for over 50 s after space has returned | 1 of 11 runs, and also with 0.5.0. Not traced |
 | A restore needs `--accept-data-loss` for a backup from just after the deletion of lost files; `fsck` does not check move records | Seen once; by reading |
 | A write stalls for 17 to 33 s when all established connections are dropped silently | No call failed. 0.5.0 does the same |
 | SQLite had another row count among 32 starved mounts | Once, in a run that killed four waiting writers, whose rows probably explain it |

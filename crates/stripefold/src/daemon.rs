@@ -150,7 +150,7 @@ impl DaemonOptions {
 }
 
 /// The result completes at the first SIGTERM or SIGINT after this call.
-pub fn listen_for_signal() -> Result<impl Future<Output = ()>> {
+fn listen_for_signal() -> Result<impl Future<Output = ()>> {
     let mut terminate = signal(SignalKind::terminate())?;
     let mut interrupt = signal(SignalKind::interrupt())?;
     Ok(async move {
@@ -166,7 +166,7 @@ pub async fn serve_until_signal() -> Result<()> {
     serve_until(listen_for_signal()?).await
 }
 
-/// Like [`serve_until_signal`], for a `signal` from an earlier [`listen_for_signal`].
+/// Like [`serve_until_signal`], for a process that reads its signals itself.
 pub async fn serve_until(signal: impl Future<Output = ()>) -> Result<()> {
     tracing::info!(version = env!("CARGO_PKG_VERSION"), "serving");
     sd_notify::notify(false, &[sd_notify::NotifyState::Ready]).context("cannot notify systemd")?;

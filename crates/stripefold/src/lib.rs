@@ -40,6 +40,7 @@ mod mount_restart;
 mod node;
 mod policy;
 mod refusals;
+mod stop_signals;
 mod submounts;
 mod usage;
 mod wait;

@@ -1,6 +1,7 @@
 //! `stripefold mount`.
 
 use std::convert::Infallible;
+use std::io::Write;
 use std::num::NonZeroUsize;
 use std::os::fd::AsFd;
 use std::os::unix::ffi::OsStrExt;
@@ -15,11 +16,13 @@ use stripefold_platform::Backoff;
 use stripefold_protocol::{FileKind, InodeId, Name, Role};
 
 use crate::config::ClusterOptions;
-use crate::daemon::{DaemonOptions, listen_for_signal, parse_busy_poll_duration, serve_until};
+use crate::daemon::{DaemonOptions, parse_busy_poll_duration, serve_until};
 use crate::disk_cache::open_disk_cache;
 use crate::mount_restart::{
-    ACCEPTANCE_MESSAGE, InheritedMount, Invocation, RestartOptions, read_state,
+    ACCEPTANCE_MESSAGE, InheritedMount, Invocation, RestartOptions, SIGNAL_SUPPORT_MESSAGE,
+    read_state,
 };
+use crate::stop_signals::{StopSignals, build_stop_mask};
 
 #[derive(clap::Args)]
 pub struct MountArguments {
@@ -107,10 +110,20 @@ impl MountArguments {
         }
         settings.disk_cache_size = self.disk_cache_size.unwrap_or(settings.disk_cache_size);
         settings.validate().map_err(anyhow::Error::msg)?;
+        let describe_failure = || format!("cannot mount on {}", self.mountpoint.display());
+        if inherited.is_none() && !self.restart.is_check {
+            stripefold_fuse::check_fuse_available()?;
+            ensure!(
+                self.mountpoint.metadata().with_context(describe_failure)?.is_dir(),
+                "{}: not a directory",
+                describe_failure()
+            );
+        }
+        // The next statement starts the first thread.
+        build_stop_mask().thread_block()?;
         let network = self.cluster.create_reloading_network(&[Role::Client, Role::Admin])?;
         let credentials = self.cluster.load_credentials(&[Role::Client, Role::Admin])?;
         let identity = (config.cluster_id, credentials.get_identity().certificate_id);
-        let describe_failure = || format!("cannot mount on {}", self.mountpoint.display());
         let state = match inherited {
             Some(inherited) => Some(inherited.state.try_clone()?),
             None if self.restart.is_check => {
@@ -119,14 +132,6 @@ impl MountArguments {
             None => None,
         };
         let saved = state.map(|state| read_state(&state, identity)).transpose()?;
-        if saved.is_none() {
-            stripefold_fuse::check_fuse_available()?;
-            ensure!(
-                self.mountpoint.metadata().with_context(describe_failure)?.is_dir(),
-                "{}: not a directory",
-                describe_failure()
-            );
-        }
         let defaults = MountOptions::default();
         let mut options = MountOptions {
             source: self.source.clone().unwrap_or_else(|| config.cluster_id.to_string()),
@@ -145,16 +150,22 @@ impl MountArguments {
                 .unwrap_or(defaults.slow_operation_threshold),
         };
         self.daemon.run_daemon("mount", async |runtime| {
-            let mut backoff = Backoff::FOREGROUND;
-            let client = loop {
-                match Client::connect(runtime.clone(), network.clone(), config.clone()).await {
-                    // An exit would fail the open files, and the previous binary needs the cluster too.
-                    Err(error) if inherited.is_some() => {
-                        tracing::warn!(%error, "cannot reach the cluster")
+            let (signals, mut backoff) = (StopSignals::open_descriptor()?, Backoff::FOREGROUND);
+            let connection = async {
+                loop {
+                    match Client::connect(runtime.clone(), network.clone(), config.clone()).await {
+                        // An exit would fail the open files, and the previous binary needs the cluster too.
+                        Err(error) if inherited.is_some() => {
+                            tracing::warn!(%error, "cannot reach the cluster")
+                        }
+                        result => break result,
                     }
-                    result => break result,
+                    backoff.wait(&runtime).await;
                 }
-                backoff.wait(&runtime).await;
+            };
+            let client = match inherited.is_some() {
+                true => signals.run_deferring_signal(connection).await?,
+                false => signals.run_killable(connection).await?,
             };
             let client = client
                 .context("cannot reach the cluster; `stripefold status` shows its problems")?;
@@ -170,6 +181,7 @@ impl MountArguments {
             let resumption = saved.map(prepare_session).transpose()?;
             if self.restart.is_check {
                 print_line!("{ACCEPTANCE_MESSAGE}");
+                writeln!(std::io::stderr(), "{SIGNAL_SUPPORT_MESSAGE}")?;
                 return Ok(());
             }
             let open_cache = async || {
@@ -177,26 +189,22 @@ impl MountArguments {
                     open_disk_cache(&client, directory, &self.mountpoint).await;
                 }
             };
-            // The handlers precede the first reply, after which a signal must save the open files.
-            let signal;
             let mut mount = if let Some((resumption, inherited)) = resumption.zip(inherited.take())
             {
-                signal = listen_for_signal()?;
                 let (device, failure) = (inherited.device.as_fd(), self.restart.failure.clone());
                 let mount = resumption.resume_mount(device, failure)?;
                 // Not earlier, because it resolves the mountpoint.
                 open_cache().await;
                 mount
             } else {
-                options.root =
-                    find_subdirectory(&client, &self.subdirectory).await.with_context(|| {
-                        format!(
-                            "cannot find subdirectory {:?} of inode {}",
-                            self.subdirectory, options.root
-                        )
-                    })?;
-                open_cache().await;
-                signal = listen_for_signal()?;
+                let root = signals.run_killable(find_subdirectory(&client, &self.subdirectory));
+                options.root = root.await?.with_context(|| {
+                    format!(
+                        "cannot find subdirectory {:?} of inode {}",
+                        self.subdirectory, options.root
+                    )
+                })?;
+                signals.run_killable(open_cache()).await?;
                 let mount = stripefold_fuse::mount(client.clone(), &self.mountpoint, &options)
                     .with_context(describe_failure)?;
                 if self.should_start_session {
@@ -214,7 +222,9 @@ impl MountArguments {
             let result = tokio::select! {
                 never = restarts => match never {},
                 result = end_session => result,
-                result = serve_until(signal) => result.and(stop_mount(&client, &mut mount).await),
+                result = serve_until(async { drop(signals.receive_signal().await) }) => {
+                    result.and(stop_mount(&client, &mut mount, &signals).await)
+                }
             };
             // A loss comes first: the other steps also fail if an `umount` has just preceded the signal.
             client.shut_down().await.context("cannot save the open files").and(result)
@@ -223,13 +233,12 @@ impl MountArguments {
 }
 
 /// Unmounts, and waits for the stores that an outage or a full cluster delays. A further signal drops them.
-async fn stop_mount(client: &Client, mount: &mut Mount) -> Result<()> {
-    let signal = listen_for_signal()?;
+async fn stop_mount(client: &Client, mount: &mut Mount, signals: &StopSignals) -> Result<()> {
     tracing::info!(
         "saving the open files; a second signal drops the stores that the cluster delays"
     );
     let drop_stores = async {
-        signal.await;
+        drop(signals.receive_signal().await);
         client.stop_delaying_stores();
         std::future::pending::<Infallible>().await
     };

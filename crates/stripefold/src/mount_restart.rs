@@ -11,6 +11,7 @@ use std::process::Stdio;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Error, Result, ensure};
+use nix::sys::signal::{SigSet, Signal};
 use rustix::fs::{MemfdFlags, Mode, OFlags, memfd_create};
 use rustix::io::{FdFlags, dup, fcntl_setfd};
 use serde::{Deserialize, Serialize};
@@ -20,10 +21,14 @@ use stripefold_fuse::commands::{
 use stripefold_fuse::{Handover, SavedMount};
 use stripefold_protocol::ClusterId;
 
+use crate::stop_signals::build_stop_mask;
+
 /// Raise it when the meaning of a saved field changes. Fields are matched by name.
 const STATE_VERSION: u32 = 1;
 /// What a binary prints after `--check-restart`.
 pub const ACCEPTANCE_MESSAGE: &str = "can resume the mount";
+/// What it then prints on standard error if it reads blocked signals. Release 0.5.0 would never get them.
+pub const SIGNAL_SUPPORT_MESSAGE: &str = "can inherit blocked signals";
 const CHECK_TIMEOUT: Duration = Duration::from_secs(60);
 /// For the check during the pause, beyond a multiple of the time that the first check took.
 const MIN_PAUSED_CHECK_TIMEOUT: Duration = Duration::from_secs(3);
@@ -87,6 +92,8 @@ pub struct InheritedMount {
     pub state: File,
     pub device: OwnedFd,
     previous_executable: OwnedFd,
+    /// If so, the previous binary can read them too.
+    were_signals_blocked: bool,
     pub invocation: Invocation,
 }
 
@@ -113,6 +120,7 @@ impl RestartOptions {
             state,
             device: take_descriptor(device)?,
             previous_executable: take_descriptor(executable)?,
+            were_signals_blocked: SigSet::thread_get_mask()?.contains(Signal::SIGTERM),
         }))
     }
 }
@@ -124,7 +132,12 @@ impl InheritedMount {
         let descriptors =
             [self.state.as_fd(), self.device.as_fd(), self.previous_executable.as_fd()];
         let flag = format!("--restart-failure={}: {error:#}", self.invocation.describe_failure());
-        self.invocation.execute_binary(path.into(), descriptors, Some(flag))
+        self.invocation.execute_binary(
+            path.into(),
+            descriptors,
+            Some(flag),
+            self.were_signals_blocked,
+        )
     }
 }
 
@@ -202,14 +215,15 @@ impl Invocation {
         tracing::info!(executable = ?self.executable, "restarting");
         let _pause = handover.pause_mount().await?;
         // After `execve`, nothing would answer the requests of the process's own start.
-        self.check_binary(write_state()?, paused_check_timeout).await.context(
+        let check = self.check_binary(write_state()?, paused_check_timeout);
+        let can_inherit_signals = check.await.context(
             "it does not start while the mount is paused; the binary, its configuration and \
              LD_LIBRARY_PATH must be outside the mount",
         )?;
         let state = write_state()?;
         let descriptors = [state.as_fd(), handover.get_device(), executable.as_fd()];
         let _suspension = handover.suspend_readers()?;
-        self.execute_binary(self.executable.clone(), descriptors, None)
+        self.execute_binary(self.executable.clone(), descriptors, None, can_inherit_signals)
     }
 
     fn write_state(&self, identity: MountIdentity, state: &SavedMount) -> Result<File> {
@@ -222,8 +236,9 @@ impl Invocation {
         Ok(writer.into_inner()?)
     }
 
-    /// Lets a child process parse the arguments and `state`, and reach the cluster.
-    async fn check_binary(&self, state: File, timeout: Duration) -> Result<()> {
+    /// Lets a child process parse the arguments and `state`, and reach the cluster. Returns true if
+    /// it has printed [`SIGNAL_SUPPORT_MESSAGE`].
+    async fn check_binary(&self, state: File, timeout: Duration) -> Result<bool> {
         let mut command = tokio::process::Command::new(&self.executable);
         command.arg0(PROGRAM_NAME).args(&self.insert_flags(["--check-restart".to_owned()])[1..]);
         command.stdin(state).stdout(Stdio::piped()).stderr(Stdio::piped()).kill_on_drop(true);
@@ -239,7 +254,7 @@ impl Invocation {
             output.status,
             String::from_utf8_lossy(output.stderr.trim_ascii())
         );
-        Ok(())
+        Ok(String::from_utf8_lossy(&output.stderr).contains(SIGNAL_SUPPORT_MESSAGE))
     }
 
     /// The original arguments, with `flags` after the subcommand.
@@ -254,6 +269,7 @@ impl Invocation {
         path: OsString,
         descriptors: [BorrowedFd; 3],
         flag: Option<String>,
+        can_inherit_signals: bool,
     ) -> Result<Infallible> {
         // A duplicate stays open across `execve`.
         let duplicates = descriptors.into_iter().map(dup).collect::<Result<Vec<_>, _>>()?;
@@ -262,10 +278,14 @@ impl Invocation {
         let arguments =
             self.insert_flags(flag.into_iter().chain([format!("--resume={}", numbers.join(","))]));
         let arguments = arguments.into_iter().map(|argument| CString::new(argument.into_vec()));
+        let (path, arguments) =
+            (CString::new(path.into_vec())?, arguments.collect::<Result<Vec<_>, _>>()?);
+        if !can_inherit_signals {
+            build_stop_mask().thread_unblock()?;
+        }
         // `Command::exec` would leave SIGPIPE fatal after a failure.
-        Ok(nix::unistd::execv(
-            &CString::new(path.into_vec())?,
-            &arguments.collect::<Result<Vec<_>, _>>()?,
-        )?)
+        let result = nix::unistd::execv(&path, &arguments);
+        build_stop_mask().thread_block()?;
+        Ok(result?)
     }
 }

@@ -46,6 +46,62 @@ fn signal_directly_after_a_restart_stops_the_mount_in_order() {
 }
 
 #[test]
+fn signal_during_a_restart_stops_the_mount_in_order() {
+    // With the absent credentials, the new binary returns the mount to the previous one.
+    for flags in ["", "--credentials /absent"] {
+        let cluster = TestCluster::configure().with_mounts(0).start();
+        let mut mount = HelperMount::configure(&cluster, "rw");
+        run_command(&mut mount.command);
+        let resume = format!("kill -TERM $$; exec {EXECUTABLE} \"$@\" {flags}");
+        install_script(
+            &mount,
+            &format!("case \"$*\" in *--resume=*) {resume};; esac; exec {EXECUTABLE} \"$@\""),
+        );
+        // The shutdown can precede the command's reply.
+        build_restart_command(&mount.mountpoint).output().unwrap();
+        wait_until("the mount saves its files", || {
+            fs::read_to_string(&mount.log_path).unwrap().contains("saving the open files")
+        });
+    }
+}
+
+/// A thread that does not block it would end the process without a shutdown.
+#[test]
+fn each_thread_of_a_mount_blocks_sigterm() {
+    let cluster = TestCluster::configure().with_mounts(1).start();
+    let process_id = cluster.get_process("mount-0").pid.unwrap();
+    for _ in 0..2 {
+        run_script(&cluster.get_mountpoint(0), "echo text > file; ls");
+        for task in fs::read_dir(format!("/proc/{process_id}/task")).unwrap() {
+            // A thread can exit, and then shows no mask.
+            let status = fs::read_to_string(task.unwrap().path().join("status"));
+            let Some(status) = status.ok().filter(|text| !text.contains("Threads:\t0\n")) else {
+                continue;
+            };
+            let mask = status.lines().find_map(|line| line.strip_prefix("SigBlk:\t")).unwrap();
+            assert_ne!(u64::from_str_radix(mask, 16).unwrap() & 1 << (libc::SIGTERM - 1), 0);
+        }
+        restart_mount(&cluster.get_mountpoint(0));
+    }
+}
+
+/// Like release 0.5.0, the installed binary does not announce that it reads blocked signals.
+#[test]
+fn restart_unblocks_the_signals_for_a_binary_that_does_not_read_them() {
+    let cluster = TestCluster::configure().with_mounts(0).start();
+    let mut mount = HelperMount::configure(&cluster, "rw");
+    run_command(&mut mount.command);
+    let status_path = cluster.get_state_directory().join("status");
+    let record_mask = format!(
+        "while read -r name mask; do [ $name != SigBlk: ] || echo $mask > {status_path:?}; done < /proc/$$/status"
+    );
+    install_script(&mount, &format!("{record_mask}; exec {EXECUTABLE} \"$@\" 2> /dev/null"));
+    restart_mount(&mount.mountpoint);
+    let mask = u64::from_str_radix(fs::read_to_string(status_path).unwrap().trim(), 16).unwrap();
+    assert_eq!(mask & (1 << (libc::SIGTERM - 1) | 1 << (libc::SIGINT - 1)), 0);
+}
+
+#[test]
 fn store_after_a_restart_replaces_the_bytes_of_another_mount() {
     let cluster = TestCluster::start();
     let [a, b] = cluster.get_mounts();

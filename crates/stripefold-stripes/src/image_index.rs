@@ -63,6 +63,8 @@ impl DirectoryIndex {
             collisions.sort_unstable_by_key(|row| self.get_sort_key(row));
         }
         self.indexes_by_name = rows;
+        self.entries.shrink_to_fit();
+        self.names.shrink_to_fit();
         self
     }
 

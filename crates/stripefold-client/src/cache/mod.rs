@@ -285,6 +285,8 @@ impl ShardCache {
         for inode in std::mem::take(&mut scope.inodes) {
             self.inodes.remove(&inode);
         }
+        // Otherwise each shard keeps the slots for a whole cache.
+        self.inodes.shrink_to(2 * self.inodes.len());
         scope.charge.adjust(scope.charge.byte_count, UNIT_BYTES);
     }
 }

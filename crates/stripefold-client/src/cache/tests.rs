@@ -244,3 +244,15 @@ fn redirect_to_a_partition_survives_eviction() {
         assert_eq!(cache.get_partitions(DIRECTORY).as_deref(), Some(&partitions[..]));
     });
 }
+
+#[test]
+fn eviction_frees_the_slots_of_its_inodes() {
+    run_test(|cache, _| {
+        for number in 2..10_000 {
+            cache.insert_inode(Inode { id: InodeId(number), ..create_inode(1) }, 1);
+        }
+        assert_eq!(cache.inodes.len(), 9998);
+        cache.evict_scope(KEY);
+        assert_eq!(cache.inodes.capacity(), 0);
+    });
+}

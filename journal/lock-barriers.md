@@ -29,6 +29,15 @@ A registration of the changed shards was designed, and not built. The set must b
 Any change of any process counts while its mount holds a lock, and the set can shrink only at the cost of a commit per handover. So a mount that runs jobs soon registers every shard,
 and only a holder that has changed few shards would gain. A holder that has changed the stopped shard has to be waited for in any design without a clock.
 
+Two further ways to pass a lock during an outage were examined, and neither is safe:
+
+| Option | Why it fails |
+|---|---|
+| A shard fetches the barriers that it has missed before a new leader serves | A leader that is only cut off from the lock's shard keeps its term, and never fetches them |
+| The reachable replicas of the shard promise to log the barrier first | A minority cannot stop the majority that the lock's leader does not reach |
+
+The three expected failures have a rename of the holder under way in the stopped shard, so a registration would not change them either.
+
 A client with locks renews once more after each session that it opens, which happens mostly in its first seconds.
 
 ## Wrong guesses

@@ -28,7 +28,7 @@ An independent test of this fix, run by a model, found these faults in it:
 not its reads. The margin is `session_timeout` minus `lease_term`, so it is missing if those are close. An eviction has
 [its own fix](eviction-freed-locks-too-early.md).
 
-**Cost.** After a rename or copy with an unknown outcome, a mount's locks wait until its shard has fenced it and ended its transaction, for at most 22.5 s (`lock_passes_as_soon_as_a_failed_rename_has_ended`). The return of a lock waits for the calls of all killed processes of its mount.
+**Cost.** After a rename or copy with an unknown outcome, a mount's locks wait until its shard has fenced it and ended its transaction, [without a timeout](failed-rename-outlasted-a-timeout.md) (`lock_passes_as_soon_as_a_failed_rename_has_ended`). The return of a lock waits for the calls of all killed processes of its mount.
 
 **Tests.** `commit_that_waits_for_the_disk_of_its_leader_ends_before_its_lock`, `rename_of_a_dead_holder_replaces_no_file_of_the_next_holder`,
 `failed_rename_or_copy_takes_no_effect_after_its_lock_has_passed`, `next_holder_sees_the_rename_of_a_killed_holder`. The case of `utimensat` has none.

@@ -7,6 +7,9 @@
 
 **Fix.** [Barriers](../lock-barriers.md) in all shards before the lock passes on.
 
+**What remains.** A mount of 0.5.0 [gets no barrier](../lock-barriers.md#mounts-of-050), because one was tried and fenced healthy mounts. Its requests have nothing that a shard could
+check instead (`known_issue_delayed_commit_of_the_previous_release_…`).
+
 **Tests.** `commit_that_the_network_delays_beyond_its_lock_is_refused`, `holder_whose_clock_has_stopped_saves_no_change`,
 `holder_whose_clock_has_stopped_saves_no_change_in_a_new_session`, `mount_that_had_saved_and_unlocked_continues_after_a_takeover`,
 `lock_of_a_dead_holder_passes_only_when_all_shards_answer`.

@@ -15,7 +15,11 @@ behind unrelated processes.
 
 **Cost.** An unlock reads one file in `/proc` per waiting change. Not measured.
 
-**What remains,** by reading: hidden callers, a child that is killed only after its parent has exited, and a request that the mount has read
+**Hidden callers.** The same test lost the rename with a mount in its own PID namespace, which cannot read signals. If a `close` releases a lock, each waiting change of a hidden caller
+now counts as killed (`next_holder_sees_the_rename_of_a_killed_hidden_child_…`). The lock's next request then waits for those changes, even unrelated ones. An explicit unlock does not do that,
+because SQLite would wait for other jobs several times per transaction. Its caller is alive, and can wait for its child, which cannot exit before its reply.
+
+**What remains,** by reading: an explicit unlock that does not wait for a killed hidden child, a child that is killed only after its parent has exited, and a request that the mount has read
 but not yet started.
 
 **Test.** `next_holder_sees_the_rename_of_a_child_that_is_killed_with_the_holder`.

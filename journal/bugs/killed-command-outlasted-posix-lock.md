@@ -12,6 +12,13 @@ With the fix, the finder's scripts showed no loss in 18 rounds, no added entry a
 
 **Cost.** A killed clone into an existing directory stays incomplete, with its rest in `.stripefold-clone`.
 
-**What remains,** by reading. A hidden caller is noticed only when its channel closes. Locks wait for at most `request_timeout`.
+**What remains.** By reading, locks wait for at most `request_timeout`. A hidden caller is noticed only when its channel closes, which
+`known_issue_posix_lock_of_a_hidden_tree_removal_…` delays with another open file. These fixes for it were designed, and not built:
+
+| Option | Why it fails |
+|---|---|
+| Treat the command as killed at each `close` of a locked file, like [other hidden calls](killed-child-outlasted-parents-lock.md) | That stops the command, so any job's unlock would abort another job's clone |
+| Hold the lock until the command has ended | An import can run for hours |
+| Hold it until the caller has polled twice more | Each handover beside a command takes 200 ms longer, and a stopped caller blocks all locks of its mount |
 
 **Tests.** `posix_lock_of_a_killed_tree_removal_lasts_until_the_tree_is_removed`, `killed_clone_stops_before_its_lock_passes_on`.

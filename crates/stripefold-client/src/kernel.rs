@@ -83,5 +83,6 @@ pub trait KernelFiles: Send + Sync + 'static {
 
     /// Begins an abandoned change for each running call whose thread is killed by now. The owner of a
     /// lock can die together with a child that works under it, and exit before that child is answered.
-    fn abandon_killed_calls(&self);
+    /// With `can_be_exit`, a thread whose signals cannot be read counts as killed.
+    fn abandon_killed_calls(&self, can_be_exit: bool);
 }

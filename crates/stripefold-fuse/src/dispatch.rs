@@ -7,7 +7,7 @@ use futures::future::{BoxFuture, Either, join, select};
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
 use stripefold_client::{AbandonedChange, RootAccess};
-use stripefold_coherence::{Change, ChangeOutcome, KernelId};
+use stripefold_coherence::{Change, ChangeOutcome, KernelId, Threads};
 use stripefold_protocol::timing::Tunable;
 use stripefold_protocol::{Errno, Error, InodeId, Name, Result};
 use tokio::sync::watch;
@@ -39,7 +39,7 @@ impl Caller {
 struct PendingRequest {
     is_interrupted: watch::Sender<bool>,
     operation: Option<(Opcode, InodeId)>,
-    /// The caller, if it is visible and still waits for an operation that can change anything.
+    /// The caller, if it still waits for an operation that can change anything.
     changing_thread_id: Option<u32>,
     abandoned_change: Option<AbandonedChange>,
 }
@@ -76,12 +76,14 @@ impl PendingRequests {
         self.0.lock().contains_key(&request_id)
     }
 
-    fn register_call(&self, call: &Call) {
+    fn register_call(&self, call: &Call, has_inode_lock: bool) {
         let (Call { caller, opcode, inode, .. }, mut requests) = (call, self.0.lock());
         let request = requests.entry(caller.request_id).or_default();
         request.operation = Some((*opcode, *inode));
+        // The write-back of a mapping has no caller.
+        let has_caller = has_inode_lock || !matches!(opcode, Opcode::Write);
         request.changing_thread_id =
-            (opcode.can_change() && caller.is_visible()).then_some(caller.thread_id);
+            (opcode.can_change() && has_caller).then_some(caller.thread_id);
     }
 
     /// A zombie keeps its fatal signal, so a later unlock would abandon its call again.
@@ -94,16 +96,16 @@ impl PendingRequests {
 
 impl Adapter {
     /// Does not rely on INTERRUPT, which a killed thread sends only when it next gets a CPU.
-    pub fn abandon_killed_calls(&self) {
+    pub fn abandon_killed_calls(&self, can_be_exit: bool) {
         self.abandon_killed_commands();
         let requests = &self.pending_requests.0;
         let callers = Vec::from_iter(requests.lock().iter().filter_map(|(id, request)| {
             request.abandoned_change.is_none().then_some((*id, request.changing_thread_id?))
         }));
         for (request_id, thread_id) in callers {
-            if self.processes.has_fatal_signal(thread_id)
-                && let Some(request) = requests.lock().get_mut(&request_id)
-            {
+            let is_killed = self.processes.has_fatal_signal(thread_id)
+                || can_be_exit && !self.processes.is_observable(thread_id);
+            if is_killed && let Some(request) = requests.lock().get_mut(&request_id) {
                 let begin_change = || self.client.begin_abandoned_change();
                 request.abandoned_change.get_or_insert_with(begin_change);
             }
@@ -293,7 +295,7 @@ impl Call {
             let (result, _permit) = {
                 let termination = pin!(async {
                     is_registered = true;
-                    self.adapter.pending_requests.register_call(&self);
+                    self.adapter.pending_requests.register_call(&self, inode_lock.is_some());
                     let monitors = join(self.report_if_slow(start), self.monitor_locks());
                     select(pin!(self.wait_for_fatal_signal()), pin!(monitors)).await;
                 });

@@ -158,8 +158,8 @@ impl KernelFiles for MountFiles {
         })
     }
 
-    fn abandon_killed_calls(&self) {
-        self.0.upgrade().inspect(|adapter| adapter.abandon_killed_calls());
+    fn abandon_killed_calls(&self, can_be_exit: bool) {
+        self.0.upgrade().inspect(|adapter| adapter.abandon_killed_calls(can_be_exit));
     }
 
     fn has_inode(&self, inode: InodeId) -> bool {

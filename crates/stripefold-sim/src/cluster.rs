@@ -214,7 +214,16 @@ impl SimulatedCluster {
         machine: &Machine,
         scope: Scope,
     ) -> Result<SimulatedMount> {
-        let platform = machine.start_with_scope(Role::Client, scope);
+        let identity = Peer::new(Role::Client, machine.get_certificate_id(), scope);
+        self.start_mount_with_identity(machine, identity).await
+    }
+
+    pub async fn start_mount_with_identity(
+        &self,
+        machine: &Machine,
+        identity: Peer,
+    ) -> Result<SimulatedMount> {
+        let platform = machine.start_with_identity(identity);
         let config = self.config.clone();
         let connection = async move {
             let has_disk_cache = config.settings.disk_cache_directory.is_some();

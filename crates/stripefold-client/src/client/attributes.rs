@@ -48,6 +48,7 @@ impl Client {
                 file.wait_for_exact_size().await;
             }
             if inode.kind != FileKind::Directory {
+                metadata.sessions.verify_locks_after_barrier().await?;
                 return Ok(self.create_attribute_reply(inode));
             }
         }

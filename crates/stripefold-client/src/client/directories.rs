@@ -288,6 +288,7 @@ impl Client {
                 &stream.entries[index..]
             }
         };
+        self.0.metadata.sessions.verify_locks_after_barrier().await?;
         Ok(entries.iter().take(max_count).cloned().collect())
     }
 

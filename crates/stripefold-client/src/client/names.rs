@@ -26,6 +26,7 @@ impl Client {
                 Box::pin(self.0.metadata.context.follow_splits(attempt)).await?
             }
         };
+        self.0.metadata.sessions.verify_locks_after_barrier().await?;
         if let LookupReply::Found(EntryReply { attributes, .. }) = &reply
             && attributes.inode.kind == FileKind::Directory
         {

@@ -160,7 +160,7 @@ impl InodeLocks {
     /// Returns true if the caller has to commit the file. Otherwise each lock that another client
     /// can take on the range recalls the grant, which commits it.
     pub fn unlock_range(self: &Arc<Self>, handle: FileHandle, lock: FileLock) -> Result<bool> {
-        self.abandon_killed_calls();
+        self.abandon_killed_calls(false);
         self.update(|state| {
             let is_split = |held: &HeldLock| {
                 has_same_owner(&held.lock, &lock)
@@ -182,15 +182,15 @@ impl InodeLocks {
 
     /// Releases the locks for which `should_keep` returns false.
     pub fn retain_locks(self: &Arc<Self>, should_keep: impl FnMut(&mut HeldLock) -> bool) {
-        self.abandon_killed_calls();
+        self.abandon_killed_calls(true);
         self.update(|state| state.held.retain_mut(should_keep));
     }
 
     /// Call it before a lock is released.
-    fn abandon_killed_calls(&self) {
+    fn abandon_killed_calls(&self, can_be_exit: bool) {
         let is_locked = !self.state.lock().held.is_empty();
         if is_locked && let Some(kernel) = self.locks.kernel.get() {
-            kernel.abandon_killed_calls();
+            kernel.abandon_killed_calls(can_be_exit);
         }
     }
 

@@ -358,20 +358,10 @@ impl Mutations {
             }
         }
         if can_take_effect_late(shard, operation) {
-            // It can wait in its leader, for the other shard, and in that shard's leader.
-            let delay = 3 * self.context.cluster.get_settings().get_max_mutation_delay();
             let change = self.sessions.begin_abandoned_change(None);
             let (mutations, session) = (self.clone(), session.clone());
             self.context.spawn_background(async move {
-                let runtime = mutations.context.get_runtime();
-                drop(
-                    runtime
-                        .run_with_timeout(
-                            delay,
-                            mutations.wait_for_abandoned_transactions(&session),
-                        )
-                        .await,
-                );
+                mutations.wait_for_abandoned_transactions(&session).await;
                 drop(change);
             });
         }
@@ -380,24 +370,28 @@ impl Mutations {
         ))
     }
 
-    /// Returns only on evidence that no abandoned mutation of `session` can still take effect.
+    /// Returns on evidence that no abandoned mutation of `session` can still take effect, or at a fence,
+    /// after which the locks pass on only behind barriers.
     async fn wait_for_abandoned_transactions(self: &Arc<Self>, session: &Arc<Session>) {
         let (context, mut backoff) = (&self.context, Backoff::FOREGROUND);
+        if !context.cluster.get_map().supports(Feature::ChangeBarriers) {
+            // It can wait in its leader, for the other shard, and in that shard's leader.
+            let delay = 3 * context.cluster.get_settings().get_max_mutation_delay();
+            return context.get_runtime().sleep(delay).await;
+        }
         let request = WaitForTransactions { session: session.get_handle() };
         let attempt = || async {
-            self.fence_abandoned_mutations(session).await?;
+            if !session.is_expired() {
+                self.fence_abandoned_mutations(session).await?;
+            }
             context
                 .cluster
                 .call_leader(request.session.shard, &request, context.create_deadline())
                 .await
         };
-        while context.cluster.get_map().supports(Feature::ChangeBarriers) && !session.is_expired() {
-            if attempt().await.is_ok() {
-                return;
-            }
+        while self.sessions.find_fence().is_none() && attempt().await.is_err() {
             backoff.wait(context.get_runtime()).await;
         }
-        std::future::pending().await
     }
 
     /// Fences abandoned mutations and stripes in the sessions that are idle since `idle_since`.

@@ -2,7 +2,7 @@
 //! none while one of its locks can have passed to another client.
 
 use std::collections::BTreeMap;
-use std::ops::RangeBounds;
+use std::ops::{Bound, RangeBounds, RangeInclusive};
 use std::pin::pin;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
@@ -40,8 +40,8 @@ pub(super) struct LockSessions {
 
 #[derive(Clone)]
 struct ChangeRecord {
-    /// A time at which the caller still had all its locks, if one is known.
-    lock_time: Option<Instant>,
+    /// At some time in this period the caller still had all its locks.
+    lock_period: RangeInclusive<Instant>,
     /// Completes when the [`AbandonedChange`] is dropped.
     end: Shared<oneshot::Receiver<()>>,
 }
@@ -87,10 +87,13 @@ impl Sessions {
         LockDependency { sessions: self.clone(), session }
     }
 
-    /// With `lock_time`, the change depends only on the locks that were held at that time.
+    /// With `lock_time`, the change depends only on the locks that were held at that time, and
+    /// otherwise on all that have been held so far.
     pub fn begin_abandoned_change(&self, lock_time: Option<Instant>) -> AbandonedChange {
         let (sender, receiver) = oneshot::channel();
-        self.lock_abandoned_changes().push(ChangeRecord { lock_time, end: receiver.shared() });
+        let lock_period =
+            lock_time.unwrap_or_default()..=lock_time.unwrap_or(self.context.get_runtime().now());
+        self.lock_abandoned_changes().push(ChangeRecord { lock_period, end: receiver.shared() });
         AbandonedChange { _sender: sender }
     }
 
@@ -99,8 +102,10 @@ impl Sessions {
         // A killed caller's call can end with an unknown outcome, which abandons its mutation.
         for _ in 0..2 {
             let mut changes = self.lock_abandoned_changes().clone();
-            changes
-                .retain(|change| change.lock_time.is_none_or(|time| hold_period.contains(&time)));
+            changes.retain(|ChangeRecord { lock_period, .. }| {
+                (hold_period.start_bound(), Bound::Unbounded).contains(lock_period.end())
+                    && (Bound::Unbounded, hold_period.end_bound()).contains(lock_period.start())
+            });
             join_all(changes.into_iter().map(|change| change.end)).await;
         }
     }
@@ -173,6 +178,24 @@ impl Sessions {
                 () = change => {}
                 result = self.context.get_runtime().run_until(deadline, verification) => result??,
             }
+        }
+    }
+
+    /// Call it after a read of names or attributes, which can show the changes of a lock's next holder only
+    /// if [`Self::end_lock_terms`] has run. A term that has merely lapsed, as in an outage, delays no such read.
+    pub async fn verify_locks_after_barrier(self: &Arc<Self>) -> Result<()> {
+        if !self.lock_sessions.has_used_locks.load(Ordering::SeqCst) {
+            return Ok(());
+        }
+        // In the order of `has_verified_locks`.
+        match self
+            .find_lock_session(|session| session.is_expired() || session.is_renewal_required())
+        {
+            Some(_) => {
+                Box::pin(self.context.run_with_deadline(|deadline| self.verify_locks(deadline)))
+                    .await
+            }
+            None => self.check_not_fenced(),
         }
     }
 

@@ -251,6 +251,12 @@ impl Session {
         time < state.term_end && state.term_start >= state.min_term_start
     }
 
+    /// True from [`Self::require_renewal`] until that renewal.
+    pub(super) fn is_renewal_required(&self) -> bool {
+        let state = self.state.lock();
+        state.term_start < state.min_term_start
+    }
+
     pub(super) fn has_pending_mutation(&self) -> bool {
         !self.state.lock().mutations.pending.is_empty()
     }

@@ -1,5 +1,6 @@
 //! Routes for file locks.
 
+use stripefold_protocol::Error;
 use stripefold_protocol::metadata::*;
 use stripefold_shard::LockChange;
 
@@ -44,7 +45,11 @@ pub fn add_lock_routes(routes: &mut Routes<'_>) {
         |request: &WaitForTransactions| request.session.shard,
         |leader, peer, WaitForTransactions { session }| async move {
             leader.confirm_leadership().await?;
-            leader.authorize(session.id, peer.certificate_id).await?;
+            match leader.authorize(session.id, peer.certificate_id).await {
+                // Its transactions outlast it.
+                Err(Error::SessionExpired) => {}
+                result => result?,
+            }
             let numbers = leader.read(|reader| reader.list_session_transactions(session.id));
             leader.wait_for_transactions(numbers).await
         },

@@ -181,7 +181,7 @@ pub struct AbandonSession {
 }
 define_request!(7301, AbandonSession => (), Role::ANY);
 
-/// Returns once the session's running mutations no longer wait for other shards.
+/// Returns once the session's running mutations no longer wait for other shards, also after its end.
 /// Needs [`crate::Feature::ChangeBarriers`].
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct WaitForTransactions {

@@ -3,7 +3,7 @@
 use stripefold_protocol::metadata::LockClass::Flock;
 use stripefold_protocol::metadata::LockMode::{Exclusive, Unlocked};
 use stripefold_protocol::metadata::RenameMode;
-use stripefold_protocol::{NodeKind, Scope};
+use stripefold_protocol::{NodeKind, Peer, Role, Scope};
 use stripefold_sim::OpenHandle;
 
 use crate::locks::{open_journal, open_on_both, set_lock};
@@ -54,6 +54,37 @@ fn commit_that_the_network_delays_beyond_its_lock_is_refused() {
         scenario.sleep(PROPAGATION_DELAY).await;
         a.machine.resume();
         assert_takeover_lasts(scenario, journal.inode).await;
+    });
+}
+
+/// The shards take the holder for a mount of release 0.5.0, and so raise no barrier for it.
+#[test]
+#[should_panic(expected = "the former holder has saved a change")]
+fn known_issue_delayed_commit_of_the_previous_release_is_refused() {
+    run_default_scenario(async |scenario @ Scenario { cluster, b, .. }| {
+        let (_, successor) = open_on_both(scenario).await;
+        let inode = b.lookup(&create_file_on_other_node(scenario).await).await.unwrap().unwrap();
+        let machine = cluster.add_machine("holder");
+        let peer = Peer::new(Role::Client, machine.get_certificate_id(), Scope::UNRESTRICTED);
+        let peer = Peer { is_previous_release: true, ..peer };
+        let holder = &cluster.start_mount_with_identity(&machine, peer).await.unwrap();
+        let journal = holder.open_for_writing(inode).await.unwrap();
+        holder.client.write(journal.handle, 0, b"initial").await.unwrap();
+        holder.client.fsync(journal.handle).await.unwrap();
+        let _file = lock_and_block_replies(scenario, holder, successor.inode).await;
+        holder.client.write(journal.handle, 0, b"first").await.unwrap();
+        let network = cluster.get_world().get_network();
+        network.isolate_machine(&machine);
+        start_call(scenario, holder.client.fsync(journal.handle)).await;
+        machine.pause();
+        take_over(scenario, &successor, inode).await;
+        network.heal_partitions();
+        scenario.sleep(LEASE_TERM).await;
+        assert_eq!(
+            b.read_file(inode).await.unwrap(),
+            "second",
+            "the former holder has saved a change"
+        );
     });
 }
 
@@ -133,6 +164,58 @@ fn holder_whose_clock_has_stopped_reads_no_write_of_the_next_holder() {
             assert_ne!(result, Ok("second".into()), "the former holder has read a later write");
         });
     }
+}
+
+#[test]
+fn former_holder_sees_no_name_and_no_size_of_the_next_holder() {
+    #[derive(Debug)]
+    enum Query {
+        Lookup,
+        Listing,
+        Attributes,
+    }
+    for query in [Query::Lookup, Query::Listing, Query::Attributes] {
+        for delay in [Duration::ZERO, AFTER_SESSION_TIMEOUT] {
+            run_default_scenario(async |scenario @ Scenario { a: holder, b, .. }| {
+                let (_, successor) = open_on_both(scenario).await;
+                let location = create_file_on_other_node(scenario).await;
+                let inode = b.lookup(&location).await.unwrap().unwrap();
+                let new_location = create_location(location.0, "new");
+                holder.get_attributes(inode).await.unwrap();
+                // The mount's sessions are open, and its terms have ended.
+                scenario.sleep(3 * LEASE_TERM).await;
+                let _file = lock_and_block_replies(scenario, holder, successor.inode).await;
+                let pause = async {
+                    take_over(scenario, &successor, inode).await;
+                    b.write_file(&new_location, b"").await.unwrap();
+                    scenario.sleep(delay).await;
+                };
+                holder.machine.pause_with_stopped_clocks(pause).await;
+                let is_visible = match query {
+                    Query::Lookup => holder.lookup(&new_location).await.map(|id| id.is_some()),
+                    Query::Listing => {
+                        holder.list_directory(location.0).await.map(|entries| entries.len() > 1)
+                    }
+                    Query::Attributes => holder.get_attributes(inode).await.map(|i| i.size == 6),
+                };
+                assert_ne!(is_visible, Ok(true), "the former holder's {query:?} shows a change");
+            });
+        }
+    }
+}
+
+#[test]
+fn holder_looks_names_up_while_the_leader_of_its_lock_is_unreachable() {
+    run_default_scenario(async |scenario @ Scenario { a: holder, b, .. }| {
+        let locked = open_on_both(scenario).await.1.inode;
+        let directory = create_file_on_other_node(scenario).await.0;
+        scenario.sleep(3 * LEASE_TERM).await;
+        let _file = lock_and_block_replies(scenario, holder, locked).await;
+        scenario.sleep(2 * LEASE_TERM).await;
+        let location = create_location(directory, "new");
+        let inode = b.write_file(&location, b"").await.unwrap();
+        assert_eq!(holder.lookup(&location).await, Ok(Some(inode)));
+    });
 }
 
 /// Neither the lock's leader nor a new session takes part in these reads.

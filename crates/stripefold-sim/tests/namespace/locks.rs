@@ -581,6 +581,16 @@ fn lock_of_a_dead_holder_passes_only_when_all_shards_answer() {
 
 #[test]
 fn failed_rename_or_copy_takes_no_effect_after_its_lock_has_passed() {
+    check_failed_rename_or_copy(TakeoverEnd::AfterOutage);
+}
+
+#[test]
+#[should_panic(expected = "the takeover has waited for the stopped shard")]
+fn known_issue_lock_passes_during_an_outage_after_a_failed_rename() {
+    check_failed_rename_or_copy(TakeoverEnd::DuringOutage);
+}
+
+fn check_failed_rename_or_copy(expected_end: TakeoverEnd) {
     for is_copy in [false, true] {
         run_with_failure_domains(Duration::from_secs(120), async |scenario, [live, failing]| {
             let Scenario { a, b, .. } = scenario;
@@ -601,11 +611,94 @@ fn failed_rename_or_copy_takes_no_effect_after_its_lock_has_passed() {
                 a.rename(&near, &far, RenameMode::Replace).await.unwrap_err();
             }
             set_lock(a, &holder, LockClass::Flock, LockMode::Unlocked).await.unwrap();
-            set_lock(b, &successor, LockClass::Flock, LockMode::Exclusive).await.unwrap();
-            failing.start_nodes();
+            let takeover = set_lock(b, &successor, LockClass::Flock, LockMode::Exclusive);
+            failing.start_nodes_after(scenario, expected_end, takeover.map(Result::unwrap)).await;
             scenario.sleep(AFTER_SESSION_TIMEOUT).await;
             assert_eq!(b.lookup(&near).await, Ok(Some(near_inode)), "is_copy: {is_copy}");
             assert_eq!(b.read_file(near_inode).await.unwrap().len(), 0, "is_copy: {is_copy}");
+        });
+    }
+}
+
+/// Returns a source and a target, whose shard works without the replicas of the source's.
+async fn create_independent_locations(Scenario { cluster, b, .. }: &Scenario) -> [Location; 2] {
+    let (map, mut directories) = (cluster.get_admin().get_map(), Vec::<InodeId>::new());
+    let get_replicas = |id: InodeId| map.get_replicas(id.get_shard().into());
+    for index in 0..200 {
+        let target = b.make_directory(ROOT, format!("independent-{index}")).await.unwrap();
+        let leader = cluster.find_node_id(&cluster.find_leader(target.get_shard()).unwrap());
+        let is_independent = |source: &&InodeId| {
+            let shared_ids = get_replicas(**source).iter();
+            let shared_ids =
+                Vec::from_iter(shared_ids.filter(|id| get_replicas(target).contains(id)));
+            shared_ids.len() < 2 && shared_ids.first().is_none_or(|id| Some(**id) != leader)
+        };
+        if let Some(source) = directories.iter().find(is_independent) {
+            return [*source, target].map(|directory| create_location(directory, "file"));
+        }
+        directories.push(target);
+    }
+    panic!("no two shards have independent replicas");
+}
+
+/// The step stays in the send buffer of a paused leader, and a partition stops its successor's cancellation.
+#[test]
+fn failed_rename_that_the_network_delays_replaces_no_file_of_the_next_holder() {
+    for is_same_mount in [false, true] {
+        run_with_failure_domains(Duration::from_secs(30), async |scenario, _| {
+            let Scenario { cluster, a, b } = scenario;
+            let [source, target] = create_independent_locations(scenario).await;
+            let (holder, remote_file) = open_on_both(scenario).await;
+            let (next_mount, successor) =
+                if is_same_mount { (a, &holder) } else { (b, &remote_file) };
+            set_lock(a, &holder, LockClass::Flock, LockMode::Exclusive).await.unwrap();
+            // This rename connects the two leaders.
+            b.write_file(&source, b"initial").await.unwrap();
+            b.rename(&source, &target, RenameMode::Replace).await.unwrap();
+            a.write_file(&source, b"first holder").await.unwrap();
+            let (network, map) = (cluster.get_world().get_network(), cluster.get_admin().get_map());
+            let coordinator = cluster.find_leader(source.0.get_shard()).unwrap();
+            let list_replicas = |(directory, _): &Location| {
+                let ids = map.get_replicas(directory.get_shard().into());
+                let mut nodes = cluster.get_nodes(NodeKind::Metadata);
+                nodes.retain(|node| ids.contains(&cluster.find_node_id(node).unwrap()));
+                nodes
+            };
+            let source_ids = map.get_replicas(source.0.get_shard().into());
+            // A follower would relay the step.
+            for receiver in list_replicas(&target) {
+                if !source_ids.contains(&cluster.find_node_id(&receiver).unwrap()) {
+                    for sender in list_replicas(&source) {
+                        network.block_link(&sender.machine, &receiver.machine);
+                    }
+                }
+            }
+            let pause_coordinator = async {
+                scenario.sleep(PROPAGATION_DELAY).await;
+                coordinator.machine.pause();
+            };
+            // A change of the target's leader lets it end earlier.
+            let rename = a.rename(&source, &target, RenameMode::Replace);
+            drop(futures::join!(rename, pause_coordinator));
+            set_lock(a, &holder, LockClass::Flock, LockMode::Unlocked).await.unwrap();
+            let write_under_lock = async {
+                let lock = set_lock(next_mount, successor, LockClass::Flock, LockMode::Exclusive);
+                lock.await.unwrap();
+                let inode = next_mount.lookup(&target).await.unwrap().unwrap();
+                let file = next_mount.open_for_writing(inode).await.unwrap();
+                next_mount.client.write(file.handle, 0, b"second holder").await.unwrap();
+                file.close().await.unwrap();
+            };
+            let heal_partition = async {
+                scenario.sleep(AFTER_SESSION_TIMEOUT).await;
+                network.heal_partitions();
+            };
+            futures::join!(write_under_lock, heal_partition);
+            coordinator.machine.resume();
+            scenario.sleep(AFTER_SESSION_TIMEOUT).await;
+            let inode = b.lookup(&target).await.unwrap().unwrap();
+            let content = b.read_file(inode).await.unwrap();
+            assert_eq!(content, "second holder", "the rename has outlasted its lock");
         });
     }
 }
@@ -672,11 +765,12 @@ fn rename_of_a_killed_caller_that_times_out_takes_no_effect_after_its_lock_has_p
         failing.kill_nodes();
         let change = a.client.begin_abandoned_change();
         let rename = a.rename(&source, &target, RenameMode::Replace).map(|_| drop(change));
-        futures::join!(rename, async {
+        let takeover = async {
             set_lock(a, &holder, LockClass::Flock, LockMode::Unlocked).await.unwrap();
             set_lock(b, &successor, LockClass::Flock, LockMode::Exclusive).await.unwrap();
-        });
-        failing.start_nodes();
+        };
+        let outage = failing.start_nodes_after(scenario, TakeoverEnd::AfterOutage, takeover);
+        futures::join!(rename, outage);
         scenario.sleep(AFTER_SESSION_TIMEOUT).await;
         assert_eq!(b.lookup(&source).await, Ok(Some(inode)));
     });

@@ -123,6 +123,23 @@ fn split_append_of_a_hidden_caller_is_atomic_needs_root() {
 }
 
 #[test]
+fn next_holder_sees_the_rename_of_a_killed_hidden_child_needs_root() {
+    let name = "next_holder_sees_the_rename_of_a_child_that_is_killed_with_the_holder";
+    let output = run_command(&mut build_isolated_command("pid-namespace", ":", &[name]));
+    assert!(output.contains(&format!("{name} ... ok")), "{name} did not run");
+}
+
+#[test]
+#[should_panic(expected = "the lock has passed on during the removal")]
+fn known_issue_posix_lock_of_a_hidden_tree_removal_outlasts_a_slow_exit_needs_root() {
+    run_command(&mut build_isolated_command(
+        "pid-namespace",
+        ":",
+        &["killed_tree_removal_outlasts"],
+    ));
+}
+
+#[test]
 fn open_descriptors_of_hidden_callers_equal_those_of_a_local_file_needs_root() {
     let tests = ["open_descriptors_of_two_mounts", "refused_writes::"];
     run_command(&mut build_isolated_command("no-ptrace", ":", &tests));

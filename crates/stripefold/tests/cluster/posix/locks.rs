@@ -16,7 +16,8 @@ use rustix::mount::UnmountFlags;
 use super::shared_mapping::SharedMapping;
 use super::support::*;
 use crate::harness::{
-    EXECUTABLE, TestCluster, create_directory, run_command, run_failing_command, wait_until,
+    EXECUTABLE, TestCluster, create_directory, get_mount_isolation, run_command,
+    run_failing_command, wait_until,
 };
 
 /// Returns the structure as `fcntl` left it.
@@ -570,6 +571,46 @@ fn posix_lock_of_a_killed_tree_removal_lasts_until_the_tree_is_removed() {
         // On a slow machine the kill can precede the start of the command.
         assert!(!has_lock_passed || a.join(name).exists(), "the removal has outlasted its lock");
     }
+}
+
+/// The exit releases the lock, and then waits for a paused mount before it closes the command's channel.
+#[test]
+fn posix_lock_of_a_killed_tree_removal_outlasts_a_slow_exit() {
+    const SCRIPT: &str = "import fcntl, os, sys
+descriptors = [os.open(path, os.O_RDWR | os.O_CREAT) for path in ('lock', sys.argv[1])]
+for descriptor in descriptors: os.set_inheritable(descriptor, True)
+fcntl.lockf(descriptors[0], fcntl.LOCK_EX)
+print(flush=True)
+sys.stdin.read()
+os.execv(sys.argv[2], sys.argv[2:])";
+    let builder = TestCluster::configure().with_mounts(3).with_setting("request_timeout=10min");
+    let cluster =
+        builder.with_setting("lease_term=5min").with_setting("session_timeout=10min").start();
+    let [a, b, c] = [0, 1, 2].map(|index| cluster.get_mountpoint(index));
+    run_cli_script(&b, "mkdir -p tree/owned other; cd tree; stripefold tree own owned");
+    let mut command = Command::new("python3");
+    command.args(["-c", SCRIPT]).arg(c.join("other/file"));
+    command.args([EXECUTABLE, "tree", "remove", "tree"]).current_dir(&a);
+    let mut removal = command.stdin(Stdio::piped()).stdout(Stdio::piped()).spawn().unwrap();
+    removal.stdout.as_mut().unwrap().read_exact(&mut [0]).unwrap();
+    let lock = open_read_write(a.join("lock"));
+    warm_caches(|| assert!(a.join("tree").is_dir()));
+    run_script(&b.join("tree"), "touch owned/{1..20}");
+    ["mount-1", "mount-2"].iter().for_each(|name| cluster.pause_process(name));
+    drop(removal.stdin.take());
+    wait_until("the command polls for its result", || {
+        let metric = r#"stripefold_fuse_request_seconds_count{operation="ioctl""#;
+        cluster.read_metric("mount-0", metric) >= 10.0
+    });
+    removal.kill().unwrap();
+    let (sender, receiver) = std::sync::mpsc::channel();
+    thread::spawn(move || sender.send(control_lock(&lock, F_SETLKW, F_WRLCK, 0..1).map(drop)));
+    let timeout = Duration::from_secs(if get_mount_isolation().is_some() { 120 } else { 2 });
+    let has_lock_passed = receiver.recv_timeout(timeout).is_ok();
+    ["mount-1", "mount-2"].iter().for_each(|name| cluster.resume_process(name));
+    removal.wait().unwrap();
+    assert!(!has_lock_passed, "the lock has passed on during the removal");
+    receiver.recv().unwrap().unwrap();
 }
 
 #[test]

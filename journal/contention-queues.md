@@ -56,3 +56,10 @@ With 25 and 250 simulated waiters, a handover has 10.3 and 10.2 requests for loc
 That load grows with the waiters, but without it `splice` and mappings of other threads would lag without a limit.
 
 **Left.** An offer at the arrival of the return instead of its commit, the inode in the grant, and a release of the lease with the return would each save about one more round trip.
+
+## SQLite among 32 mounts
+
+One run had ended with another row count than its writers had reported. That load counted only the writers that had finished, and it had killed four.
+A second checker logged each insert before and after its call, and compared the sets of rows on three mounts. It ran seven rounds of 40 to 55 s at round trips of 10 and 0.5 ms,
+and killed 826 writers. All 449 acknowledged rows were present once, `integrity_check` passed, and the only other row was the running insert of a killed writer.
+So few rows show [the starvation](../docs/known-issues.md#locks), for which no test is possible: POSIX gives non-blocking requests no order.

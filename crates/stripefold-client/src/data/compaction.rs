@@ -138,7 +138,8 @@ impl Context {
         let mut changes = Vec::new();
         let write = Change::Write { offset: run.start, bytes: 0..data.len(), base: None };
         convert_changes(&[write], &data, Some(&stored), &mut changes);
-        let operation = Operation::Compact { inode, data_version, changes };
+        let operation =
+            Operation::Compact { inode, data_version, changes, records: Default::default() };
         self.metadata.mutations.mutate_in_session(&session, operation, stored.reservations).await?;
         metrics::counter!("stripefold_client_compacted_bytes_total").increment(data.len() as u64);
         Ok(())

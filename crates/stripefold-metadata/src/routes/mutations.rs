@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+use stripefold_platform::Instant;
 use stripefold_protocol::metadata::*;
 use stripefold_protocol::{Errno, Error, Result};
 use stripefold_shard::{ExecuteStep, Prefetch};
@@ -13,20 +14,28 @@ use crate::requests::PushSummaries;
 pub fn add_mutation_routes(routes: &mut Routes<'_>) {
     routes.add(
         |request: &Mutate| request.session.shard,
-        |leader, peer, request| async move {
+        |leader, peer, mut request| async move {
+            let deadline = leader.create_change_deadline();
+            let _packer = leader.attach_move_records(peer.certificate_id, &mut request).await;
             let list_items = || Prefetch::list_for_operation(&request.operation);
-            let is_disk_full = prepare_change(&leader, Some(&request), list_items).await?;
+            let is_disk_full =
+                prepare_change(&leader, deadline, Some(&request), list_items).await?;
             leader.mutate(peer.certificate_id, is_disk_full, request).await
         },
     );
     routes.add(
         |request: &ApplyLog| request.session.shard,
-        |leader, peer, request| async move {
+        |leader, peer, mut request| async move {
             check_length("operations", request.operations.len(), MAX_LOG_LENGTH)?;
             leader.node.disks.record_logged_operations(&request);
+            let deadline = leader.create_change_deadline();
+            let _packer = match &mut request.mutation {
+                Some(mutation) => leader.attach_move_records(peer.certificate_id, mutation).await,
+                None => None,
+            };
             let list_items = || Prefetch::list_for_log(&request);
             let is_disk_full =
-                prepare_change(&leader, request.mutation.as_ref(), list_items).await?;
+                prepare_change(&leader, deadline, request.mutation.as_ref(), list_items).await?;
             leader.apply_log(peer.certificate_id, is_disk_full, request).await
         },
     );
@@ -34,7 +43,10 @@ pub fn add_mutation_routes(routes: &mut Routes<'_>) {
         |request: &ReplayLog| request.log.session.shard,
         |leader, peer, request| async move {
             check_length("operations", request.log.operations.len(), MAX_LOG_LENGTH)?;
-            prepare_change(&leader, None, || Prefetch::list_for_log(&request.log)).await?;
+            prepare_change(&leader, leader.create_change_deadline(), None, || {
+                Prefetch::list_for_log(&request.log)
+            })
+            .await?;
             leader.replay_log(peer.certificate_id, request).await
         },
     );
@@ -42,7 +54,7 @@ pub fn add_mutation_routes(routes: &mut Routes<'_>) {
         |request: &ExecuteStep| request.shard,
         |leader, _, request| async move {
             let list_items = || Prefetch::list_for_step(&request.step);
-            prepare_change(&leader, None, list_items).await?;
+            prepare_change(&leader, leader.create_change_deadline(), None, list_items).await?;
             let cache = request.cache;
             let result = leader.execute_step(request).await?;
             leader.wait_for_cache_revocations(cache).await.map(|()| result)
@@ -77,10 +89,10 @@ pub fn add_mutation_routes(routes: &mut Routes<'_>) {
 /// After a long wait the sender has to repeat the request, which it does only while it has its locks.
 async fn prepare_change(
     leader: &Arc<Leader>,
+    deadline: Instant,
     mutation: Option<&Mutate>,
     list_items: impl FnOnce() -> Vec<Prefetch>,
 ) -> Result<bool> {
-    let deadline = leader.create_change_deadline();
     let is_disk_full = match mutation {
         Some(mutation) => prepare_mutation(leader, mutation).await?,
         None => false,

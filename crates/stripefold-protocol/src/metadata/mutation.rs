@@ -87,6 +87,8 @@ pub enum Operation {
         inode: InodeId,
         data_version: u64,
         changes: Vec<FileChange>,
+        #[serde(skip)]
+        records: CompactionRecords,
     },
     /// A `value` of `None` removes the attribute.
     SetXattr {
@@ -409,6 +411,15 @@ pub enum XattrCondition {
     MustExist,
     /// Fails with `Stale` if the inode has other owners.
     OwnedBy(Owners),
+}
+
+/// The move records that the shard's leader has written for [`Operation::Compact`].
+#[derive(Clone, Debug, Default)]
+pub struct CompactionRecords {
+    /// The new stripes, each with the stripe of its record.
+    pub stripes: Vec<(crate::StripeId, Stripe)>,
+    /// Makes the operation fail with `Conflict`.
+    pub has_failed: bool,
 }
 
 /// Everything that a mutation changed, so that the caller can update the cache that it keeps.

@@ -5,8 +5,9 @@ use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
+use stripefold_protocol::metadata::CompactionRecords;
 use stripefold_protocol::{
-    Extent, ExtentData, InodeId, MAX_FRAGMENT_LENGTH, Result, Stripe, StripeId, encode,
+    Error, Extent, ExtentData, InodeId, MAX_FRAGMENT_LENGTH, Result, Stripe, StripeId, encode,
 };
 
 use crate::applier::Applier;
@@ -22,6 +23,8 @@ use crate::records::store::collect_reads;
 
 /// A record is one stripe at any k, even if zstd cannot compress it.
 const MAX_FILES_LENGTH: usize = MAX_FRAGMENT_LENGTH as usize - (16 << 10);
+/// A client merges at most one page of extents, which is far fewer.
+const MAX_COMPACTED_EXTENT_COUNT: usize = 8192;
 
 /// What `stripe` contains. It is stored in a stripe of its own.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -165,10 +168,27 @@ type AdoptableRows = Vec<(Stripe, VersionedExtent)>;
 impl Reader<'_> {
     /// The stripe of the record that describes `stripe`.
     pub fn find_move_record(&self, stripe: StripeId) -> Result<Option<Stripe>> {
-        if !stripe.is_pack() && !stripe.is_repacked() {
-            return Ok(None);
-        }
         self.store.get_record(&build_record_key(stripe))
+    }
+
+    /// Returns the extents that have the same bytes as `copies`, which a client has read at their
+    /// data version. Fails with `Conflict` if they are too many.
+    pub fn list_compacted_extents(&self, copies: &FileRanges) -> Result<FileRanges> {
+        let record = self.get_inode(copies.inode)?;
+        let (mut extents, mut row_count) = (Vec::new(), 0);
+        for copy in &copies.extents {
+            self.scan_extents(&record, copy.offset, copy.get_end(), |row| {
+                if row.version <= copies.data_version && row.extent.find_stripe().is_some() {
+                    extents.push(row.extent);
+                }
+                row_count += 1;
+                row_count <= MAX_COMPACTED_EXTENT_COUNT
+            })?;
+        }
+        match row_count <= MAX_COMPACTED_EXTENT_COUNT {
+            true => Ok(FileRanges { extents, ..*copies }),
+            false => Err(Error::Conflict),
+        }
     }
 
     /// The stripes whose bytes `content` can replace.
@@ -217,6 +237,26 @@ pub(crate) fn commit_records(
         store_record(applier, stripe, record, references);
     }
     Ok(())
+}
+
+/// Commits `records` if `compact`, which commits their stripes, succeeds.
+pub(crate) fn compact_with_records(
+    applier: &mut Applier,
+    records: CompactionRecords,
+    compact: impl FnOnce(&mut Applier) -> Result<()>,
+) -> Result<()> {
+    if records.has_failed {
+        return Err(Error::Conflict);
+    }
+    let mut references = ReferenceChanges::default();
+    for (_, record) in &records.stripes {
+        packs::declare_packer_stripe(applier, *record, &mut references).or(Err(Error::Conflict))?;
+    }
+    compact(applier)?;
+    for (stripe, record) in records.stripes {
+        store_record(applier, stripe, record, &mut references);
+    }
+    stripes::apply_references(applier, references, GarbageQueue::RetainedStripes)
 }
 
 fn store_record(

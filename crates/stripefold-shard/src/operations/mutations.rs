@@ -11,6 +11,7 @@ use stripefold_protocol::{Entry, Errno, FileKind, InodeId, Name, Result, Session
 use crate::applier::Applier;
 use crate::command::{Outcome, Progress};
 use crate::data::commits;
+use crate::data::move_records;
 use crate::garbage;
 use crate::namespace::leases::{ownership, write_leases};
 use crate::namespace::{cycle_checks, directories, inodes, placement, usage};
@@ -152,8 +153,10 @@ fn dispatch_operation(
             }
             commits::commit_file(applier, session, record, changes, attributes)?;
         }
-        Operation::Compact { inode, data_version, changes } => {
-            commits::compact_extents(applier, session, inode, data_version, changes)?
+        Operation::Compact { inode, data_version, changes, records } => {
+            move_records::compact_with_records(applier, records, |applier| {
+                commits::compact_extents(applier, session, inode, data_version, changes)
+            })?
         }
         Operation::SetXattr { inode, name, value, condition } => {
             inodes::set_xattr(applier, inode, name, value, condition)?

@@ -163,7 +163,10 @@ fn compaction_conflicts_only_with_changes_of_its_range() {
     let before = cluster.get_inode(inode).unwrap();
     let compact = |cluster: &mut TestCluster, offset, sequence| {
         let changes = vec![FileChange::Write { offset, data: build_data(sequence, 100) }];
-        cluster.mutate(SHARD, 0, Operation::Compact { inode, data_version, changes }).map(drop)
+        let records = Default::default();
+        cluster
+            .mutate(SHARD, 0, Operation::Compact { inode, data_version, changes, records })
+            .map(drop)
     };
     assert_eq!(compact(&mut cluster, 100, 21), Err(Error::Conflict));
     assert_eq!(compact(&mut cluster, 0, 22), Ok(()));

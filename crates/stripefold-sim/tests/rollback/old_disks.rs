@@ -536,6 +536,45 @@ fn accepted_rollback_to_any_copy_keeps_a_file_that_was_appended_to_between_its_m
     }
 }
 
+/// The mount merges the extents of the log when they are 64, and then again with further ones.
+#[test]
+fn accepted_rollback_keeps_a_log_whose_extents_a_mount_has_merged() {
+    const RECORD_LENGTH: usize = 3000;
+    let content = generate_content(1, 700 * RECORD_LENGTH);
+    // Without and with a repacking of the merged extent.
+    for (record_count, repack_age) in [(70, 3600 * SECOND), (70, 30 * SECOND), (700, 3600 * SECOND)]
+    {
+        let mut options = ClusterOptions::default();
+        options.settings.repack_age = repack_age;
+        run_scenario_with_options(options, async |fixture| {
+            let (writer, location) =
+                (&fixture.writer, create_location(fixture.directories[0], "log"));
+            let (file, mut old_disks) = (writer.create_file(&location).await.unwrap(), Vec::new());
+            for (index, record) in content.chunks(RECORD_LENGTH).take(record_count).enumerate() {
+                if index == 10 {
+                    old_disks = copy_disks(&fixture.metadata);
+                }
+                writer.client.append(file.handle, record).await.unwrap();
+                writer.client.fsync(file.handle).await.unwrap();
+                fixture.world.sleep(SECOND / 20).await;
+            }
+            let inode = file.inode;
+            file.close().await.unwrap();
+            fixture.world.sleep(2 * RECOVERY_TIMEOUT).await;
+            assert!(writer.get_attributes(inode).await.unwrap().extent_count < 64);
+            check_references(&fixture.cluster).await.unwrap();
+            fixture.return_to_copy(&old_disks).await;
+            run_repair(&fixture).await.unwrap();
+            // The sweep follows the repair.
+            fixture.world.sleep(RECOVERY_TIMEOUT).await;
+            let result = fixture.start_mount().await.unwrap().read_file(inode).await;
+            let result = result.map(|bytes| bytes == content[..10 * RECORD_LENGTH]);
+            assert_eq!(result, Ok(true), "the log is lost after {record_count} records");
+            check_references(&fixture.cluster).await.unwrap();
+        });
+    }
+}
+
 #[test]
 fn accepted_rollback_gives_no_later_bytes_to_a_file_that_has_moved_twice() {
     let change_files = async |fixture: &Fixture| {

@@ -6,6 +6,7 @@ use std::sync::atomic::Ordering;
 use stripefold_protocol::timing::Tunable;
 use stripefold_protocol::{Errno, Error, ExtentData, Result, Stripe};
 use stripefold_shard::{FileRanges, GarbageItem, GarbageQueue, Reader};
+use tokio::sync::RwLock;
 
 use super::packing::{MAX_PACK_EXTENT_COUNT, PACKING_INTERVAL, PackContent, Packer};
 use crate::leader::Leader;
@@ -71,8 +72,9 @@ fn split_files(files: Vec<FileRanges>) -> Vec<Vec<FileRanges>> {
 }
 
 impl Packer {
-    pub async fn run_compaction(mut self) {
-        let leader = self.leader.clone();
+    pub async fn run_compaction(self) {
+        let (leader, packer) = (self.leader.clone(), Arc::new(RwLock::new(self)));
+        *leader.packs.compaction_packer.lock() = Arc::downgrade(&packer);
         let mut clock = IndexClock::new(MIN_SPARSE_AGE.get_value());
         let mut cursor = Cursor { queue: GarbageQueue::SparsePacks, index: 0 };
         let mut worker = leader.create_worker("compact a pack of shard");
@@ -82,10 +84,10 @@ impl Packer {
             let old_index = clock.advance(leader.runtime.now(), index);
             let last_index = if leader.garbage.is_urgent() { index } else { old_index };
             let result = match has_garbage {
-                true => self.compact_batch(&mut cursor, last_index, max_count).await,
+                true => packer.read().await.compact_batch(&mut cursor, last_index, max_count).await,
                 false => Ok(0),
             };
-            self = self.fence_stripes().await;
+            Self::fence_shared_stripes(&packer).await;
             // Nearly full nodes can have room for a shorter pack, which then frees more.
             if result == Err(Errno::NoSpace.into()) && max_count > 1 {
                 max_count /= 2;

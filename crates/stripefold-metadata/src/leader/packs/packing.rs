@@ -12,6 +12,7 @@ use stripefold_shard::{
     collect_reads,
 };
 use stripefold_stripes::PackStore;
+use tokio::sync::RwLock;
 
 use super::MAX_PACKING_LAG;
 use crate::leader::Leader;
@@ -23,6 +24,8 @@ pub const PACKING_INTERVAL: Tunable = Tunable::from_millis(500);
 pub const MAX_PACK_FILE_COUNT: usize = 512;
 pub const MAX_PACK_EXTENT_COUNT: usize = 4096;
 const MAX_CONCURRENT_PACKS: usize = 4;
+/// The shard has a row in memory for each of them.
+const MAX_UNFENCED_STRIPE_COUNT: u64 = 1024;
 /// Limits the time for which a read holds the shard's lock.
 const WINDOWS_PER_READ: usize = 32;
 
@@ -130,6 +133,19 @@ impl Packer {
             return self;
         }
         Self::begin(self.leader, self.source).await
+    }
+
+    /// Like [`Self::fence_stripes`]. It waits for the other users only once there are many stripes.
+    pub async fn fence_shared_stripes(packer: &RwLock<Self>) {
+        let stripe_count = packer.read().await.stripe_count.load(Ordering::Relaxed);
+        let guard = match stripe_count {
+            0 => None,
+            1..MAX_UNFENCED_STRIPE_COUNT => packer.try_write().ok(),
+            _ => Some(packer.write().await),
+        };
+        if let Some(mut packer) = guard {
+            *packer = Self::begin(packer.leader.clone(), packer.source).await;
+        }
     }
 
     async fn run_packing(mut self) {

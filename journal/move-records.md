@@ -23,10 +23,19 @@ this loses all earlier bytes of an appended file. So each range also names its s
 
 A move fails if such a record is unavailable. It goes on without a lost one, which would otherwise stop the compaction of its shard for good.
 
-The same test stopped storage nodes after their listing. The repair took an unavailable record for a deleted one, and the sweep then deleted its stripe. It now fails instead.
+A mount's merge of short extents also moves bytes, and at first [had no record](bugs/rollback-lost-merged-logs.md).
+
+| Option for a merge | Verdict |
+|---|---|
+| The mount writes the record | It needs a new request, and leaves out restricted mounts and those of 0.5.0 |
+| An id in the mount's session | A repeated request would write other bytes under the same id (I1) |
+| The leader commits the record in an entry of its own | A failover between the two entries loses or leaks it |
+| **The leader writes it with the packer of sparse packs, and the merge's entry commits it** | No change of a format. A merge waits for one more short write |
+
+An independent test stopped storage nodes after their listing. The repair took an unavailable record for a deleted one, and the sweep then deleted its stripe. It now fails instead.
 
 A record can belong to a failed write, or to a stripe whose deletion had begun. So the repair compares the health of both stripes, and reports no missing
 fragment as damage. The mark of a record is in the session of its id and not in the sequence, because a restricted client chooses its own sequences.
 
-**Cost.** One more short stripe per moved stripe, with m + 1 copies, and one more key. A later move reads that stripe. `repair` waits until each storage node has scanned its index.
+**Cost.** One more short stripe per moved or merged stripe, with m + 1 copies, and one more key, which each deletion of a stripe looks up. A later move reads that stripe. `repair` waits until each storage node has scanned its index.
 Neither was measured at scale.

@@ -16,4 +16,6 @@ their errors. The stripe's intact blocks would also stay without parity while th
 By reading, a move copies no fragment with a corrupt block, so a drain would then also delete its intact blocks, and with them readable files of a pack.
 A fix has to copy such fragments first.
 
+The health is also true: the other blocks of that stripe are readable and have no parity. Only a rebuild of single blocks, with a stored mark for the lost ones, could restore it. Until then, releasing the backup or removing the clone ends the state.
+
 **Test.** `known_issue_accepted_loss_ends_although_a_damaged_stripe_stays_referenced`.

@@ -31,14 +31,15 @@ The [manual](../docs/known-issues.md) lists the open bugs with their tests. This
 | `sendfile` and read-only mappings lag without a lock | The lease of the size would do, but triples remote commits and needs an entry per open |
 | Appends of a hidden caller tear inside a page, or if the writer starves for 2 s between parts; a moved mount trusts a reply from before an open | Not attempted, and no tests. Helpers could find a moved mount through `mountinfo` |
 | False `EPERM` for `unlink`, `rename` and `link` after a remote `chown` | The kernel refuses without a request. A name must not outlast the lease of its inode's attributes |
-| A former lock holder's lookups and `stat` are not checked against [the barriers](lock-barriers.md) | Only reads of data are. Known only by reading |
-| A killed hidden caller's change outlasts its lock; `flock -n` waits for the last holder's writes | Not attempted. For the second, a refusal would be a false `EAGAIN`, and a grant would hide writes |
+| A killed hidden [`tree` command](bugs/killed-command-outlasted-posix-lock.md) outlasts its POSIX lock | Three designs fail. Hold the lock until the caller has polled twice more, if a stopped caller can be told from a dead one |
+| A delayed change of a [holder of 0.5.0](bugs/former-holder-passed-other-shards.md) outlasts its lock | A barrier [fenced healthy mounts](bugs/barrier-fenced-previous-release.md) of that release. No fix is left |
+| `flock -n` waits for the last holder's writes | Not attempted. A refusal would be a false `EAGAIN`, and a grant would hide writes |
 | A jump of the clocks during a restart of all metadata nodes misorders times | Nodes now [store a slew](times.md#a-restart-during-a-slew), which misses one that begins then. Mounts could send their time, but any client could then move it ahead |
 | `maintenance_end` is a wall time | Not attempted, and no test |
-| A mount that returns late misses the [rollback](rollback.md) of only its last seconds | Put the token of the term into each reply, and keep the checkpoints in `restart-mount` |
+| A mount that [returns late](bugs/late-mount-missed-a-rollback.md) misses the rollback of only its last seconds, or of a few entries | A token in each reply is not enough: an ideal checkpoint missed the loss in 20 of 20 schedules. That report lists the three changes that it needs |
 | A copy of the metadata disks loses a changed file after more moves than a record holds | [Move records](move-records.md) repeat about 30,000 earlier ranges. More was not attempted. The moves of 0.5.0 have no record, and so no fix |
 | Renames that are logged under a write lease have no admission on full metadata disks; the paths of `fsck` are quadratic in the depth | Not attempted, and no tests |
-| A metadata node does not start with a corrupt journal or manifest, or a corrupt record of its last minute | Not attempted. It could start as a passive copy |
+| A metadata node does not start with a corrupt journal or manifest, or a [corrupt record of its last minute](bugs/recent-corrupt-log-record-stops-a-node.md) | Only analyzed. It could start as a passive copy |
 | An [`fallocate`](bugs/impossible-fallocate-purged-garbage.md) between the free space and the capacity purges garbage | Not attempted. Nothing counts the bytes of unlinked files and unused images |
 | [Stores to closed mappings](unreported-losses.md) are lost without an error on other mounts | Not attempted. That page has the cost of a mark in the inode |
 | A page [loaded over an own write](bugs/page-loaded-over-own-write-loses-stores.md) loses interleaved stores after 1 MiB of later small commits | Fetching forgotten extents cost two requests per commit, and failed again after 16 MiB. Let write-backs list their changed runs |
@@ -50,13 +51,13 @@ The [manual](../docs/known-issues.md) lists the open bugs with their tests. This
 | A policy keeps its setter's groups | Not attempted. The cluster has no user database |
 | [`ESTALE` in a user's own overlay](bugs/overlay-file-is-stale-after-memory-pressure.md) after memory pressure | The ordinary connection does not know the path of an inode that the kernel has forgotten |
 | With a [slow disk in the only quorum](bugs/slow-disk-in-the-only-quorum.md), calls of two commits fail, and so do calls within 21 s of a restart | Plain calls pass in 300 seeds. The restart is not traced |
-| A dead holder's lock does not pass on while any shard is down | [Designed, and not built](lock-barriers.md#cost): a mount that runs jobs would soon register every shard |
-| A mount takes 600 to 675 MiB for a million cached inodes, and the manual test of 320 MiB would fail | A revoked name keeps about 135 bytes until its timeout. Keep one record for a whole evicted directory |
+| A lock does not pass on while a shard is down, after its holder's death or failed rename | [No rule without a clock](lock-barriers.md) is known. A mount that runs jobs would soon register every shard |
+| The manual test of a mount's memory measures 328 MiB in a debug build, against its limit of 320 | A name whose timeout runs takes about 400 bytes. A limit on those would slow large walks |
 | A job's ACL cannot name another user | [Mapping foreign ids](job-groups.md) would let the job assume them |
 | [Root's files in a workspace](bugs/temporary-tree-with-foreign-directory.md) stay | The command removes what its user can, and renames the rest. Each further option gives that user a new right |
 | A restricted owner that [loses its access](bugs/lost-access-fenced-a-restricted-owner.md) is fenced | Five fixes were traced, and none was built. Recalling the leases of the path needs a new kind of lease |
 | A job [writes into the replacement of its path](bugs/detached-workspace.md) on a local disk, behind `hidepid`, or while its supervisor is stopped | `EBUSY` was built, and cannot refuse another mount's rename. Failing the delayed calls hit unrelated processes. A connection per job is left |
-| A job's children [survive](bugs/job-process-cleanup.md) a kill of both supervisors | A watchdog killed unrelated processes. It needs a cgroup per job |
+| A job's children [survive](bugs/job-process-cleanup.md) a kill of both supervisors | A watchdog killed unrelated processes, and a PID namespace gives all jobs equal ids. It needs a cgroup per job |
 | A false `EIO` after two truncations | By reading, the escape from their deadlock ends the lease. Let the other mount's next `fsync` wait for the skipped revocation |
 | A hung disk blocks the thread that detects it, or a log file | Known only by reading, and no test |
 | Metadata of a directory key is dropped with status 200 | Refusing it would break s3fs |
@@ -66,7 +67,8 @@ The [manual](../docs/known-issues.md) lists the open bugs with their tests. This
 | A squashed gateway cannot create its staging directory in a root that only root can write | Not attempted. The nodes refuse it that change |
 | An `O_PATH` descriptor gets `ESTALE`, and a [cached former name keeps space](bugs/descriptors-without-open-became-stale.md) | Pinning fewer files gave more `ESTALE`, and was undone. Record whether the kernel has a second name of the inode |
 | An import from a [renamed working directory](bugs/working-directory-without-a-path.md) is refused | It looks like a removed tree. The mount would have to look up each name |
-| A file that outlives its clone changes its [inode number](inode-numbers.md) | Not attempted. Keep a record for as long as the attachment |
+| A pass removes one of several names during a [successful `utimensat`](bugs/expiry-removed-files-after-a-successful-open-or-utimensat.md); `--local-writes` refuses foreign ACLs, gives `ENOTSUP` for an absent attribute, and keeps its files after the mount's death | Not attempted |
+| A file that outlives its clone changes its [inode number](inode-numbers.md), and a new clone can reuse one | Not attempted. Keep a record for as long as the attachment |
 | The mtime of a [hot split directory](bugs/hot-directory-showed-synthetic-times.md) goes back by under 1 µs; a refused move and a [`close`](bugs/close-changed-a-shown-ctime.md) change times | Not attempted |
 | A clone's [atime](bugs/clone-files-kept-their-atime.md) lags 10 minutes | An earlier update would store each file that a short job reads |
 | No [`EDEADLK`](bugs/lock-deadlocks.md) | Not attempted. It needs a search through the mounts, and `/proc` to exclude the locks of open file descriptions |
@@ -120,8 +122,8 @@ These reports say why the kernel prevents a fix: [the position after an append](
 | `close` gives `EIO` after stores of two mounts beside `pwrite`, `fallocate` and a copy | Once in 940 random sequences, and not in two replays |
 | A restore needs `--accept-data-loss` for a backup from just after the deletion of lost files; `fsck` does not check move records | Seen once; by reading |
 | A write stalls for 17 to 33 s when all established connections are dropped silently | No call failed. 0.5.0 does the same |
-| SQLite had another row count among 32 starved mounts | Once, in a run that killed four waiting writers, whose rows probably explain it |
 | A rebuild stalls while two nodes are dead and a third hardly runs | Seen once for 130 s, and not in four reruns |
+| A former lock holder's `stat` of a directory and its extended attributes are not checked against the barriers; an explicit unlock does not wait for a killed hidden child | Known only by reading |
 | `resolve_load` keeps a base that differs from its reply | Known only by reading |
 | A lookup that fails in an outage detaches the mounts below it | Linux 7.3 keeps them. By their source, older kernels do not |
 | A slow receiver holds all snapshot permits of a sender | Two empty nodes of five, one at 0.6 or 2 Mbit/s: the other had its snapshots within about 15 s |
@@ -132,7 +134,6 @@ These reports say why the kernel prevents a fix: [the position after an append](
 | A killed process's `write` or `fchmod` takes effect after a silent owner's session has ended | Seen once; the manual allows it |
 | A write within the round trip of a refused `O_TRUNC` open or hole is discarded | Known only by reading; `close` reports it |
 | A pause of a mount [still fails a call](bugs/pause-failed-locks-changes-and-clone-reads.md) with `EIO` | One `chmod` in 60 pauses; not traced. By reading, the deadlines of waits for space, for an image's memory and for the creation of `/.snapshots` still count a pause |
-| A killed caller that is hidden in `/proc` changes a file after its lock has passed on | Known only by reading, for a [child](bugs/killed-child-outlasted-parents-lock.md) and a [command](bugs/killed-command-outlasted-posix-lock.md) |
 | The kernel's [link count](bugs/kernel-link-count-reached-zero.md) reaches 0 if no helper can run, or the remover is starved for 1 s | Known only by reading |
 | `restart-mount` fails with `EIO` after a restore; nodes log a negative usage during downgrades | Each seen once, and not traced. The manual requires a new mount, and `fsck` was clean |
 | A rollback trusts outdated storage nodes that are a quorum of their own map | It [does](bugs/rollback-counted-empty-storage-disks.md), and lost no file with six outdated nodes of eight |

@@ -63,6 +63,7 @@ The [manual](../docs/known-issues.md) lists the open bugs with their tests. This
 | Metadata of a directory key is dropped with status 200 | Refusing it would break s3fs |
 | A [hidden name of `files put`](bugs/files-put-left-staged-file.md) can stay where no temporary tree fits | Do not charge it to the quota |
 | A sync cannot [replace a directory with a file](bugs/gateway-keeps-empty-directory-of-a-key.md) | Removing any empty directory would destroy its ACL, quota and policies. Mark the directories that uploads create |
+| `rclone move` [through a symlink](bugs/gateway-moved-a-file-onto-itself.md) deletes the only copy | It sends only a delete. Hiding symlinks from reads would end that, but downloads of `latest/` need them |
 | A [region with capitals](bugs/gateway-refuses-region-with-capitals.md) gets 400 | Not attempted. It needs a change of `s3s` |
 | A squashed gateway cannot create its staging directory in a root that only root can write | Not attempted. The nodes refuse it that change |
 | An `O_PATH` descriptor gets `ESTALE`, and a [cached former name keeps space](bugs/descriptors-without-open-became-stale.md) | Pinning fewer files gave more `ESTALE`, and was undone. Record whether the kernel has a second name of the inode |

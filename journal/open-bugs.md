@@ -20,6 +20,7 @@ The [manual](../docs/known-issues.md) lists the open bugs with their tests. This
 | [Lookups of hard links in clones](bugs/lookup-in-clone-failed-on-full-disks.md) get `ENOSPC` on full metadata disks | Derive a link's inode id from the image |
 | A leader acts on a [lost record](bugs/leader-replicated-damaged-record.md) | Link each record to its successor, in a new format. Counting a directory's entries protected only names |
 | [`fsck` of a large, changed clone, and many unlinks in clones, on full metadata disks](bugs/clones-on-full-metadata-disks.md) | Let `fsck` accept unstored inodes of a partly lazy directory. Remove a lazy name by splitting its run |
+| Any deletion [delays each `ENOSPC`](bugs/deletions-delay-enospc-on-full-metadata-disks.md) on full metadata disks by 60 s | Not attempted, and no test. Wait only while the space grows |
 | A [rename into a former child](bugs/rename-into-a-former-child.md) | Let a helper walk the child's new path, and repeat the call |
 | A [sticky removal](bugs/sticky-removal-in-a-user-namespace.md) by root in another PID namespace gets `ESTALE` | Assume its capabilities as `find_credentials` does, which would skip the repeated check for user 0 without them |
 | Streams on 400 nodes are [still slower](full-size-0.6.0.md#after-the-changes) than those of `d3fe7e2c`, and their slowest machines than those of 0.5.0 | [Avoiding slow hosts](slow-hosts.md) did not show there. Open all connections when a stream begins |

@@ -2,6 +2,7 @@
 
 use std::ops::Range;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicI32, Ordering::Relaxed};
 use std::time::Duration;
 
 use bytes::{Buf, Bytes};
@@ -23,7 +24,7 @@ pub struct KernelFile {
     pub inode: Arc<KernelInode>,
     pub(super) handle: u64,
     kernel: Arc<Kernel>,
-    flags: i32,
+    flags: AtomicI32,
     reply_flags: FopenFlags,
 }
 
@@ -31,7 +32,7 @@ impl Drop for KernelFile {
     fn drop(&mut self) {
         let is_directory = self.inode.kind == FileKind::Directory;
         let opcode = if is_directory { Opcode::Releasedir } else { Opcode::Release };
-        let message = self.encode_request(opcode, &[self.flags as u64, 0]);
+        let message = self.encode_request(opcode, &[self.get_flags() as u64, 0]);
         drop(self.kernel.connection.send_message(0, message));
     }
 }
@@ -48,9 +49,18 @@ impl KernelFile {
             inode: inode.clone(),
             handle: reply.get_u64_le(),
             kernel: kernel.clone(),
-            flags: flags & !(libc::O_CREAT | libc::O_EXCL),
+            flags: (flags & !(libc::O_CREAT | libc::O_EXCL)).into(),
             reply_flags: FopenFlags::from_bits_retain(reply.get_u32_le()),
         })
+    }
+
+    fn get_flags(&self) -> i32 {
+        self.flags.load(Relaxed)
+    }
+
+    /// `F_SETFL`, which sends no request.
+    pub fn set_append_flag(&self) {
+        self.flags.fetch_or(libc::O_APPEND, Relaxed);
     }
 
     fn is_direct(&self) -> bool {
@@ -64,11 +74,12 @@ impl KernelFile {
 
     pub(super) fn encode_read(&self, offset: usize, length: usize, is_direct: bool) -> Message {
         let length = pack_fields(length as u32, if is_direct { FUSE_READ_LOCKOWNER } else { 0 });
-        self.encode_request(Opcode::Read, &[offset as u64, length, 0, self.flags as u64])
+        self.encode_request(Opcode::Read, &[offset as u64, length, 0, self.get_flags() as u64])
     }
 
     pub(super) fn encode_write(&self, offset: usize, data: &[u8], flags: WriteFlags) -> Message {
-        let open_flags = if flags == WriteFlags::FUSE_WRITE_CACHE { 0 } else { self.flags as u64 };
+        let open_flags =
+            if flags == WriteFlags::FUSE_WRITE_CACHE { 0 } else { self.get_flags() as u64 };
         let words = [offset as u64, pack_fields(data.len() as u32, flags.bits()), 0, open_flags];
         self.encode_request(Opcode::Write, &words).add_bytes(data)
     }
@@ -256,7 +267,8 @@ impl Thread {
     pub async fn write_range(&self, file: &KernelFile, offset: usize, data: &[u8]) -> Result<()> {
         self.run_system_call((libc::SYS_pwrite64, 0), async {
             let (inode, _lock) = (&file.inode, file.inode.lock.write().await);
-            let start = if file.flags & libc::O_APPEND != 0 { inode.get_size() } else { offset };
+            let start =
+                if file.get_flags() & libc::O_APPEND != 0 { inode.get_size() } else { offset };
             if file.is_direct() {
                 return self.write_directly(file, start, data).await;
             }
@@ -315,7 +327,7 @@ impl Thread {
         if file.is_direct() {
             self.kernel.invalidate_pages(&file.inode, ALL_BYTES).await;
         }
-        if file.flags & libc::O_ACCMODE == libc::O_RDWR {
+        if file.get_flags() & libc::O_ACCMODE == libc::O_RDWR {
             file.inode.state.lock().mapped_files.push(Arc::downgrade(file));
         }
     }

@@ -500,7 +500,7 @@ fn known_issue_write_back_beyond_the_buffer_ends_in_an_outage() {
 #[test]
 #[should_panic(expected = "the stores stay unsaved")]
 fn known_issue_delayed_stores_are_saved_although_space_returns_later_to_two_nodes() {
-    run_test(1, limit_capacity, async |fixture| {
+    run_test(4, limit_capacity, async |fixture| {
         let (client, data) = (&fixture.writer, fixture.generate_data(24 * MIB));
         let (inode, handle) = map_and_close_file(fixture, data.len()).await;
         assert!(client.get_statistics().await.unwrap().available_bytes > 26 * MIB as u64);
@@ -510,9 +510,15 @@ fn known_issue_delayed_stores_are_saved_although_space_returns_later_to_two_node
             }
         };
         set_capacity(MIB / 2);
-        client.get_open_files().write_back_pages(handle, 0, &data).await.unwrap();
-        assert_eq!(client.fsync(handle).await, Err(Errno::NoSpace.into()));
-        fixture.world.sleep(OUTAGE_DURATION / 3).await;
+        // Concurrent uploads could refuse each other before the nodes are full.
+        let mut result = Ok(());
+        for (offset, part) in (0..).step_by(MIB).zip(data.chunks(MIB)) {
+            client.get_open_files().write_back_pages(handle, offset, part).await.unwrap();
+            if result.is_ok() {
+                result = client.fsync(handle).await;
+            }
+        }
+        assert_eq!(result, Err(Errno::NoSpace.into()));
         set_capacity(1024 * MIB);
         let wait = client.wait_for_stores();
         let result = fixture.world.get_runtime().run_with_timeout(OUTAGE_DURATION, wait).await;

@@ -888,3 +888,23 @@ fn store_beside_starved_stat(visibility: Visibility) {
         assert_eq!(mapper.read_range(&file, 250..251).await.unwrap(), [2], "lost store");
     });
 }
+
+#[test]
+#[should_panic(expected = "the append is torn")]
+fn known_issue_split_append_is_atomic_although_its_writer_starves_between_the_parts() {
+    // This seed selects hidden callers.
+    run_on_mapped_file(1, async |(thread, file), (other, handle)| {
+        file.set_append_flag();
+        thread.delay_next_reply(Duration::from_secs(5));
+        let append_remotely = async {
+            thread.kernel.world.sleep(Duration::from_secs(3)).await;
+            other.client.append(handle, &[3]).await?;
+            other.client.fsync(handle).await
+        };
+        futures::try_join!(thread.write_range(file, 0, &[2; PAGE_SIZE]), append_remotely).unwrap();
+        thread.sync_file(file).await.unwrap();
+        let data = thread.read_range(file, ALL_BYTES).await.unwrap();
+        assert_eq!(data.len(), 101 + PAGE_SIZE);
+        assert!([data[100], data[100 + PAGE_SIZE]].contains(&3), "the append is torn");
+    });
+}

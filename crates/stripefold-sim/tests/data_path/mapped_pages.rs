@@ -464,20 +464,38 @@ fn disjoint_store_is_refused_after_the_shard_has_forgotten_the_other_write() {
         1,
         |_| {},
         async |fixture| {
-            let (inode, _) = fixture.write_file(MIB).await;
-            let (client, handle) = (&fixture.reader, open_file(&fixture.reader, inode).await);
-            let change_ranges = async |count: u64| {
-                for index in 0..count {
-                    client.write(handle, index % 1000 * 1000, &[1]).await.unwrap();
-                    if index % 1000 == 999 {
-                        client.fsync(handle).await.unwrap();
-                    }
-                }
-            };
-            assert!(is_disjoint_store_saved(fixture, async || change_ranges(30_000).await).await);
-            assert!(!is_disjoint_store_saved(fixture, async || change_ranges(33_000).await).await);
+            assert!(is_disjoint_store_saved_after_changes(fixture, 30_000).await);
+            assert!(!is_disjoint_store_saved_after_changes(fixture, 33_000).await);
         },
     );
+}
+
+#[test]
+#[should_panic(expected = "the store was refused")]
+fn known_issue_disjoint_store_is_saved_after_the_shard_has_forgotten_the_other_write() {
+    run_test(
+        1,
+        |_| {},
+        async |fixture| {
+            let is_saved = is_disjoint_store_saved_after_changes(fixture, 33_000).await;
+            assert!(is_saved, "the store was refused");
+        },
+    );
+}
+
+/// [`is_disjoint_store_saved`] with `change_count` changes to another file before the write-back.
+async fn is_disjoint_store_saved_after_changes(fixture: &Fixture, change_count: u64) -> bool {
+    let (inode, _) = fixture.write_file(MIB).await;
+    let (client, handle) = (&fixture.reader, open_file(&fixture.reader, inode).await);
+    let change_ranges = async || {
+        for index in 0..change_count {
+            client.write(handle, index % 1000 * 1000, &[1]).await.unwrap();
+            if index % 1000 == 999 {
+                client.fsync(handle).await.unwrap();
+            }
+        }
+    };
+    is_disjoint_store_saved(fixture, change_ranges).await
 }
 
 #[test]

@@ -5,8 +5,10 @@ use std::time::Duration;
 use futures::future::{join, join_all};
 use stripefold_client::{AllocateMode, Client, RevalidationCause, SeekTarget};
 use stripefold_protocol::{Errno, InodeId, MAX_FILE_SIZE, Settings};
+use stripefold_sim::create_location;
 
 use crate::fixture::*;
+use crate::space::{fill_cluster, limit_capacity};
 
 fn use_small_write_buffer(settings: &mut Settings) {
     settings.write_buffer_size.0 = MIB as u64;
@@ -283,4 +285,40 @@ fn size_during_the_commit_of_an_append_includes_it_and_the_resize_of_another_mou
             }
         },
     );
+}
+
+#[test]
+#[should_panic(expected = "the close has changed the ctime")]
+fn known_issue_close_keeps_the_ctime_of_a_last_unlink_that_follows_a_write() {
+    run_test(
+        1,
+        |_| {},
+        async |fixture| {
+            let mount = fixture.cluster.add_mount("mount").await;
+            let (client, location) = (&mount.client, create_location(InodeId::ROOT, "file"));
+            let inode = mount.write_file(&location, &[1; 100]).await.unwrap();
+            let handle = open_file(client, inode).await;
+            client.write(handle, 0, &[2]).await.unwrap();
+            fixture.sleep_milliseconds(1).await;
+            mount.unlink(&location).await.unwrap();
+            let read_ctime = async || client.get_attributes(inode).await.unwrap().inode.ctime;
+            let expected = read_ctime().await;
+            client.flush(handle, 0).await.unwrap();
+            assert_eq!(read_ctime().await, expected, "the close has changed the ctime");
+        },
+    );
+}
+
+#[test]
+#[should_panic(expected = "the range was not reserved")]
+fn known_issue_allocated_range_is_written_on_a_full_cluster() {
+    run_test(1, limit_capacity, async |fixture| {
+        let (client, (_, handle)) = (&fixture.writer, fixture.create_file().await);
+        let data = fixture.generate_data(8 * MIB);
+        client.allocate(handle, 0, data.len() as u64, AllocateMode::Extend).await.unwrap();
+        fill_cluster(&fixture.cluster.add_mount("mount").await, "other").await;
+        let result = client.write(handle, 0, &data).await.and(client.fsync(handle).await);
+        assert_ne!(result, Err(Errno::NoSpace.into()), "the range was not reserved");
+        result.unwrap();
+    });
 }

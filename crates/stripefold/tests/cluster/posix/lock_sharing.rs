@@ -197,6 +197,18 @@ impl Drop for SqliteConnection {
 }
 
 #[test]
+#[should_panic(expected = "the second mount was refused")]
+fn known_issue_sqlite_with_a_write_ahead_log_is_used_on_two_mounts() {
+    let cluster = TestCluster::start();
+    let [a, b] = cluster.get_mounts();
+    run_script(&a, "sqlite3 db 'pragma journal_mode = wal; create table log(n)'");
+    let [mut first, mut second] =
+        [&a, &b].map(|mount| SqliteConnection::open_database(mount, "db"));
+    assert!(first.insert_row());
+    assert!(second.insert_row(), "the second mount was refused");
+}
+
+#[test]
 fn sqlite_with_a_write_ahead_log_on_two_mounts_loses_no_commit() {
     let cluster = TestCluster::start();
     let [a, b] = cluster.get_mounts();

@@ -116,6 +116,13 @@ impl ShardCache {
         fn take_batch<T>(queue: &mut Vec<T>) -> Vec<T> {
             queue.drain(..queue.len().min(MAX_BATCH_LENGTH)).collect()
         }
+        // A repeated release must not tell the shard that the log of a later grant is empty.
+        let mut releases = std::mem::take(&mut self.leases_to_release);
+        releases.retain(|(key, _)| {
+            !key.is_write_lease()
+                || !self.has_lease(*key) && !self.log.overlay.has_directory(key.get_directory())
+        });
+        self.leases_to_release = releases;
         self.is_sending_leases =
             !self.keys_to_acquire.is_empty() || !self.leases_to_release.is_empty();
         let keys = take_batch(&mut self.keys_to_acquire);

@@ -190,7 +190,13 @@ async fn create_file_during_jump(
         a.client.sync_directory(location.0).await.unwrap();
         (location, inode)
     };
-    run_during_jump(scenario, create_file).await
+    let (location, inode) = run_during_jump(scenario, create_file).await;
+    // These creates keep the write lease until the shard has the corrected time.
+    for index in 0..SYNCHRONIZATION_DELAY.as_secs() {
+        scenario.sleep(Duration::from_secs(1)).await;
+        create_files(a, location.0, &index.to_string(), 1).await;
+    }
+    (location, inode)
 }
 
 fn block_replies(Scenario { cluster, a, .. }: &Scenario) {
@@ -200,11 +206,17 @@ fn block_replies(Scenario { cluster, a, .. }: &Scenario) {
 }
 
 /// The shard applies a `chmod` of the file, and `a` is paused before it has sent the `unlink`.
-async fn pause_before_unlink(scenario: &Scenario, (location, inode): &(Location, InodeId)) {
-    scenario.a.client.set_attributes(*inode, None, create_mode_change(0o600)).await.unwrap();
+/// Returns the ctime that the `unlink` requires.
+async fn pause_before_unlink(
+    scenario: &Scenario,
+    (location, inode): &(Location, InodeId),
+) -> Timestamp {
+    let change = scenario.a.client.set_attributes(*inode, None, create_mode_change(0o600));
+    let predicted_ctime = change.await.unwrap().inode.ctime;
     scenario.sleep(Duration::from_millis(100)).await;
     unlink_locally(&scenario.a, location);
     scenario.a.machine.pause();
+    predicted_ctime
 }
 
 #[test]
@@ -221,8 +233,10 @@ fn packing_of_a_file_is_no_conflict_after_a_clock_jump_and_hides_none() {
             };
             let file @ (location, inode) = &create_file_during_jump(scenario, block_packing).await;
             block_replies(scenario);
-            pause_before_unlink(scenario, file).await;
+            let predicted_ctime = pause_before_unlink(scenario, file).await;
             scenario.sleep(AFTER_SESSION_TIMEOUT).await;
+            let saved = b.client.probe_inode(*inode).await.unwrap();
+            assert!(saved.mode == 0o600 && saved.ctime != predicted_ctime, "{saved:?}");
             if has_conflict {
                 b.client.set_attributes(*inode, None, create_mode_change(0o400)).await.unwrap();
             }

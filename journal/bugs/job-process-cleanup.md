@@ -19,14 +19,17 @@ mount namespace. An independent test, run by a model, showed that it killed an u
 a process whose main thread had exited. Waiting for the end of both processes would only make the first rarer, since a namespace does not
 identify a job's processes. The mount cannot kill the job either: a kill by name ends it too, and it would send signals with root's rights for any user.
 
-The usual cause is a kill by name, so the supervisor now has the name `job-supervisor`. A pattern for the whole command line still matches both processes.
-A third subreaper would only move that limit.
+The usual cause is a kill by name, so the supervisor now has the name `job-supervisor`. It also overwrites its arguments, so no pattern for the command line matches both processes.
+A kill of both by their ids remains, and a third subreaper would only move that limit. A cgroup would identify the processes, but still needs a survivor to kill them.
+
+Only a PID namespace needs none. Tried as `unshare --pid --fork --kill-child --mount-proc` inside the job, it ended a daemon after the kill of both, for root and for an ordinary user.
+But the job's first process then had id 1 and process group 0, and no process outside could use an id that the job had written. So it is left to the user.
 
 Such a survivor, or any process with a descriptor of a finished `--local-writes` job, read the next snapshot's bytes once the mount had
 updated the view. The mount now counts a view's overlays, and `workspace run` releases one only after inotify has reported its end.
 
 Tests: `command_keeps_its_contract_for_root_and_another_user_needs_root`, `open_directory_of_a_finished_job_shows_no_later_snapshot_needs_root`,
 `killed_supervisor_spares_an_unrelated_process_in_the_namespace_of_its_job_needs_root`,
-`job_is_a_member_of_the_process_group_of_its_caller`, `job_ends_after_a_kill_by_the_name_of_the_program`,
+`job_is_a_member_of_the_process_group_of_its_caller`, `job_ends_after_a_kill_by_the_name_of_the_program`, `job_ends_after_a_kill_by_the_arguments_of_the_command`,
  and for the open part `known_issue_daemon_survives_a_kill_of_both_processes` and
 `known_issue_child_of_a_job_survives_a_kill_of_both_processes`.

@@ -284,7 +284,18 @@ pub fn list_leftovers(directory: &Path) -> Vec<String> {
         |path: PathBuf| String::from_utf8_lossy(&fs::read(path).unwrap_or_default()).into_owned();
     let mounts = read_text("/proc/self/mounts".into()).replace("\\040", " ");
     let processes = fs::read_dir("/proc").unwrap().flatten();
-    let commands = processes.map(|entry| read_text(entry.path().join("cmdline")));
+    let commands = processes.map(|entry| {
+        let command = read_text(entry.path().join("cmdline"));
+        if !command.starts_with("job-supervisor") {
+            return command;
+        }
+        // It has replaced its arguments, so its working directory and its environment identify it.
+        let environment = read_text(entry.path().join("environ"));
+        let variable =
+            environment.split('\0').find(|item| item.contains(directory.to_str().unwrap()));
+        let working_directory = entry.path().join("cwd").read_link().unwrap_or_default();
+        format!("job-supervisor {} {}", working_directory.display(), variable.unwrap_or_default())
+    });
     let lines = mounts.lines().map(String::from).chain(commands);
     lines.filter(|line| line.contains(directory.to_str().unwrap())).collect()
 }

@@ -4,7 +4,7 @@ use std::path::{Path, PathBuf};
 
 use super::support::*;
 use super::workspaces::run_fixture;
-use crate::harness::{TestCluster, create_directory, wait_until};
+use crate::harness::{TestCluster, create_directory, list_leftovers, wait_until};
 
 const OWNER: u32 = 1000;
 const OTHER_USER: u32 = 1001;
@@ -296,6 +296,22 @@ fn workspace_with_a_directory_of_root_frees_its_name_and_keeps_only_that_directo
     assert_eq!(run_script(&farm, list_files), "build build/output build/output/program");
     run_user_script(&farm, OWNER, &run_job("test -e build/own/file"));
     assert_eq!(list_names(farm.join("base")), ["build", "file"]);
+}
+
+#[test]
+fn supervisor_counts_as_a_leftover_until_its_job_has_ended_needs_root() {
+    let cluster = TestCluster::start();
+    let farm = create_farm(&cluster, OWNER, "touch file");
+    let has_supervisor =
+        || list_leftovers(&farm).iter().any(|line| line.starts_with("job-supervisor"));
+    let job = "stripefold workspace run base@main jobs/17 -- \
+        timeout 120 sh -c \"until test -e ../results/end; do sleep 0.1; done\"";
+    std::thread::scope(|scope| {
+        scope.spawn(|| run_user_script(&farm, OWNER, job));
+        wait_until("the supervisor runs", has_supervisor);
+        save_file(farm.join("results/end"), "").unwrap();
+    });
+    assert!(!has_supervisor());
 }
 
 #[test]

@@ -71,6 +71,13 @@ fn mount_without_file_handles_opens_a_file_that_has_shrunk_needs_root() {
 }
 
 #[test]
+fn mount_in_its_own_pid_namespace_cleans_up_after_sigterm_needs_root() {
+    let name = "sigterm_removes_the_mountpoint_of_the_views";
+    let output = run_command(&mut build_isolated_command("pid-namespace", ":", &[name]));
+    assert!(output.contains(&format!("{name} ... ok")), "{name} did not run");
+}
+
+#[test]
 fn kernel_caches_names_only_for_visible_threads() {
     let cluster = TestCluster::configure().with_mounts(1).start();
     let path = cluster.get_mountpoint(0).join("absent");

@@ -90,6 +90,28 @@ fn view_equals_its_source_and_outlives_deletion_and_restart() {
 }
 
 #[test]
+fn sigterm_removes_the_mountpoint_of_the_views() {
+    let cluster = TestCluster::configure().with_mounts(1).start();
+    let mount = cluster.get_mountpoint(0);
+    run_script(&mount, "mkdir tree; echo text > tree/file");
+    let (channel, view) = create_view(&mount, "tree first");
+    assert_eq!(run_script(&view, "cat file"), "text");
+    drop(channel);
+    let mut process_id = cluster.get_process("mount-0").pid.unwrap().to_string();
+    // In that mode the mount is a child of `unshare`, and its cleaner dies with it.
+    if get_mount_isolation().as_deref() == Some("pid-namespace") {
+        process_id =
+            fs::read_to_string(format!("/proc/{process_id}/task/{process_id}/children")).unwrap();
+    }
+    run_script("/".as_ref(), &format!("kill -TERM {process_id}"));
+    wait_until("the mount exits", || cluster.get_process("mount-0").pid.is_none());
+    let mountpoint = view.ancestors().nth(2).unwrap();
+    wait_until("the mountpoint is removed", || {
+        list_leftovers(mountpoint).is_empty() && !mountpoint.exists()
+    });
+}
+
+#[test]
 fn idle_view_is_updated_to_each_next_snapshot() {
     let cluster = TestCluster::start();
     let [a, _] = cluster.get_mounts();

@@ -11,6 +11,7 @@ mod evicted_pages;
 mod failures;
 mod file_size;
 mod fixture;
+mod full_metadata;
 mod latency;
 mod lock_refreshes;
 mod lost_writes;

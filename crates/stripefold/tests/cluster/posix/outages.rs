@@ -9,7 +9,7 @@ use rustix::process::Signal;
 
 use super::shared_mapping::SharedMapping;
 use super::support::*;
-use crate::harness::{ClusterBuilder, TestCluster, wait_until};
+use crate::harness::{ClusterBuilder, TestCluster, WAIT_TIMEOUT, generate_bytes, wait_until};
 use crate::operations::terminate_process;
 
 /// The two other nodes of [`configure_small_cluster`] cannot store a stripe.
@@ -98,6 +98,26 @@ fn stores_after_the_last_close_outlast_an_outage() {
         wait_until("the stores are saved", || {
             fs::read(b.join(&name)).is_ok_and(|saved| saved == content)
         });
+    }
+}
+
+#[test]
+#[should_panic(expected = "the mapping has lost stores")]
+fn known_issue_stat_keeps_the_stores_to_an_open_mapping_on_a_full_cluster() {
+    // Exceeds the capacity of all nodes.
+    const LENGTH: usize = 20 << 20;
+    let builder = TestCluster::configure().with_storage_nodes(4);
+    let cluster = builder.with_setting("storage_capacity=4MiB").start();
+    let path = cluster.get_mountpoint(0).join("file");
+    let (file, content) = (open_read_write(&path), generate_bytes(0, LENGTH));
+    file.set_len(LENGTH as u64).unwrap();
+    let mapping = SharedMapping::new(&file, LENGTH, true).unwrap();
+    mapping.store_bytes(0, &content);
+    path.metadata().unwrap();
+    // The pages can be dropped after `stat` has returned.
+    let deadline = Instant::now() + WAIT_TIMEOUT;
+    while Instant::now() < deadline {
+        assert!(mapping.load_bytes(0, LENGTH) == content, "the mapping has lost stores");
     }
 }
 

@@ -194,6 +194,15 @@ impl Directory {
         names
     }
 
+    /// Insertions leave the nodes of a B-tree half empty, and a walk revokes most names that it caches.
+    /// The work is linear in `revoked_count`.
+    pub fn compact_trees(&mut self, revoked_count: usize) {
+        if self.hazards.len().max(self.sources.len()) < 2 * revoked_count {
+            self.hazards = std::mem::take(&mut self.hazards).into_iter().collect();
+            self.sources = std::mem::take(&mut self.sources).into_iter().collect();
+        }
+    }
+
     pub fn has_hazards(&self) -> bool {
         !self.hazards.is_empty()
     }

@@ -327,12 +327,14 @@ impl State {
         let names = self
             .ensure_directory(directory)
             .take_names(|name, record| is_revoked(name, record.lease));
-        self.name_count -= names.len();
+        let revoked_count = names.len();
+        self.name_count -= revoked_count;
         for (name, record) in names.into_iter().filter(|(_, record)| !record.is_replaced) {
             let expiry = Expiry::At(min_expiry_time + record.timeout);
             self.add_hazard((directory, name), HazardKind::Revoked, expiry).1.answer =
                 Some(CachedAnswer::Target(record.entry.map(|entry| entry.inode)));
         }
+        self.ensure_directory(directory).compact_trees(revoked_count);
         // A hidden caller's LOOKUP is slow while the kernel has an old name of its inode.
         if self.has_hidden_callers && !self.ensure_directory(directory).sources.is_empty() {
             self.actions.purges.push(directory);

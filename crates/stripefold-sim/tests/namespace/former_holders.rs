@@ -204,6 +204,23 @@ fn former_holder_sees_no_name_and_no_size_of_the_next_holder() {
     }
 }
 
+/// Without the sleep hook, nothing tells the mount that its leases have ended.
+#[test]
+#[should_panic(expected = "the lookup has found a removed name")]
+fn known_issue_lookup_is_current_after_a_pause_with_stopped_clocks() {
+    run_default_scenario(async |scenario @ Scenario { a, b, .. }| {
+        let location = create_files(b, ROOT, "file", 1).await.remove(0);
+        while a.client.lookup_cached(ROOT, &location.1).is_none() {
+            a.lookup(&location).await.unwrap().unwrap();
+            scenario.sleep(PROPAGATION_DELAY).await;
+        }
+        block_replies(scenario, a);
+        a.machine.pause_with_stopped_clocks(b.unlink(&location)).await.unwrap();
+        let result = a.lookup(&location).await;
+        assert!(!matches!(result, Ok(Some(_))), "the lookup has found a removed name");
+    });
+}
+
 #[test]
 fn holder_looks_names_up_while_the_leader_of_its_lock_is_unreachable() {
     run_default_scenario(async |scenario @ Scenario { a: holder, b, .. }| {

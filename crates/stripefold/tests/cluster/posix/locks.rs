@@ -413,6 +413,33 @@ fn restart_ends_no_fence_under_a_running_job_needs_linux_6_9() {
     save_file(a.join("done"), "").unwrap();
 }
 
+#[test]
+#[should_panic(expected = "the script has continued after its fence")]
+fn known_issue_script_stays_fenced_after_a_restart_needs_linux_6_9() {
+    let cluster = TestCluster::configure()
+        .with_setting("session_timeout=3s")
+        .with_setting("lease_term=1s")
+        .start();
+    let [a, b] = cluster.get_mounts();
+    let script =
+        r#"exec 3> "$0/lock"; flock 3; echo; read; exec 3>&-; echo; read; : > "$0/result""#;
+    let mut command = Command::new("bash");
+    command.args(["-c", script]).arg(&a).stdin(Stdio::piped()).stdout(Stdio::piped());
+    let mut job = command.spawn().unwrap();
+    job.stdout.as_mut().unwrap().read_exact(&mut [0]).unwrap();
+    cluster.pause_process("mount-0");
+    open_read_write(b.join("lock")).lock().unwrap();
+    cluster.resume_process("mount-0");
+    assert_errno(save_file(a.join("done"), ""), libc::EIO);
+    job.stdin.as_mut().unwrap().write_all(b"\n").unwrap();
+    job.stdout.as_mut().unwrap().read_exact(&mut [0]).unwrap();
+    let mut restart = Command::new(EXECUTABLE);
+    restart.args(["restart-mount", "--end-fence"]).arg(&a);
+    wait_until("the fence ends", || restart.output().unwrap().status.success());
+    job.wait().unwrap();
+    assert!(!b.join("result").exists(), "the script has continued after its fence");
+}
+
 /// Returns the paused storage nodes once the mount has buffered 1 MiB of `file`. It buffers nothing before
 /// those nodes have reported their space, so an attempt that precedes their reports is repeated.
 fn buffer_write_and_pause_storage(cluster: &TestCluster, file: &File) -> Vec<String> {

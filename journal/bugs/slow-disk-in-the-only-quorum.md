@@ -11,4 +11,4 @@ no longer knew that its session was alive. The next change then waited for a ter
 
 **What remains.** A call that needs two commits, such as a change under a lock whose term has lapsed, can still exceed `request_timeout`. An election for another cause still starts with a timeout below one sync.
 
-**Test.** `slow_disk_in_the_only_quorum_changes_no_leader`. What remains has `known_issue_calls_of_several_commits_succeed_…` and `known_issue_calls_outlast_a_restart_beside_…`.
+**Test.** `slow_disk_in_the_only_quorum_changes_no_leader`. What remains has `known_issue_calls_of_several_commits_succeed_…`. A test of the restart failed a call on only 22 of 24 schedules, even with 75 restarts, so it is not kept.

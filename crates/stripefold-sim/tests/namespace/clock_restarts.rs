@@ -74,3 +74,24 @@ fn times_stay_ordered_across_a_restart_at_half_speed() {
 fn known_issue_times_stay_ordered_if_the_clocks_jump_back_during_a_restart() {
     (0..10).for_each(|seed| check_order_across_restart(seed, Duration::ZERO));
 }
+
+#[test]
+#[should_panic(expected = "the time is ahead of all clocks")]
+fn known_issue_times_follow_clocks_that_are_corrected_during_a_restart() {
+    run_default_scenario(async |scenario @ Scenario { cluster, a, .. }| {
+        let nodes = cluster.get_nodes(NodeKind::Metadata);
+        scenario.sleep(SYNCHRONIZATION_DELAY).await;
+        nodes.iter().for_each(|node| node.machine.shift_wall_clock(-300_000));
+        scenario.sleep(2 * SYNCHRONIZATION_DELAY).await;
+        for node in &nodes {
+            node.machine.kill();
+            node.machine.shift_wall_clock(300_000);
+        }
+        nodes.iter().for_each(|node| node.start());
+        scenario.sleep(SYNCHRONIZATION_DELAY).await;
+        let inode = a.write_file(&create_location(ROOT, "file"), b"data").await.unwrap();
+        let mtime = a.get_attributes(inode).await.unwrap().mtime;
+        let limit = a.client.get_runtime().read_wall_clock().saturating_add(PROPAGATION_DELAY);
+        assert!(mtime <= limit, "the time is ahead of all clocks");
+    });
+}

@@ -580,3 +580,30 @@ fn drain_outlasts_a_restore_on_empty_disks() {
         assert_eq!((entry.node.membership, entry.assignment_count), (Membership::Draining, 0));
     });
 }
+
+/// Kills a node at the first write, which follows the capture of all shards.
+struct KillingWriter<'a>(&'a SimulatedNode);
+
+impl io::Write for KillingWriter<'_> {
+    fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
+        self.0.machine.kill();
+        Ok(bytes.len())
+    }
+
+    fn flush(&mut self) -> io::Result<()> {
+        Ok(())
+    }
+}
+
+#[test]
+#[should_panic(expected = "the backup has failed")]
+fn known_issue_backup_outlasts_the_failure_of_one_metadata_node() {
+    run_scenario(async |fixture| {
+        for node in &fixture.metadata {
+            let result = create_backup(fixture.cluster.get_admin(), KillingWriter(node)).await;
+            assert_eq!(result.map(drop), Ok(()), "the backup has failed");
+            node.start();
+            fixture.cluster.wait_until_healthy(RECOVERY_TIMEOUT).await;
+        }
+    });
+}

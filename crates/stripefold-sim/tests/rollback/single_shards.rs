@@ -115,6 +115,23 @@ fn name_that_a_rollback_restores_cannot_be_unlinked_before_the_repair() {
 }
 
 #[test]
+#[should_panic(expected = "the file has both names")]
+fn known_issue_file_has_one_name_after_the_repair_of_a_half_lost_rename() {
+    run_on_six_nodes(1000, async |fixture| {
+        let (writer, old_name) =
+            (&fixture.writer, &create_location(fixture.directories[0], "file"));
+        let inode = writer.write_file(old_name, b"data").await.unwrap();
+        let new_name = &create_location(fixture.create_independent_directory(inode).await, "file");
+        let rename =
+            async { writer.rename(old_name, new_name, RenameMode::Replace).await.unwrap() };
+        fixture.roll_back_change(inode, rename).await;
+        let mount = fixture.repair_and_mount().await;
+        let names = [mount.lookup(old_name).await, mount.lookup(new_name).await];
+        assert_ne!(names, [Ok(Some(inode)), Ok(Some(inode))], "the file has both names");
+    });
+}
+
+#[test]
 fn directory_that_is_lazy_again_gives_its_later_entries_to_lost_and_found() {
     run_on_six_nodes(8, async |fixture| {
         let Fixture { cluster, writer, .. } = fixture;

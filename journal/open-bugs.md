@@ -20,7 +20,8 @@ The [manual](../docs/known-issues.md) lists the open bugs with their tests. This
 | [Lookups of hard links in clones](bugs/lookup-in-clone-failed-on-full-disks.md) get `ENOSPC` on full metadata disks | Derive a link's inode id from the image |
 | A leader acts on a [lost record](bugs/leader-replicated-damaged-record.md) | Link each record to its successor, in a new format. Counting a directory's entries protected only names |
 | [`fsck` of a large, changed clone, and many unlinks in clones, on full metadata disks](bugs/clones-on-full-metadata-disks.md) | Let `fsck` accept unstored inodes of a partly lazy directory. Remove a lazy name by splitting its run |
-| Any deletion [delays each `ENOSPC`](bugs/deletions-delay-enospc-on-full-metadata-disks.md) on full metadata disks by 60 s | Not attempted, and no test. Wait only while the space grows |
+| Any deletion [delays each `ENOSPC`](bugs/refusals-beside-small-deletions.md) on full metadata disks by 60 s, or makes it `EIO` with a short `request_timeout` | Small rules were rejected by reading, since each can give a false `ENOSPC`. Report the deficit and a bound of the deleted bytes, and let the request carry its longest wait |
+| A quota drops the stores to [holes of an open mapping](bugs/stat-dropped-stores-on-a-full-cluster.md) before a call reports that | Not attempted. Keeping them would end the quota for each mapped output. Delay them until a call has reported the error |
 | A [rename into a former child](bugs/rename-into-a-former-child.md) | Let a helper walk the child's new path, and repeat the call |
 | A [sticky removal](bugs/sticky-removal-in-a-user-namespace.md) by root in another PID namespace gets `ESTALE` | Assume its capabilities as `find_credentials` does, which would skip the repeated check for user 0 without them |
 | Streams on 400 nodes are [still slower](full-size-0.6.0.md#after-the-changes) than those of `d3fe7e2c`, and their slowest machines than those of 0.5.0 | [Avoiding slow hosts](slow-hosts.md) did not show there. Open all connections when a stream begins |
@@ -30,12 +31,13 @@ The [manual](../docs/known-issues.md) lists the open bugs with their tests. This
 | A removal, rename, link, clone or split that has begun before its shard was lost blocks listings | Only `mkdir` can move to another shard |
 | [`RWF_APPEND`](bugs/io-uring-append-overwrote-appends.md) in containers without ptrace | A conditional write with the lease of the size turns the loss into `EIO`, but doubles the time of each writable `open` there. It was not kept |
 | `sendfile` and read-only mappings lag without a lock | The lease of the size would do, but triples remote commits and needs an entry per open |
-| Appends of a hidden caller tear inside a page, or if the writer starves for 2 s between parts; a moved mount trusts a reply from before an open | Not attempted, and no tests. Helpers could find a moved mount through `mountinfo` |
+| Appends of a hidden caller tear inside a page, or if the writer starves for 2 s between parts; a moved mount trusts a reply from before an open | Not attempted, and only the starved writer has a test. Helpers could find a moved mount through `mountinfo` |
 | False `EPERM` for `unlink`, `rename` and `link` after a remote `chown` | The kernel refuses without a request. A name must not outlast the lease of its inode's attributes |
 | A killed hidden [`tree` command](bugs/killed-command-outlasted-posix-lock.md) outlasts its POSIX lock | Three designs fail. Hold the lock until the caller has polled twice more, if a stopped caller can be told from a dead one |
 | A delayed change of a [holder of 0.5.0](bugs/former-holder-passed-other-shards.md) outlasts its lock | A barrier [fenced healthy mounts](bugs/barrier-fenced-previous-release.md) of that release. No fix is left |
 | `flock -n` waits for the last holder's writes | Not attempted. A refusal would be a false `EAGAIN`, and a grant would hide writes |
 | A jump of the clocks during a restart of all metadata nodes misorders times | Nodes now [store a slew](times.md#a-restart-during-a-slew), which misses one that begins then. Mounts could send their time, but any client could then move it ahead |
+| One wrong clock, or clocks that are corrected forward, put file times ahead after such a restart | Not attempted. The nodes cannot tell the correction from an outage |
 | `maintenance_end` is a wall time | Not attempted, and no test |
 | A mount that [returns late](bugs/late-mount-missed-a-rollback.md) misses the rollback of only its last seconds, or of a few entries | A token in each reply is not enough: an ideal checkpoint missed the loss in 20 of 20 schedules. That report lists the three changes that it needs |
 | A copy of the metadata disks loses a changed file after more moves than a record holds | [Move records](move-records.md) repeat about 30,000 earlier ranges. More was not attempted. The moves of 0.5.0 have no record, and so no fix |
@@ -53,7 +55,6 @@ The [manual](../docs/known-issues.md) lists the open bugs with their tests. This
 | [`ESTALE` in a user's own overlay](bugs/overlay-file-is-stale-after-memory-pressure.md) after memory pressure | The ordinary connection does not know the path of an inode that the kernel has forgotten |
 | With a [slow disk in the only quorum](bugs/slow-disk-in-the-only-quorum.md), calls of two commits fail, and so do calls within 21 s of a restart | Plain calls pass in 300 seeds. The restart is not traced |
 | A lock does not pass on while a shard is down, after its holder's death or failed rename | [No rule without a clock](lock-barriers.md) is known. A mount that runs jobs would soon register every shard |
-| The manual test of a mount's memory measures 328 MiB in a debug build, against its limit of 320 | A name whose timeout runs takes about 400 bytes. A limit on those would slow large walks |
 | A job's ACL cannot name another user | [Mapping foreign ids](job-groups.md) would let the job assume them |
 | [Root's files in a workspace](bugs/temporary-tree-with-foreign-directory.md) stay | The command removes what its user can, and renames the rest. Each further option gives that user a new right |
 | A restricted owner that [loses its access](bugs/lost-access-fenced-a-restricted-owner.md) is fenced | Five fixes were traced, and none was built. Recalling the leases of the path needs a new kind of lease |
@@ -85,8 +86,8 @@ The [manual](../docs/known-issues.md) lists the open bugs with their tests. This
 | Test | Failures |
 |---|---|
 | `slow_receiver_does_not_limit_a_rebuild` | 1 of 60 seed offsets. It is [traced](bugs/slow-receiver-hedged-every-batch.md): the slow node decodes for others before it knows its backlog |
-| `hidden_callers_in_an_owned_tree_…` | A stall in 3 of about 73 schedules since the changes for [simultaneous mounts](simultaneous-mounts.md), and in none of 75 before. Not traced |
-| `missing_knowledge_of_calls_…` | A stale mode, once in 40 seeds, on a schedule that only the mutant `skip-cached-source` gives. Threads starved for up to 3 s, for which the manual permits one such race. Not traced |
+| `hidden_callers_in_an_owned_tree_…`, `hidden_callers_wait_for_no_timeout` | A stall in 3 of 1,500 seeds, all with visible and hidden callers. [The likely causes](hidden-lock-holders.md#what-remains) are not fixed |
+| `missing_knowledge_of_calls_…` | A stale mode, once in 40 seeds, on a schedule that only the mutant `skip-cached-source` gives. Threads starved for up to 3 s, for which the manual permits one such race. [One cause](bugs/repeated-walk-discarded-a-new-mode.md) of a stale mode is fixed, perhaps this one |
 | `missing_knowledge_of_calls_…`, again | A wrong `ESTALE` in 2 of 800 seeds, from [the guess of a lock's holder](hidden-lock-holders.md#what-remains). Two waiting GETATTRs are indistinguishable |
 | `read_during_remote_truncations_…` | One `EIO` at a load average of 110, during repeated elections. Not traced |
 | The simulator's slow-link test | 1 of about 58 other seeds; none of 90 with the window for short uploads, and none of 60 more |
@@ -101,9 +102,9 @@ The [manual](../docs/known-issues.md) lists the open bugs with their tests. This
 | The healthy test of the kernel model does not require a repeated change, which only 1 of 12 seeds has | [Two other tests](bugs/weakened-checks.md) require one |
 | Random seeds no longer catch `apply-late-operation` and `skip-refused-operation`; only scenario tests do | Longer faults in the seeds with owned trees |
 | Six tests in `posix/permissions.rs` accept a first `ESTALE` for hidden callers | Fix the first `fchmod` of a hidden caller |
-| Six tests of mapped stores beside appends and truncations accept `EIO` from a sync | Each has its strict form as an expected failure |
-| No deliberate bug has been run since the barriers, which can mask `unfenced-lock-grant` | `scripts/check-mutants` |
-| No test checks the cleanup after `SIGTERM` with callers in another PID namespace | A test beside the one with `SIGKILL` |
+| Seven tests of mapped stores beside appends and truncations accept `EIO` from a sync | Each has its strict form as an expected failure |
+| 57 of the 81 deliberate bugs ran on `8b713dcc`, and all were caught. The others, among them those of the kernel model, have not run on this release | `scripts/check-mutants` |
+| The ignored test of a mount's memory passed once, with 316 of its 320 MiB | A name whose timeout runs takes about 400 bytes. A limit on those would slow large walks |
 
 ## Without a known fix
 
@@ -132,7 +133,6 @@ These reports say why the kernel prevents a fix: [the position after an append](
 | A leader that reaches only some storage nodes fails reads of images | With three of six cut off, changes took at most 4.1 s |
 | `ESTALE` in path walks behind an unapplied reply | None in 262,000 racing calls of hidden callers |
 | A timeout in the clones workload with scaled constants | None in 6,869 operations of a model on real processes |
-| After a restart with one metadata node down, the median can be a clock that is behind | Known only by reading |
 | A killed process's `write` or `fchmod` takes effect after a silent owner's session has ended | Seen once; the manual allows it |
 | A write within the round trip of a refused `O_TRUNC` open or hole is discarded | Known only by reading; `close` reports it |
 | A pause of a mount [still fails a call](bugs/pause-failed-locks-changes-and-clone-reads.md) with `EIO` | One `chmod` in 60 pauses; not traced. By reading, the deadlines of waits for space, for an image's memory and for the creation of `/.snapshots` still count a pause |

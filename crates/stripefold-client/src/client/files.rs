@@ -57,12 +57,12 @@ impl Client {
         }
     }
 
-    /// From now on, an outage or a full cluster drops the stores to closed mappings instead of delaying them.
+    /// From now on, an outage or a full cluster drops the stores to mappings instead of delaying them.
     pub fn stop_delaying_stores(&self) {
         self.0.files.stop_delaying_stores();
     }
 
-    /// Returns once all stores to closed mappings are saved or lost, however long the cluster delays them.
+    /// Returns once all stores to mappings are saved or lost, however long the cluster delays them.
     pub async fn wait_for_stores(&self) {
         self.0.files.wait_for_stores().await;
     }

@@ -143,7 +143,7 @@ impl Client {
         Ok(())
     }
 
-    /// A moved file or directory appears under its new name with the stores to its closed mappings, and
+    /// A moved file or directory appears under its new name with the stores to its mappings, and
     /// without an unreported loss.
     async fn save_moved_stores(&self, names: &[(InodeId, &Name)]) -> Result<()> {
         for (directory, name) in names {

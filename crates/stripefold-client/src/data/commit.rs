@@ -223,7 +223,7 @@ impl File {
             // The refused stripes cannot be committed, so the next round stores the data again.
             Box::pin(self.merge_write_backs(&mut commit.parts, refusal_count > 1)).await.map_err(
                 |error| match error {
-                    // A read fails so during a known outage, which must only delay the stores to a closed mapping.
+                    // A read fails so during a known outage, which must only delay the stores.
                     Error::Posix(Errno::Io) => Error::Unavailable(format!(
                         "cannot read the pages of inode {} for a merge",
                         self.id

@@ -1,5 +1,5 @@
-//! Stores to a mapping whose descriptor is closed. No call has to follow them that could report a loss,
-//! so they outlast an outage and a full cluster, and can exceed a quota. See journal/stores-after-close.md.
+//! Stores to a mapping. No call has to follow them that could report a loss, so they outlast an outage and a
+//! full cluster. Some can exceed a quota. See journal/stores-after-close.md.
 
 use std::ops::Range;
 use std::sync::Arc;
@@ -11,6 +11,7 @@ use stripefold_protocol::{Errno, Error, InodeId, Result};
 use super::batch::{Batch, Change};
 use super::file::{File, FileState};
 use super::{Context, Files, OpenFile, PAGE_LENGTH};
+use crate::SeekTarget;
 
 const NO_SPACE: Error = Error::Posix(Errno::NoSpace);
 
@@ -150,6 +151,24 @@ impl OpenFile {
         self.file.find_delay_cause().is_some()
     }
 
+    /// True if an exhausted quota must not drop the write-back of `length` bytes at `offset`. A page that has
+    /// data is allocated as a whole on a local disk, and SQLite relies on that.
+    pub(super) async fn may_exceed_quota(&self, offset: u64, length: u64) -> bool {
+        if self.file.has_closed_mapping() {
+            return true;
+        }
+        let page_length = PAGE_LENGTH as u64;
+        for page_start in (offset - offset % page_length..offset + length).step_by(PAGE_LENGTH) {
+            match self.seek(page_start, SeekTarget::Data).await {
+                Ok(data_start) if data_start < page_start + page_length => {}
+                Ok(_) | Err(Error::Posix(Errno::NoSuchOffset)) => return false,
+                // In doubt, the stores are kept.
+                Err(_) => return true,
+            }
+        }
+        true
+    }
+
     /// Call before the kernel loads the pages in `range`. That is the last request before a store, and so
     /// the only one through which an exhausted quota can refuse it.
     pub async fn check_quota_before_stores(&self, range: Range<u64>) -> Result<()> {
@@ -185,7 +204,7 @@ impl Files {
         self.find_file(inode)?.find_delay_cause()
     }
 
-    /// Returns once all stores to closed mappings are saved or lost.
+    /// Returns once all stores to mappings are saved or lost.
     pub async fn wait_for_stores(&self) {
         while let Some(file) = self.0.list_files().iter().find(|file| file.has_unsaved_stores()) {
             drop(file.commit().await);
@@ -196,7 +215,7 @@ impl Files {
         self.0.list_files().iter().any(|file| file.has_unsaved_stores())
     }
 
-    /// Saves the stores to closed mappings of the files below `directory`, for which no `close` has waited.
+    /// Saves the stores to mappings of the files below `directory`, for which no `close` has waited.
     pub async fn save_stores_below(&self, directory: InodeId) -> Result<()> {
         let save_file = |file: Arc<File>| async move {
             match self.0.metadata.list_file_ancestors(file.id).await {

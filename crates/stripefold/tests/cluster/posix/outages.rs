@@ -9,7 +9,7 @@ use rustix::process::Signal;
 
 use super::shared_mapping::SharedMapping;
 use super::support::*;
-use crate::harness::{ClusterBuilder, TestCluster, WAIT_TIMEOUT, generate_bytes, wait_until};
+use crate::harness::{ClusterBuilder, TestCluster, generate_bytes, wait_until};
 use crate::operations::terminate_process;
 
 /// The two other nodes of [`configure_small_cluster`] cannot store a stripe.
@@ -102,8 +102,7 @@ fn stores_after_the_last_close_outlast_an_outage() {
 }
 
 #[test]
-#[should_panic(expected = "the mapping has lost stores")]
-fn known_issue_stat_keeps_the_stores_to_an_open_mapping_on_a_full_cluster() {
+fn stat_keeps_the_stores_to_an_open_mapping_on_a_full_cluster() {
     // Exceeds the capacity of all nodes.
     const LENGTH: usize = 20 << 20;
     let builder = TestCluster::configure().with_storage_nodes(4);
@@ -114,11 +113,52 @@ fn known_issue_stat_keeps_the_stores_to_an_open_mapping_on_a_full_cluster() {
     let mapping = SharedMapping::new(&file, LENGTH, true).unwrap();
     mapping.store_bytes(0, &content);
     path.metadata().unwrap();
-    // The pages can be dropped after `stat` has returned.
-    let deadline = Instant::now() + WAIT_TIMEOUT;
-    while Instant::now() < deadline {
+    // The pages could be dropped after `stat` has returned, until the commit has failed.
+    for _ in 0..3 {
+        assert_errno(mapping.sync_pages(), libc::ENOSPC);
         assert!(mapping.load_bytes(0, LENGTH) == content, "the mapping has lost stores");
+        assert!(fs::read(&path).unwrap() == content, "the mount has lost stores");
     }
+    fs::remove_file(&path).unwrap();
+}
+
+#[test]
+fn stores_to_an_open_mapping_outlast_an_outage() {
+    const LENGTH: usize = 1 << 20;
+    let cluster = configure_small_cluster().start();
+    let [a, b] = cluster.get_mounts().map(|mount| mount.join("file"));
+    // A child process would close its copy of the descriptor.
+    LOST_STORAGE_NODES.iter().for_each(|name| cluster.kill_process(name));
+    let (file, content) = (open_read_write(&a), generate_content(0, LENGTH));
+    file.set_len(LENGTH as u64).unwrap();
+    let mapping = SharedMapping::new(&file, LENGTH, true).unwrap();
+    mapping.store_bytes(0, &content);
+    assert_errno(mapping.sync_pages(), libc::EIO);
+    cluster.start_stopped_processes();
+    wait_until("the mapping is synced", || mapping.sync_pages().is_ok());
+    assert!(fs::read(&b).unwrap() == content, "the stores were lost");
+}
+
+/// SQLite allocates the pages of its mapped index in this way, and never syncs them.
+#[test]
+fn exhausted_quota_keeps_the_stores_to_pages_with_data_needs_root() {
+    const LENGTH: usize = 32 << 10;
+    require_root();
+    let cluster = TestCluster::start();
+    let [a, b] = cluster.get_mounts().map(|mount| mount.join("limited"));
+    fs::create_dir(&a).unwrap();
+    capture_output(cluster.create_command(&["quota", "set", "--bytes=256KiB"]).arg(&a));
+    let (file, content) = (open_read_write(a.join("index")), generate_content(0, LENGTH));
+    (4095..LENGTH as u64).step_by(4096).for_each(|offset| file.write_all_at(&[0], offset).unwrap());
+    file.set_len(2 * LENGTH as u64).unwrap();
+    let mapping = SharedMapping::new(&file, 2 * LENGTH, true).unwrap();
+    mapping.store_bytes(0, &content);
+    let save_filler = |index: usize| save_file(a.join(index.to_string()), [1; 4096]);
+    assert_errno((0..100).try_for_each(save_filler), libc::EDQUOT);
+    mapping.sync_pages().unwrap();
+    assert!(fs::read(b.join("index")).unwrap()[..LENGTH] == content, "the stores were lost");
+    mapping.store_bytes(LENGTH, &content);
+    assert_errno(mapping.sync_pages(), libc::EDQUOT);
 }
 
 #[test]

@@ -101,6 +101,9 @@ The [manual](../docs/known-issues.md) lists the open bugs with their tests. This
 |---|---|
 | The healthy test of the kernel model does not require a repeated change, which only 1 of 12 seeds has | [Two other tests](bugs/weakened-checks.md) require one |
 | Random seeds no longer catch `apply-late-operation` and `skip-refused-operation`; only scenario tests do | Longer faults in the seeds with owned trees |
+| `kernel-files` gives half of its steps to shared files | Make those a workload of their own |
+| `chmod_of_an_isolated_mount_…` allows 100 ms more than it once did | Its timers fire up to 4 ms late |
+| Under load, `hidden_job_is_delayed_…` can take a slow request for the delay | Wait for a log line of the mount |
 | Six tests in `posix/permissions.rs` accept a first `ESTALE` for hidden callers | Fix the first `fchmod` of a hidden caller |
 | Seven tests of mapped stores beside appends and truncations accept `EIO` from a sync | Each has its strict form as an expected failure |
 | 57 of the 81 deliberate bugs ran on `8b713dcc`, and all were caught. The others, among them those of the kernel model, have not run on this release | `scripts/check-mutants` |

@@ -21,9 +21,9 @@ A strict form that passes has replaced the weaker one. One that fails is an expe
 | Upgrade seeds with write-back | All workloads | Passes. 0.5.0 already has owned trees, so names need their sync before the upgrade too |
 | `chmod_outlasts_the_failure_of_the_data_…` | As before | Passes in an owned tree. Elsewhere the `chmod` waits for the data and fails with it |
 | `other_mounts_see_an_unlink_of_an_owner_…` | As before | Fails, since a silent owner counts as crashed |
-| `exclusive_create_holds_its_name_…` | As before | Passes outside owned trees, and fails in one for the same reason |
+| `exclusive_create_of_…` | As before | Passes outside owned trees, and fails in one for the same reason |
 | `extending_write_beside_a_page_fault_…` | `msync` succeeds after stores to only the old bytes | Fails in each of 20 runs |
-| The `kernel-files` workload | Each step uses both an own and a shared file | Passes |
+| The `kernel-files` workload | Not restored. Running an own and a shared step in turn gave the same mix, since a seed is bounded by time | Half of its steps still use shared files |
 | `log_is_replayed_after_a_split_of_its_directory` | As before | Fails; see below |
 
 **The split that fences an owner.** The shard would have to defer the split of each directory whose write lease has ended with its session. It needs a record

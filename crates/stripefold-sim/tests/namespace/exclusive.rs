@@ -75,7 +75,7 @@ async fn check_exclusive_create_of_a_silent_mount(scenario: &Scenario, directory
 }
 
 #[test]
-fn exclusive_create_holds_its_name_after_the_lease_has_timed_out() {
+fn exclusive_create_of_a_silent_mount_holds_its_name_outside_owned_trees() {
     run_default_scenario(async |scenario @ Scenario { a, .. }| {
         let directory = a.make_directory(ROOT, "directory").await.unwrap();
         create_files(a, directory, "first", 2).await;

@@ -219,6 +219,21 @@ fn size_limit_holds_while_lost_reads_delay_an_age() {
 }
 
 #[test]
+#[should_panic(expected = "the tree exceeds its limit")]
+fn known_issue_size_limit_holds_just_after_the_death_of_a_mount() {
+    run_default_scenario(async |scenario @ Scenario { a, b, .. }| {
+        let (root, file) = create_unused_files(scenario).await;
+        b.read_file(file).await.unwrap();
+        b.machine.cut_power();
+        let trees = a.client.get_trees();
+        let rules = [PolicyRule::ExpireUnused(AGE), PolicyRule::MaxBytes(FILE_BYTES)];
+        trees.change_policy(root, USER, &rules).await.unwrap();
+        trees.run_policy(root, None, |_| {}).await.unwrap();
+        assert_eq!(list_files(a, root).await.len(), 1, "the tree exceeds its limit");
+    });
+}
+
+#[test]
 fn repeated_deaths_of_mounts_only_delay_the_size_limit_and_a_repeated_read_counts() {
     run_default_scenario(async |scenario @ Scenario { a, b, cluster }| {
         let (root, file) = create_unused_files(scenario).await;

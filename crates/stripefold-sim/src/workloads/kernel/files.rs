@@ -241,12 +241,13 @@ fn check_bytes(index: usize, start: Duration, actual: &[u8], versions: &[&Vec<u8
 
 impl KernelWorkload for KernelFiles {
     async fn run_step(&self, thread: &Thread) -> Result<()> {
-        let shared_result = self.shared_files.run_step(thread).await;
-        let result = match self.pool.choose_object(&thread.kernel.world, 0.3) {
+        if thread.kernel.world.generate_bool(0.5) {
+            return self.shared_files.run_step(thread).await;
+        }
+        match self.pool.choose_object(&thread.kernel.world, 0.3) {
             Some((index, content)) => check_file(thread, index, &content).await,
             None => self.modify_file(thread).await,
-        };
-        shared_result.and(result)
+        }
     }
 
     async fn verify_state(&self, thread: &Thread) -> Result<()> {

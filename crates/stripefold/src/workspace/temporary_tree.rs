@@ -6,8 +6,8 @@ use std::os::unix::ffi::OsStrExt;
 use std::os::unix::fs::PermissionsExt;
 use std::path::{Path, PathBuf};
 
-use anyhow::{Context, Result};
-use rustix::fs::{Mode, OFlags, RenameFlags, ResolveFlags};
+use anyhow::{Context, Result, ensure};
+use rustix::fs::{AtFlags, Mode, OFlags, RenameFlags, ResolveFlags};
 use stripefold_fuse::commands::{
     CommandChannel, CreateTemporaryTree, ForceTreeRemoval, RemoveTemporaryTree,
 };
@@ -43,8 +43,8 @@ impl TemporaryTree {
         result.map_err(|error| add_protected_path(error, &self.path))
     }
 
-    /// Like [`Self::remove_now`]. If another user's directory prevents that, it removes the rest of the tree
-    /// and frees its name, as `rm -rf` and `mv` would. `root` is the tree's directory.
+    /// Like [`Self::remove_now`]. If another user's directory prevents that, it frees the tree's name
+    /// and removes all else, as `mv` and `rm -rf` would. `root` is the tree's directory.
     pub fn remove_or_rename(self, root: impl AsFd) -> Result<()> {
         let result = self.remove_tree();
         let name = Name::new(self.path.file_name().unwrap_or_default().as_bytes())?;
@@ -60,17 +60,22 @@ impl TemporaryTree {
 
     /// Snapshots omit a private directory with the new name, so it refuses none.
     fn rename_remainder(&self, name: &Name, root: impl AsFd) -> Result<PathBuf> {
-        rustix::fs::fchmod(&root, Mode::RWXU)?;
-        remove_permitted_entries(&get_descriptor_path(&root))?;
         let (parent, new_name) =
             (&self.channel, format_staging_name(WORKSPACE_PREFIX, rand::random()));
-        rustix::fs::renameat_with(
+        // Another job can take the name at any time, so nothing slow may separate this check from the rename.
+        let root_inode = rustix::fs::fstat(&root)?.st_ino;
+        let entry = rustix::fs::statat(parent, name.as_bytes(), AtFlags::SYMLINK_NOFOLLOW)?;
+        ensure!(entry.st_ino == root_inode, "the workspace was moved or replaced");
+        let rename_result = rustix::fs::renameat_with(
             parent,
             name.as_bytes(),
             parent,
             &new_name,
             RenameFlags::NOREPLACE,
-        )?;
+        );
+        rustix::fs::fchmod(&root, Mode::RWXU)?;
+        remove_permitted_entries(&get_descriptor_path(&root))?;
+        rename_result?;
         rustix::fs::fsync(parent)?;
         Ok(self.path.with_file_name(new_name))
     }

@@ -299,6 +299,21 @@ fn workspace_with_a_directory_of_root_frees_its_name_and_keeps_only_that_directo
 }
 
 #[test]
+fn cleanup_spares_a_retry_that_starts_while_it_removes_entries_needs_root() {
+    require_root();
+    let variables = "EVENT=IN_ATTRIB EXPECTED_FILES=./.stripefold-workspace/build/output/program";
+    run_fixture(&TestCluster::start(), "reused_name", variables);
+}
+
+#[test]
+fn cleanup_spares_a_retry_and_a_workspace_that_is_moved_after_its_refusal_needs_root() {
+    require_root();
+    let variables =
+        "EVENT=IN_OPEN EXPECTED_FILES='./failed/build/file ./failed/build/output/program'";
+    run_fixture(&TestCluster::start(), "reused_name", variables);
+}
+
+#[test]
 fn supervisor_counts_as_a_leftover_until_its_job_has_ended_needs_root() {
     let cluster = TestCluster::start();
     let farm = create_farm(&cluster, OWNER, "touch file");

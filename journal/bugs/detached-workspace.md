@@ -69,6 +69,7 @@ The long waits are deadlocks: a delayed call holds a directory's lock, for which
 are not delayed. The job's own generations can block each other in the same way, so the supervisor now kills all of them before it waits for one.
 
 **Cost.** Those waits, for all hidden users if the job is root's. The mount cannot see whether a signal is fatal, so any signal ends a wait with `EINTR`, before the call has an effect.
+That is [an open bug](eintr-beside-a-detached-hidden-job.md), and a later test saw waits of up to 1 s.
 
 **What remains.** A supervisor that is stopped or starved for `lease_term`. Failing the calls then would let a stopped job block its user for good,
 which `detachment_of_a_hidden_job_refuses_no_other_process_needs_root` forbids. A job that only `hidepid` hides has no guard.

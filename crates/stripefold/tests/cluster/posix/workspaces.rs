@@ -396,6 +396,16 @@ fn hidden_job_is_delayed_until_its_supervisor_has_killed_it_needs_root() {
 }
 
 #[test]
+#[should_panic(expected = "got 'EINTR', expected 'opened'")]
+fn known_issue_handled_signal_fails_no_call_beside_a_detached_hidden_job_needs_root() {
+    require_root();
+    let cluster = TestCluster::configure()
+        .with_setting("lease_term=60s")
+        .with_setting("session_timeout=10min");
+    run_fixture(&cluster.start(), "hidden_job_signal", "");
+}
+
+#[test]
 #[should_panic(expected = "got 'job', expected 'next'")]
 fn known_issue_hidden_job_changes_the_replacement_of_its_path_needs_root() {
     require_root();

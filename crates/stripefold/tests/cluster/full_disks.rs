@@ -271,7 +271,7 @@ fn read_open_files_on_full_disks() {
             let files = entries.map(|entry| File::open(entry?.path()));
             let files = files.collect::<io::Result<Vec<_>>>()?;
             // A mount pins only the files that stay open.
-            std::thread::sleep(std::time::Duration::from_secs(50));
+            std::thread::sleep(Duration::from_secs(50));
             for mut file in files {
                 assert_eq!(io::copy(&mut file, &mut io::sink())?, 1000);
             }

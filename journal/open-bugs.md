@@ -21,7 +21,9 @@ The [manual](../docs/known-issues.md) lists the open bugs with their tests. This
 | A leader acts on a [lost record](bugs/leader-replicated-damaged-record.md) | Link each record to its successor, in a new format. Counting a directory's entries protected only names |
 | [`fsck` of a large, changed clone, and many unlinks in clones, on full metadata disks](bugs/clones-on-full-metadata-disks.md) | Let `fsck` accept unstored inodes of a partly lazy directory. Remove a lazy name by splitting its run |
 | Any deletion [delays each `ENOSPC`](bugs/refusals-beside-small-deletions.md) on full metadata disks by 60 s, or makes it `EIO` with a short `request_timeout` | Small rules were rejected by reading, since each can give a false `ENOSPC`. Report the deficit and a bound of the deleted bytes, and let the request carry its longest wait |
-| A quota drops the stores to [holes of an open mapping](bugs/stat-dropped-stores-on-a-full-cluster.md) before a call reports that | Not attempted. Keeping them would end the quota for each mapped output. Delay them until a call has reported the error |
+| The stores to [a large open mapping](bugs/stat-dropped-stores-on-a-full-cluster.md), or to holes at a quota, are dropped before a call reports that | Delaying all of them was built, and let a failed output keep the cluster full. Delay them only until a call has reported the error |
+| A truncation fails behind delayed stores | Not attempted. Crop them to the new size |
+| Unrelated hidden callers get `EINTR` while a [detached job](bugs/detached-workspace.md) is killed | The mount cannot tell the job's `SIGKILL` from other signals. A connection per job would end it |
 | A [rename into a former child](bugs/rename-into-a-former-child.md) | Let a helper walk the child's new path, and repeat the call |
 | A [sticky removal](bugs/sticky-removal-in-a-user-namespace.md) by root in another PID namespace gets `ESTALE` | Assume its capabilities as `find_credentials` does, which would skip the repeated check for user 0 without them |
 | Streams on 400 nodes are [still slower](full-size-0.6.0.md#after-the-changes) than those of `d3fe7e2c`, and their slowest machines than those of 0.5.0 | [Avoiding slow hosts](slow-hosts.md) did not show there. Open all connections when a stream begins |
@@ -50,7 +52,7 @@ The [manual](../docs/known-issues.md) lists the open bugs with their tests. This
 | Two mappings [tear one word](bugs/racing-stores-tear-a-word.md) | Refusing the word also refused stores to adjacent bytes. Exclusive pages tore none of 100, but a read took 9.1 ms instead of 0.14 ms |
 | [Narrow stripes refill](bugs/narrow-stripes-refilled-the-cluster.md) a cluster whose space returns unevenly | Withdrawing their permission gained nothing. Repack them with the reserve |
 | A truncation [discards a direct read](bugs/stat-discards-direct-read.md) into a mapping | Replying with the previous size still lost it, and gave wrong bytes |
-| `--max-bytes` [misses the last reads](bugs/size-limit-missed-lost-reads.md) of a dead mount | A pass now waits 10 minutes for a repeated read. Only a commit before each first read is exact |
+| `--max-bytes` [misses the last reads](bugs/size-limit-missed-lost-reads.md) of a dead mount | A pass now waits 10 minutes for a repeated read. Only a commit before each first read is exact. Bound that delay per policy, since each read restarts it |
 | A policy keeps its setter's groups | Not attempted. The cluster has no user database |
 | [`ESTALE` in a user's own overlay](bugs/overlay-file-is-stale-after-memory-pressure.md) after memory pressure | The ordinary connection does not know the path of an inode that the kernel has forgotten |
 | With a [slow disk in the only quorum](bugs/slow-disk-in-the-only-quorum.md), calls of two commits fail, and so do calls within 21 s of a restart | Plain calls pass in 300 seeds. The restart is not traced |

@@ -3,7 +3,7 @@
 **Problem.** Many programs close a file right after `mmap`. The kernel writes the pages back in `munmap`, and discards both that result and the RELEASE's.
 So a failed commit lost the stores, and [every call returned 0](bugs/loss-after-close-is-unreported.md).
 
-**Rule.** The mount drops no write-back for an outage or full disks, [even of an open mapping](bugs/stat-dropped-stores-on-a-full-cluster.md). From the first FLUSH of a mappable handle, it drops none for a quota either. A FLUSH does not say
+**Rule.** From the first FLUSH of a mappable handle, the mount does not drop that file's write-backs for an outage, full disks or a quota. [Small files](bugs/stat-dropped-stores-on-a-full-cluster.md) get most of that before. A FLUSH does not say
 whether it is the last, so a `close` in a forked child counts too. Write-backs are conditional on the file's version, so a repetition after
 an unknown outcome is safe. Plain writes are not, and their descriptor reports the failure, so they are still dropped, with the plain writes behind them.
 

@@ -105,7 +105,7 @@ pub(super) struct Batch {
     pub start_time: Instant,
     /// True if a call has returned success for a change in the batch.
     pub is_acknowledged: bool,
-    /// Set if the batch has only stores to a mapping, which are conditional and so repeatable.
+    /// Set if the batch has only stores that can be delayed, which are conditional and so repeatable.
     pub outlasts_outage: bool,
     /// The error of the last commit that the batch has outlasted.
     pub delay_cause: Option<Error>,

@@ -1,5 +1,5 @@
-//! Stores to a mapping. No call has to follow them that could report a loss, so they outlast an outage and a
-//! full cluster. Some can exceed a quota. See journal/stores-after-close.md.
+//! Stores to a mapping that is closed or small. No call has to follow them that could report a loss, so they
+//! outlast an outage and a full cluster. Some can exceed a quota. See journal/stores-after-close.md.
 
 use std::ops::Range;
 use std::sync::Arc;
@@ -14,6 +14,9 @@ use super::{Context, Files, OpenFile, PAGE_LENGTH};
 use crate::SeekTarget;
 
 const NO_SPACE: Error = Error::Posix(Errno::NoSpace);
+/// Covers SQLite's index of an 8 GiB log. A larger output that does not fit would keep the cluster full and
+/// the locks of its mount after its program has seen the error.
+const MAX_DELAYED_OPEN_FILE_SIZE: u64 = 16 << 20;
 
 /// True if the same request can succeed once nodes or space have returned.
 pub(super) fn is_temporary(error: &Error) -> bool {
@@ -151,6 +154,11 @@ impl OpenFile {
         self.file.find_delay_cause().is_some()
     }
 
+    pub(super) fn can_delay_stores(&self) -> bool {
+        self.file.has_closed_mapping()
+            || self.get_overlaid_inode().0.size <= MAX_DELAYED_OPEN_FILE_SIZE
+    }
+
     /// True if an exhausted quota must not drop the write-back of `length` bytes at `offset`. A page that has
     /// data is allocated as a whole on a local disk, and SQLite relies on that.
     pub(super) async fn may_exceed_quota(&self, offset: u64, length: u64) -> bool {
@@ -204,7 +212,7 @@ impl Files {
         self.find_file(inode)?.find_delay_cause()
     }
 
-    /// Returns once all stores to mappings are saved or lost.
+    /// Returns once all stores that can be delayed are saved or lost.
     pub async fn wait_for_stores(&self) {
         while let Some(file) = self.0.list_files().iter().find(|file| file.has_unsaved_stores()) {
             drop(file.commit().await);

@@ -18,7 +18,7 @@ use crate::{AllocateMode, Permissions, SeekTarget, get_permissions};
 ///
 /// After buffered writes are lost, every write and close of the handles that were open fails, so
 /// that no data is stored behind the gap. An `fsync` reports the loss and clears it for its handle.
-/// Stores to a mapping are still accepted, since no call could report their refusal.
+/// Stores that can be delayed are still accepted, since no call could report their refusal.
 pub(crate) struct OpenFile {
     pub(super) file: Arc<File>,
     /// The file's `failure_count` at the open or the last `fsync`.
@@ -248,7 +248,7 @@ impl OpenFile {
         required_version: Option<u64>,
     ) -> Result<()> {
         let file = &self.file;
-        let outlasts_outage = base.is_some();
+        let outlasts_outage = base.is_some() && self.can_delay_stores();
         let can_ignore = |error: &Error| outlasts_outage && is_temporary(error);
         let (offset, length) = (position.find_offset(), data.len() as u64);
         let quota_charge = match file.charge_quotas(offset, length).await {

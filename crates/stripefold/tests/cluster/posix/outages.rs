@@ -9,7 +9,7 @@ use rustix::process::Signal;
 
 use super::shared_mapping::SharedMapping;
 use super::support::*;
-use crate::harness::{ClusterBuilder, TestCluster, generate_bytes, wait_until};
+use crate::harness::{ClusterBuilder, TestCluster, WAIT_TIMEOUT, generate_bytes, wait_until};
 use crate::operations::terminate_process;
 
 /// The two other nodes of [`configure_small_cluster`] cannot store a stripe.
@@ -102,9 +102,63 @@ fn stores_after_the_last_close_outlast_an_outage() {
 }
 
 #[test]
-fn stat_keeps_the_stores_to_an_open_mapping_on_a_full_cluster() {
+#[should_panic(expected = "the mapping has lost stores")]
+fn known_issue_stat_keeps_the_stores_to_an_open_mapping_on_a_full_cluster() {
     // Exceeds the capacity of all nodes.
     const LENGTH: usize = 20 << 20;
+    let builder = TestCluster::configure().with_storage_nodes(4);
+    let cluster = builder.with_setting("storage_capacity=4MiB").start();
+    let path = cluster.get_mountpoint(0).join("file");
+    let (file, content) = (open_read_write(&path), generate_bytes(0, LENGTH));
+    file.set_len(LENGTH as u64).unwrap();
+    let mapping = SharedMapping::new(&file, LENGTH, true).unwrap();
+    mapping.store_bytes(0, &content);
+    path.metadata().unwrap();
+    // The pages can be dropped after `stat` has returned.
+    let deadline = Instant::now() + WAIT_TIMEOUT;
+    while Instant::now() < deadline {
+        assert!(mapping.load_bytes(0, LENGTH) == content, "the mapping has lost stores");
+    }
+}
+
+#[test]
+fn failed_sync_of_a_large_open_mapping_frees_its_file_and_the_cluster() {
+    const LENGTH: usize = 20 << 20;
+    let builder = TestCluster::configure().with_storage_nodes(4);
+    let cluster = builder.with_setting("storage_capacity=4MiB").start();
+    let file = open_read_write(cluster.get_mountpoint(0).join("file"));
+    file.set_len(LENGTH as u64).unwrap();
+    let mapping = SharedMapping::new(&file, LENGTH, true).unwrap();
+    mapping.store_bytes(0, &generate_bytes(0, LENGTH));
+    assert_errno(mapping.sync_pages(), libc::ENOSPC);
+    drop(mapping);
+    file.set_len(0).unwrap();
+    let path = cluster.get_mountpoint(1).join("other");
+    wait_until("a file fits", || save_file(&path, generate_bytes(1, 1 << 20)).is_ok());
+}
+
+#[test]
+#[should_panic(expected = "the delayed stores have failed the truncation")]
+fn known_issue_truncation_discards_the_delayed_stores_of_its_file() {
+    const LENGTH: usize = 16 << 20;
+    let builder = TestCluster::configure().with_storage_nodes(4);
+    let cluster = builder.with_setting("storage_capacity=4MiB").start();
+    let path = cluster.get_mountpoint(0).join("file");
+    let file = open_read_write(&path);
+    file.set_len(LENGTH as u64).unwrap();
+    let mapping = SharedMapping::new(&file, LENGTH, true).unwrap();
+    mapping.store_bytes(0, &generate_bytes(0, LENGTH));
+    assert_errno(mapping.sync_pages(), libc::ENOSPC);
+    drop(mapping);
+    let result = file.set_len(0).and_then(|()| file.sync_all());
+    fs::remove_file(&path).unwrap();
+    result.expect("the delayed stores have failed the truncation");
+}
+
+#[test]
+fn stat_keeps_the_stores_to_a_small_open_mapping_on_a_full_cluster() {
+    // Exceeds the capacity of all nodes.
+    const LENGTH: usize = 16 << 20;
     let builder = TestCluster::configure().with_storage_nodes(4);
     let cluster = builder.with_setting("storage_capacity=4MiB").start();
     let path = cluster.get_mountpoint(0).join("file");

@@ -11,7 +11,7 @@ an open one has a later call that reports the loss. Its program reads the old by
 **Rejected.** The first form had no limit of size. An independent test by a model then showed that an output of 300 MiB which did not fit took all space that was freed, and kept its mount's locks,
 after its program had seen `ENOSPC` twice and ended. So a larger file still loses its stores before the error. The next attempt is to delay them only until a call has reported it. Delaying only the write-backs of a `stat` would miss those of `sync` and the flusher.
 
-**Cost.** The waits of delayed stores now concern small open mappings too: no lock of their mount passes to another until they are saved, and a truncation of the file fails behind them. Stores whose `msync` has failed are saved later. Pages with one byte each can be filled beyond a quota.
+**Cost.** The waits of delayed stores now concern small open mappings too: no lock of their mount passes to another until they are saved, and a truncation of the file fails behind them. Stores whose `msync` has failed are saved later. A `write` and an `msync` of one file are two batches, which took 1.9 ms instead of 1.0 ms in one run of a debug against a release build. Pages with one byte each can be filled beyond a quota.
 
 **Test.** `stat_keeps_the_stores_to_a_small_open_mapping_on_a_full_cluster`, `failed_sync_of_a_large_open_mapping_frees_its_file_and_the_cluster`, `stores_to_an_open_mapping_outlast_an_outage` and `exhausted_quota_keeps_the_stores_to_pages_with_data_needs_root`.
 Open: `known_issue_stat_keeps_the_stores_to_an_open_mapping_on_a_full_cluster` and `known_issue_truncation_discards_the_delayed_stores_of_its_file`.

@@ -139,6 +139,27 @@ fn chmod_succeeds_without_its_data_unless_it_would_disclose_the_previous_bytes()
 }
 
 #[test]
+#[should_panic(expected = "a chmod has failed with its data")]
+fn known_issue_chmod_of_each_of_several_files_succeeds_without_its_data() {
+    run_default_scenario(async |Scenario { cluster, a, b }| {
+        let mut files = Vec::new();
+        for index in 0..12 {
+            let location = create_location(ROOT, index.to_string());
+            let inode = a.write_file(&location, b"secret").await.unwrap();
+            files.push(a.open_for_writing(inode).await.unwrap());
+        }
+        cluster.get_nodes(NodeKind::Storage).iter().for_each(|node| node.machine.pause());
+        let changes = files.iter().map(async |file| {
+            a.client.write(file.handle, 0, STRIPE_CONTENT).await.unwrap();
+            let result = a.client.set_attributes(file.inode, None, create_mode_change(0o600)).await;
+            result.expect("a chmod has failed with its data");
+            assert_eq!(b.get_attributes(file.inode).await.unwrap().mode, 0o600);
+        });
+        join_all(changes).await;
+    });
+}
+
+#[test]
 fn chmod_of_an_isolated_mount_fails_and_replaces_no_later_one() {
     run_write_back_scenario(async |scenario @ Scenario { cluster, a, b }| {
         let file = a.create_exclusively(&create_location(ROOT, "file")).await.unwrap();

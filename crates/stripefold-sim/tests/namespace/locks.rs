@@ -579,19 +579,76 @@ fn lock_of_a_dead_holder_passes_only_when_all_shards_answer() {
     });
 }
 
+#[derive(PartialEq)]
+enum SessionEvent {
+    Opening,
+    Expiry,
+}
+
+/// Stops the shard of a file that `a` has locked with `mode`, and then looks a name up in another
+/// shard, whose session has had `event` during the outage.
+fn check_lookup_during_an_outage(mode: LockMode, event: Option<SessionEvent>) {
+    run_with_failure_domains(Duration::from_secs(30), async |scenario, [live, failing]| {
+        let Scenario { a, b, .. } = scenario;
+        let [name, lock_name] = [&live, &failing].map(|d| create_location(d.directory, "file"));
+        let inode = b.write_file(&name, b"").await.unwrap();
+        let file = a.open_for_writing(b.write_file(&lock_name, b"").await.unwrap()).await.unwrap();
+        if event != Some(SessionEvent::Opening) {
+            a.client.keep_sessions_open();
+        }
+        scenario.sleep(3 * LEASE_TERM).await;
+        set_lock(a, &file, LockClass::Flock, mode).await.unwrap();
+        failing.kill_nodes();
+        if event == Some(SessionEvent::Expiry) {
+            a.machine.pause();
+            scenario.sleep(AFTER_SESSION_TIMEOUT).await;
+            a.machine.resume();
+        }
+        scenario.sleep(2 * LEASE_TERM).await;
+        assert_eq!(b.lookup(&name).await, Ok(Some(inode)));
+        let entry = a.lookup(&name).await.expect("the lookup in an available shard has failed");
+        assert_eq!(entry, Some(inode));
+    });
+}
+
+#[test]
+fn lookup_succeeds_during_an_outage_without_a_lock_or_with_unchanged_sessions() {
+    check_lookup_during_an_outage(LockMode::Unlocked, Some(SessionEvent::Opening));
+    check_lookup_during_an_outage(LockMode::Unlocked, Some(SessionEvent::Expiry));
+    check_lookup_during_an_outage(LockMode::Exclusive, None);
+}
+
+#[test]
+#[should_panic(expected = "the lookup in an available shard has failed")]
+fn known_issue_lookup_of_a_holder_succeeds_during_an_outage_after_a_session_opening() {
+    check_lookup_during_an_outage(LockMode::Exclusive, Some(SessionEvent::Opening));
+}
+
+#[test]
+#[should_panic(expected = "the lookup in an available shard has failed")]
+fn known_issue_lookup_of_a_holder_succeeds_during_an_outage_after_a_session_expiry() {
+    check_lookup_during_an_outage(LockMode::Exclusive, Some(SessionEvent::Expiry));
+}
+
 #[test]
 fn failed_rename_or_copy_takes_no_effect_after_its_lock_has_passed() {
-    check_failed_rename_or_copy(TakeoverEnd::AfterOutage);
+    check_failed_rename_or_copy(TakeoverEnd::AfterOutage, &[false, true]);
 }
 
 #[test]
 #[should_panic(expected = "the takeover has waited for the stopped shard")]
 fn known_issue_lock_passes_during_an_outage_after_a_failed_rename() {
-    check_failed_rename_or_copy(TakeoverEnd::DuringOutage);
+    check_failed_rename_or_copy(TakeoverEnd::DuringOutage, &[false]);
 }
 
-fn check_failed_rename_or_copy(expected_end: TakeoverEnd) {
-    for is_copy in [false, true] {
+#[test]
+#[should_panic(expected = "the takeover has waited for the stopped shard")]
+fn known_issue_lock_passes_during_an_outage_after_a_failed_copy() {
+    check_failed_rename_or_copy(TakeoverEnd::DuringOutage, &[true]);
+}
+
+fn check_failed_rename_or_copy(expected_end: TakeoverEnd, is_copy_values: &[bool]) {
+    for &is_copy in is_copy_values {
         run_with_failure_domains(Duration::from_secs(120), async |scenario, [live, failing]| {
             let Scenario { a, b, .. } = scenario;
             let [near, far] = [&live, &failing].map(|d| create_location(d.directory, "file"));
@@ -755,6 +812,16 @@ fn commit_that_waits_for_the_disk_of_its_leader_ends_before_its_lock() {
 
 #[test]
 fn rename_of_a_killed_caller_that_times_out_takes_no_effect_after_its_lock_has_passed() {
+    check_rename_of_a_killed_caller(TakeoverEnd::AfterOutage);
+}
+
+#[test]
+#[should_panic(expected = "the takeover has waited for the stopped shard")]
+fn known_issue_lock_passes_during_an_outage_after_a_failed_rename_of_a_killed_caller() {
+    check_rename_of_a_killed_caller(TakeoverEnd::DuringOutage);
+}
+
+fn check_rename_of_a_killed_caller(expected_end: TakeoverEnd) {
     run_with_failure_domains(Duration::from_secs(120), async |scenario, [live, failing]| {
         let Scenario { a, b, .. } = scenario;
         let [source, target] = [&live, &failing].map(|d| create_location(d.directory, "file"));
@@ -769,7 +836,7 @@ fn rename_of_a_killed_caller_that_times_out_takes_no_effect_after_its_lock_has_p
             set_lock(a, &holder, LockClass::Flock, LockMode::Unlocked).await.unwrap();
             set_lock(b, &successor, LockClass::Flock, LockMode::Exclusive).await.unwrap();
         };
-        let outage = failing.start_nodes_after(scenario, TakeoverEnd::AfterOutage, takeover);
+        let outage = failing.start_nodes_after(scenario, expected_end, takeover);
         futures::join!(rename, outage);
         scenario.sleep(AFTER_SESSION_TIMEOUT).await;
         assert_eq!(b.lookup(&source).await, Ok(Some(inode)));

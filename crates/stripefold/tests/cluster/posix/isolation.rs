@@ -147,6 +147,13 @@ fn known_issue_posix_lock_of_a_hidden_tree_removal_outlasts_a_slow_exit_needs_ro
 }
 
 #[test]
+#[should_panic(expected = "the non-blocking lock has waited for the rename")]
+fn known_issue_lock_after_a_close_waits_for_no_hidden_rename_needs_root() {
+    let name = "lock_after_a_close_waits_for_no_unrelated_rename";
+    run_command(&mut build_isolated_command("pid-namespace", ":", &[name]));
+}
+
+#[test]
 fn open_descriptors_of_hidden_callers_equal_those_of_a_local_file_needs_root() {
     let tests = ["open_descriptors_of_two_mounts", "refused_writes::"];
     run_command(&mut build_isolated_command("no-ptrace", ":", &tests));

@@ -526,6 +526,46 @@ fn rename_of_an_unreaped_killed_process_blocks_no_later_lock() {
 }
 
 #[test]
+fn lock_after_a_close_waits_for_no_unrelated_rename() {
+    let cluster = TestCluster::configure().with_mounts(1).with_setting("request_timeout=10min");
+    let cluster = cluster.start();
+    let mountpoint = cluster.get_mountpoint(0);
+    run_script(&mountpoint, "touch lock; mkdir job; echo -n old > job/result");
+    let source = File::create(mountpoint.join("job/source")).unwrap();
+    let lock = open_read_write(mountpoint.join("lock"));
+    // A rename first commits its file, which has to wait for the storage nodes.
+    let storage_nodes = buffer_write_and_pause_storage(&cluster, &source);
+    let count_slow_operations =
+        || cluster.read_metric("mount-0", "stripefold_fuse_slow_operations_total");
+    let initial_count = count_slow_operations();
+    let is_hidden = get_mount_isolation().as_deref() == Some("pid-namespace");
+    let timeout = Duration::from_secs(if is_hidden { 5 } else { 120 });
+    let (sender, receiver) = std::sync::mpsc::channel();
+    let (is_rename_blocked, has_locked) = thread::scope(|scope| {
+        let rename = scope
+            .spawn(|| fs::rename(mountpoint.join("job/source"), mountpoint.join("job/result")));
+        wait_until("the mount reports the rename as slow", || {
+            count_slow_operations() > initial_count
+        });
+        scope.spawn(|| {
+            for _ in 0..2 {
+                control_lock(&lock, F_SETLK, F_WRLCK, 0..1).unwrap();
+                // Closing any descriptor of the file releases the lock.
+                close_file(lock.try_clone().unwrap()).unwrap();
+            }
+            sender.send(()).unwrap();
+        });
+        let has_locked = receiver.recv_timeout(timeout).is_ok();
+        let is_rename_blocked = !rename.is_finished();
+        storage_nodes.iter().for_each(|name| cluster.resume_process(name));
+        rename.join().unwrap().unwrap();
+        (is_rename_blocked, has_locked)
+    });
+    assert!(is_rename_blocked, "the rename has not blocked");
+    assert!(has_locked, "the non-blocking lock has waited for the rename");
+}
+
+#[test]
 fn next_holder_sees_the_rename_of_a_killed_holder() {
     for successor_index in [0, 1] {
         let cluster = TestCluster::configure().with_setting("request_timeout=10min").start();

@@ -12,6 +12,6 @@ The timeout remains only until protocol version 6 is active.
 
 **Cost.** The mount's locks wait until the other shard returns, as they already did after any failed change in a shard that is down. Within the mount, only the locks that it has held before the failure wait.
 Two tests had taken the lock during such an outage. They now end the outage when the lock has waited beyond the session's timeout, and assert the same results.
-`known_issue_lock_passes_during_an_outage_after_a_failed_rename` has the earlier form.
+The three `known_issue_lock_passes_during_an_outage_after_a_failed_…` tests have the earlier forms: a rename, a copy, and the rename of a killed caller.
 
 **Test.** `failed_rename_that_the_network_delays_replaces_no_file_of_the_next_holder`.

@@ -19,6 +19,11 @@ behind unrelated processes.
 now counts as killed (`next_holder_sees_the_rename_of_a_killed_hidden_child_…`). The lock's next request then waits for those changes, even unrelated ones. An explicit unlock does not do that,
 because SQLite would wait for other jobs several times per transaction. Its caller is alive, and can wait for its child, which cannot exit before its reply.
 
+**Cost for hidden callers,** found by an independent test by a model, and open. A non-blocking `lockf` after such a `close` took 3.5 s while another process waited for a paused mount's lease, and failed with `EIO`
+after 20 s while it waited for a stopped shard. Both had taken under 0.03 s. Beside three processes that create and rename files, at a round trip of 1 ms, `flock` and `close` fell from 2,260 to 376 per second (one run).
+The fix stays, because it prevents a loss, and a mount in its callers' PID namespace has no such cost. `known_issue_lock_after_a_close_waits_for_no_hidden_rename_needs_root` shows it. It needs a real mount,
+since the FUSE adapter decides which calls count as killed.
+
 **What remains,** by reading: an explicit unlock that does not wait for a killed hidden child, a child that is killed only after its parent has exited, and a request that the mount has read
 but not yet started.
 

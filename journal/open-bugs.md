@@ -25,6 +25,7 @@ The [manual](../docs/known-issues.md) lists the open bugs with their tests. This
 | The cleanup of a workspace can [rename its successor](bugs/temporary-tree-with-foreign-directory.md) | It compares the inode just before. Only a conditional rename would close the race |
 | A holder's lookups fail while its lock's shard is down and a session has changed; a lock after a `close` waits for hidden callers | Both are [costs of fixed losses](lock-barriers.md). Not attempted |
 | [`chmod`](bugs/chmod-failed-with-unsaved-data.md) fails if the commit of its file's data times out | Not attempted. First show that such a commit cannot apply its mode later |
+| A false `EIO` from `msync` [after the sleep hook](bugs/sleep-hook-had-no-effect.md) | Not attempted. Suspend only the kernel's timeouts, and keep the leases of mapped files |
 | A truncation fails behind delayed stores | Not attempted. Crop them to the new size |
 | Unrelated hidden callers get `EINTR` while a [detached job](bugs/detached-workspace.md) is killed | The mount cannot tell the job's `SIGKILL` from other signals. A connection per job would end it |
 | A [rename into a former child](bugs/rename-into-a-former-child.md) | Let a helper walk the child's new path, and repeat the call |

@@ -7,4 +7,7 @@ The only test made the system call itself.
 
 **Fix.** Each read of the attribute suspends the leases. The hook of a running 0.5.0 mount stays without effect.
 
-**Test.** `kernel_caches_nothing_after_the_sleep_hook_needs_root` runs the packaged hook.
+**Open.** Without leases, a mount takes each store to a page that another mount changes for doubtful. So after the hook `msync` fails with `EIO`, although both changes were saved in 65 of 65 rounds.
+The last check found that, and no fix was attempted.
+
+**Test.** `kernel_caches_nothing_after_the_sleep_hook_needs_root` runs the packaged hook. Open: `known_issue_disjoint_store_is_synced_after_the_announcement_of_a_suspend_needs_root`.

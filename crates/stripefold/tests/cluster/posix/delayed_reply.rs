@@ -1,12 +1,14 @@
 //! Kernel timeouts that start late or stand still.
 
 use std::fs::{self, File};
+use std::os::unix::fs::FileExt;
 use std::thread;
 use std::time::{Duration, Instant};
 
 use rustix::fs::AtFlags;
 use rustix::thread::{CpuSet, sched_getcpu, sched_setaffinity};
 
+use super::shared_mapping::SharedMapping;
 use super::support::*;
 use crate::harness::{TestCluster, wait_until};
 
@@ -91,6 +93,26 @@ fn kernel_caches_nothing_after_the_sleep_hook_needs_root() {
     check_suspension(|mountpoint| {
         run_script(mountpoint, &format!("{list_mount}; set -- pre; . '{hook}'"));
     });
+}
+
+#[test]
+#[should_panic(expected = "the saved store has failed its sync")]
+fn known_issue_disjoint_store_is_synced_after_the_announcement_of_a_suspend_needs_root() {
+    require_root();
+    let cluster = TestCluster::start();
+    let [a, b] = cluster.get_mounts().map(|mount| mount.join("file"));
+    save_file(&a, [0; 4096]).unwrap();
+    rustix::fs::getxattr(&a, "system.stripefold.suspend", &mut [0; 1]).unwrap();
+    let file = open_read_write(&a);
+    let mapping = SharedMapping::new(&file, 4096, true).unwrap();
+    mapping.store_bytes(0, b"store");
+    let remote_file = File::options().write(true).open(&b).unwrap();
+    remote_file.write_all_at(b"write", 2000).unwrap();
+    close_file(remote_file).unwrap();
+    let result = mapping.sync_pages();
+    let content = fs::read(&b).unwrap();
+    assert_eq!([&content[..5], &content[2000..2005]], [b"store", b"write"]);
+    result.expect("the saved store has failed its sync");
 }
 
 fn check_suspension(announce_suspend: impl FnOnce(&std::path::Path)) {

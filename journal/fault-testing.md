@@ -113,3 +113,40 @@ One of 98 checks failed, because it did not allow the 0.2 s by which an open fil
 
 The same checkers had found three losses in `d3fe7e2c`, which are fixed: the rename of a published directory was not synced, and expiry removed new clones and new copies of `tree import --update`.
 They do not cover quotas, the revocation of certificates, `accept-rollback`, XFS or added latency.
+
+## The last check of 0.6.0
+
+An independent test by a model ran a checker that was written from the manual once against the release build of `0d91b263`, the last commit that changed the program. Ten clusters on one machine had 110 s of load each, with
+four mounts, mostly two gateways, and round trips of 1 to 4 ms. Each ended with `fsck` and a read of its files after further kills.
+
+| Operations: 535,441 | Count |
+|---|---|
+| Steps of jobs, compared with a local directory | 90,788 |
+| Moves, claims and other changes of names | 83,316 |
+| Registers; logs; slots of one page; files that are written once | 81,463; 56,161; 51,912; 44,684 |
+| Temporary names | 40,353 |
+| Requests to gateways | 24,616 |
+| Trees; locks and SQLite; races | 19,837; 13,637; 13,374 |
+| Operator's commands; others | 402; 14,898 |
+
+| Faults: 420 | Count |
+|---|---|
+| Mounts paused; restarted; cut off; killed; with stopped clocks | 117; 113; 49; 27; 12 |
+| Faults of gateways | 7 |
+| Partitions and lossy links | 26 |
+| Nodes killed; without power; paused | 16; 11; 6 |
+| Stopped or jumping clocks | 11 |
+| Old or empty disks; damage; full disks | 8; 4; 2 |
+| Operator's actions; rolling faults and rebuilds | 8; 3 |
+
+It found no lost data and no wrong bytes. **One of the ten clusters failed**, with 13 false `EIO`s [after the sleep hook](bugs/sleep-hook-had-no-effect.md), which stay open. The checker permitted 1,540 results that the manual
+or a known issue describes, such as failed calls on a dead mount. A rolling upgrade from 0.5.0 under load passed on the same build, with 16,697 checked steps, 10 faults and 3 restores.
+
+The record did not check these promises:
+
+- Rates, latency, scale, overload, slow or hung disks, unreadable sectors, damaged memory and rollbacks of a majority.
+- Signals, atimes, moved directories, the limits of files, and delayed or racing stores.
+- The permissions and limits of trees, imports and quotas in detail. The isolation and cleanup of jobs, `--local-writes` and the guide's recipes.
+- Expiry by use or size, and the details of diffs, exports, watches, repacking and compression.
+- The gateway's permissions, keys and limits in detail. TLS, setuid files, capabilities and revocation.
+- Setup, packaging, monitoring, disaster recovery and the data of earlier releases.
